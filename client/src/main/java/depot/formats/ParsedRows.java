@@ -21,7 +21,7 @@ public final class ParsedRows {
   private List<RowText> texts = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
 
-  private int goodRows;
+  private final BitSet withoutDrops = new BitSet(); private int goodRows;
   private String plane = "";
   private boolean interpreted;
 
@@ -36,7 +36,7 @@ public final class ParsedRows {
   public void add(double[] slots) {
     goodRows++;
     long count = header.count(slots);
-    if (count == 0) {
+    if (count == 0) { withoutDrops.set(goodRows - 1);
       return;
     }
     drops.add(slots, 0, count, header.weight(slots), header.day(slots));
@@ -55,10 +55,8 @@ public final class ParsedRows {
     texts = rows;
   }
 
-  /// One for each good row, or none.
-  public List<RowText> texts() {
-    return texts;
-  }
+  /// One for each row of the [#drops], or none.
+ public List<RowText> texts() { return withoutDrops.isEmpty() ? texts : IntStream.range(0, texts.size()).filter(row -> !withoutDrops.get(row)).mapToObj(texts::get).toList(); }
 
   public void reject(long line, String reason, String row) {
     if (!keepRejects) {

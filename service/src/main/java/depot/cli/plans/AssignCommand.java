@@ -76,7 +76,7 @@ public final class AssignCommand implements Callable<Integer> {
       reading.restoreColumns(paths, directory, terminal);
       DropFiles given = spool.withoutPipes(reading.files(paths));
       DraftFile draft = InputPaths.draftOfOutput(spec, out);
-      DropFiles files = reading.withColumnsOfPlan(given, directory, terminal).asTables().inTurn();
+      DropFiles named = reading.withColumnsOfPlan(given, directory, terminal); DropFiles files = plan.details(Assignment.class).isPresent() ? withWeights(named, plan) : named.asTables().inTurn();
       if (!plan.question().scope().only().isEmpty() || !plan.complete()) {
         PlanScope.requireKnownPartitions(files);
       }
@@ -100,7 +100,12 @@ public final class AssignCommand implements Callable<Integer> {
     }
   }
 
-  private static CsvWriter open(DraftFile draft) throws IOException {
+  /// An assignment shares out weight, so its rows are read with theirs.
+ private static DropFiles withWeights(DropFiles files, Plan plan) {
+ if (plan.weight().isPresent() && plan.weight().orElseThrow().compareTo(BigDecimal.valueOf(plan.coverage().drops())) != 0 && files.columns().weight().isEmpty()) { throw new IllegalArgumentException("the plan's capacities are for the drops' weights; name their column with --weight-column"); }
+ return new DropFiles(files.byPartition(), files.columns(), true, true, true); }
+
+ private static CsvWriter open(DraftFile draft) throws IOException {
     return CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(draft.open());
   }
 }
