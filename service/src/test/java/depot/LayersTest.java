@@ -129,7 +129,7 @@ class LayersTest {
         "objectstore",
         "purge",
         "jobs",
-        "workers",
+        "roads",
         "archive",
         "tree",
         "partition",

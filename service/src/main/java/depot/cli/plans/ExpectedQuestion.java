@@ -12,6 +12,7 @@ import depot.plan.Scope;
 import depot.plan.ServiceRules;
 import depot.plan.SiteColumns;
 import depot.plan.Siting;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -59,6 +60,13 @@ final class ExpectedQuestion {
     ownColumns =
         new SiteColumns.Given(
             PlanCommand.columnsOf(depots), PlanCommand.columnsOf(candidates), SiteColumns.NONE);
+  }
+
+  /// Takes a plan's road map from the cluster, unless its file was given.
+  void fetchRoads(Plan plan, @Nullable PlanSource source) throws IOException {
+    if (source instanceof ClusterPlanSource cluster) {
+      service.roads().fetchFor(plan, cluster.connection());
+    }
   }
 
   /// How a plan's question differs from the options that were given. Order and repeats are ignored.
