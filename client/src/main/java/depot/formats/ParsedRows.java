@@ -2,12 +2,14 @@ package depot.formats;
 
 import depot.geometry.Drops;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /// The drops, rejected rows and warnings from consecutive rows of a file.
 public final class ParsedRows {
@@ -21,7 +23,8 @@ public final class ParsedRows {
   private List<RowText> texts = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
 
-  private final BitSet withoutDrops = new BitSet(); private int goodRows;
+  private final BitSet withoutDrops = new BitSet();
+  private int goodRows;
   private String plane = "";
   private boolean interpreted;
 
@@ -36,7 +39,8 @@ public final class ParsedRows {
   public void add(double[] slots) {
     goodRows++;
     long count = header.count(slots);
-    if (count == 0) { withoutDrops.set(goodRows - 1);
+    if (count == 0) {
+      withoutDrops.set(goodRows - 1);
       return;
     }
     drops.add(slots, 0, count, header.weight(slots), header.day(slots));
@@ -56,7 +60,14 @@ public final class ParsedRows {
   }
 
   /// One for each row of the [#drops], or none.
- public List<RowText> texts() { return withoutDrops.isEmpty() ? texts : IntStream.range(0, texts.size()).filter(row -> !withoutDrops.get(row)).mapToObj(texts::get).toList(); }
+  public List<RowText> texts() {
+    return withoutDrops.isEmpty()
+        ? texts
+        : IntStream.range(0, texts.size())
+            .filter(row -> !withoutDrops.get(row))
+            .mapToObj(texts::get)
+            .toList();
+  }
 
   public void reject(long line, String reason, String row) {
     if (!keepRejects) {

@@ -13,8 +13,10 @@ import depot.cli.common.ThreadsOption;
 import depot.files.DropFiles;
 import depot.formats.DraftFile;
 import depot.formats.PlanFiles;
+import depot.plan.Assignment;
 import depot.plan.Plan;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -76,7 +78,11 @@ public final class AssignCommand implements Callable<Integer> {
       reading.restoreColumns(paths, directory, terminal);
       DropFiles given = spool.withoutPipes(reading.files(paths));
       DraftFile draft = InputPaths.draftOfOutput(spec, out);
-      DropFiles named = reading.withColumnsOfPlan(given, directory, terminal); DropFiles files = plan.details(Assignment.class).isPresent() ? withWeights(named, plan) : named.asTables().inTurn();
+      DropFiles named = reading.withColumnsOfPlan(given, directory, terminal);
+      DropFiles files =
+          plan.details(Assignment.class).isPresent()
+              ? withWeights(named, plan)
+              : named.asTables().inTurn();
       if (!plan.question().scope().only().isEmpty() || !plan.complete()) {
         PlanScope.requireKnownPartitions(files);
       }
@@ -101,11 +107,17 @@ public final class AssignCommand implements Callable<Integer> {
   }
 
   /// An assignment shares out weight, so its rows are read with theirs.
- private static DropFiles withWeights(DropFiles files, Plan plan) {
- if (plan.weight().isPresent() && plan.weight().orElseThrow().compareTo(BigDecimal.valueOf(plan.coverage().drops())) != 0 && files.columns().weight().isEmpty()) { throw new IllegalArgumentException("the plan's capacities are for the drops' weights; name their column with --weight-column"); }
- return new DropFiles(files.byPartition(), files.columns(), true, true, true); }
+  private static DropFiles withWeights(DropFiles files, Plan plan) {
+    if (plan.weight().isPresent()
+        && plan.weight().orElseThrow().compareTo(BigDecimal.valueOf(plan.coverage().drops())) != 0
+        && files.columns().weight().isEmpty()) {
+      throw new IllegalArgumentException(
+          "the plan's capacities are for the drops' weights; name their column with --weight-column");
+    }
+    return new DropFiles(files.byPartition(), files.columns(), true, true, true);
+  }
 
- private static CsvWriter open(DraftFile draft) throws IOException {
+  private static CsvWriter open(DraftFile draft) throws IOException {
     return CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(draft.open());
   }
 }

@@ -96,7 +96,9 @@ class CapacityIT {
         .exits(0);
     depot("assign", out, drops(), "--out", rows).exits(0);
 
-    depot("assign", out, Files.copy(drops(), directory.resolve("other.csv")), "--out", rows).complains("--weight-column"); Plan plan = PlanFiles.read(out);
+    depot("assign", out, Files.copy(drops(), directory.resolve("other.csv")), "--out", rows)
+        .complains("--weight-column");
+    Plan plan = PlanFiles.read(out);
     List<String> lines = Files.readAllLines(rows);
     assertThat(lines.getFirst()).isEqualTo("lat,lon,kg,day,site,distance,leftOut,siteWeight");
     var bySite = new HashMap<String, BigDecimal>();
@@ -115,15 +117,34 @@ class CapacityIT {
             plan.details(PartialCover.Outcome.class).orElseThrow().beyond().weight());
   }
 
-  @Test void aCountIsSplitAndRowsBeyondThePlanAreNamed() throws IOException {
- Path out = directory.resolve("plan"); Path rows = directory.resolve("rows.csv"); Path drops = write("0.csv", "x,y,n\n5,5,0\n1,0,3\n9,0,1\n");
- depot("score", write("depots.csv", "x,y\n0,0\n10,0\n"), drops, "--count-column=n", "--capacity=2", "--out", out).exits(0);
- write("0.csv", Files.readString(drops) + "8,0,1\n");
+  @Test
+  void aCountIsSplitAndRowsBeyondThePlanAreNamed() throws IOException {
+    Path out = directory.resolve("plan");
+    Path rows = directory.resolve("rows.csv");
+    Path drops = write("0.csv", "x,y,n\n5,5,0\n1,0,3\n9,0,1\n");
+    depot(
+            "score",
+            write("depots.csv", "x,y\n0,0\n10,0\n"),
+            drops,
+            "--count-column=n",
+            "--capacity=2",
+            "--out",
+            out)
+        .exits(0);
+    write("0.csv", Files.readString(drops) + "8,0,1\n");
 
- assertThat(depot("assign", out, drops, "--out", rows).exits(0).out()).contains("no room for 1,");
- assertThat(Files.readAllLines(rows)).containsExactly("x,y,n,site,distance,siteWeight", "1,0,3,0,1.0,2", "1,0,3,1,9.0,1", "9,0,1,1,1.0,1", "8,0,1,1,2.0,1"); }
+    assertThat(depot("assign", out, drops, "--out", rows).exits(0).out())
+        .contains("no room for 1,");
+    assertThat(Files.readAllLines(rows))
+        .containsExactly(
+            "x,y,n,site,distance,siteWeight",
+            "1,0,3,0,1.0,2",
+            "1,0,3,1,9.0,1",
+            "9,0,1,1,1.0,1",
+            "8,0,1,1,2.0,1");
+  }
 
- @Test
+  @Test
   void aUsersOwnAssignmentFileIsNeverLost() throws IOException {
     Path out = directory.resolve("plan");
     Path own = out.resolve("assignment.csv");
