@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -289,6 +290,7 @@ public record ClusterStatus(
             lostPlans,
             growth(map),
             ofNodes.limit(MAX_PROBLEMS / 2),
+            remedy(groups),
             noPlanner(map),
             stuckNewcomers(copies),
             notSpread(map, plans),
@@ -297,6 +299,31 @@ public record ClusterStatus(
         .flatMap(Function.identity())
         .limit(MAX_PROBLEMS)
         .toList();
+  }
+
+  /// The one command for the partitions that have lost two replicas, and that may wait for them.
+  private static Stream<String> remedy(List<Group> groups) {
+    var partitions = new ArrayList<Integer>();
+    var absent = new TreeSet<String>();
+    for (Group group : groups) {
+      List<String> silent =
+          group.replicas().stream()
+              .filter(it -> it.phase().equals("unreachable"))
+              .map(Copy::node)
+              .toList();
+      if (group.partition().isPresent()
+          && group.leader().isEmpty()
+          && silent.size() > 1
+          && silent.size() == group.replicas().size() - 1) {
+        partitions.add(group.partition().get());
+        absent.addAll(silent);
+      }
+    }
+    return partitions.stream()
+        .limit(1)
+        .map(first ->
+            "%s partitions, such as partition %s, have one replica left. If they stay so and the other nodes cannot be started, see 'depot admin lost %s'"
+                .formatted(partitions.size(), first, String.join(",", absent)));
   }
 
   private static Stream<String> growth(CatalogMap map) {
