@@ -29,6 +29,7 @@ import depot.geometry.RoadGraph;
 import depot.geometry.Space;
 import depot.geometry.Weights;
 import depot.plan.ByRoad;
+import depot.plan.Capacity;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.DateWindow;
@@ -37,6 +38,7 @@ import depot.plan.Distances;
 import depot.plan.Goal;
 import depot.plan.PartialCover;
 import depot.plan.Plan;
+import depot.plan.PricedBoxes;
 import depot.plan.Question;
 import depot.plan.RoadMap;
 import depot.plan.RowBoxes;
@@ -137,7 +139,16 @@ class LayersTest {
         "tls");
     oneWay("raft", "replica", "ratis", "recovery", "transport", "storage");
     oneWay(
-        "solver", "partial", "trips", "hull", "repair", "anneal", "cover", "state", "index",
+        "solver",
+        "capacity",
+        "partial",
+        "trips",
+        "hull",
+        "repair",
+        "anneal",
+        "cover",
+        "state",
+        "index",
         "greedy");
     oneWay("bound", "boxes", "raster", "lattice", "volume", "exact", "lp", "tiling");
     oneWay("search", "cells", "workingset", "schedule");
@@ -315,6 +326,8 @@ class LayersTest {
                 Certificate.class,
                 SolidDiscs.class,
                 RowBoxes.class,
+                PricedBoxes.class,
+                Capacity.Unit.class,
                 PartialCover.class,
                 DiscKernel.class,
                 Distances.class,

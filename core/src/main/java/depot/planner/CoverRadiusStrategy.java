@@ -1,9 +1,10 @@
 package depot.planner;
 
+import depot.plan.PartialCover;
+
 import depot.bound.boxes.BoxBoundSearch;
 import depot.bound.boxes.BoxWeights;
 import depot.cut.Cut;
-import depot.cut.VacatedSites;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Certificate;
@@ -19,8 +20,6 @@ import depot.solver.partial.PartialCoverSearch;
 import depot.spatial.Rounding;
 import depot.spatial.Slack;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 
@@ -132,7 +131,7 @@ final class CoverRadiusStrategy implements PlanStrategy {
       found = audit.exact(cut, best.sites(), best.radius());
     }
     if (found.evaluation().radius() > 0
-        && bound.allowing(found.allowance().uncovered()).sites() <= k) {
+        && bound.sitesAllowing(found.allowance().uncovered()) <= k) {
       Points audited = best.sites();
       requireBound(startOn(cut));
       found = best.sites().equals(audited) ? found : audit.exact(cut, best.sites(), best.radius());
@@ -184,18 +183,7 @@ final class CoverRadiusStrategy implements PlanStrategy {
     if (cells != null) {
       return CoverCells.surviving(best.sites(), cells.cut().coverage(), cut);
     }
-    SearchDraft inherited = context.handover().inherited().orElse(null);
-    if (inherited != null) {
-      return CoverCells.surviving(inherited.sites(), inherited.cut(), cut);
-    }
-    Plan earlier = context.earlier();
-    if (earlier == null) {
-      return Objects.requireNonNullElse(context.question().from(), Points.of(context.space()));
-    }
-    BitSet gone =
-        cut.descendsFrom(earlier.coverage()) ? new BitSet() : VacatedSites.of(earlier, cut);
-    gone.set(0, earlier.fixedSites());
-    return CoverCells.without(earlier.sites(), gone);
+    return CoverCells.givenSites(context, cut);
   }
 
   private void shrinkRadius(CoverCells on, Scheduler scheduler) {

@@ -1,5 +1,7 @@
 package depot.files;
 
+import depot.formats.DropCsv;
+
 import depot.formats.BadInputException;
 import depot.formats.ColumnMapping;
 import depot.formats.CsvBlockReader;
@@ -162,6 +164,11 @@ public record DropFiles(
         .sorted(Comparator.comparing(DropFile::toString))
         .forEachOrdered(file -> byName.put(byName.size(), file));
     return new DropFiles(byName, columns, true, keepText, true);
+  }
+
+  /// The same files read one after another, each still under its partition.
+  public DropFiles inTurn() {
+    return new DropFiles(byPartition, columns, true, keepText, true);
   }
 
   /// The size of all the files; a pipe counts as nothing.

@@ -3,6 +3,7 @@ package depot.solver.partial;
 import depot.geometry.Points;
 import depot.search.IntList;
 import depot.search.cells.Allowance;
+import depot.search.cells.AllowedPlaces;
 import depot.search.cells.CellBalls;
 import depot.search.schedule.ParallelLoop;
 import depot.spatial.Slack;

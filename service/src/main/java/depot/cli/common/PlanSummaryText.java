@@ -5,6 +5,7 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Weights;
 import depot.plan.ByRoad;
+import depot.plan.Capacity;
 import depot.plan.Demand;
 import depot.plan.Distances;
 import depot.plan.MisplacedDepot;
@@ -60,6 +61,7 @@ public final class PlanSummaryText {
         service == null
             ? "an upper bound, from one round"
             : plan.details(PartialCover.Outcome.class).isPresent()
+                    && plan.details(Capacity.Outcome.class).isEmpty()
                 ? "the least at which these sites cover enough"
                 : "to the drop at %s in partition %s"
                     .formatted(
@@ -385,6 +387,15 @@ public final class PlanSummaryText {
 
   public static String radius(Plan plan, double distance) {
     return length(Measure.of(plan), distance, RoundingMode.UP);
+  }
+
+  /// A sum of many distances, with no exponent.
+  public static String total(Plan plan, double distance) {
+    Measure measure = Measure.of(plan);
+    double number = distance / measure.unitSize(distance);
+    return number < 1_000
+        ? length(measure, distance, RoundingMode.HALF_UP)
+        : String.format(Locale.ROOT, "%,.0f%s", number, measure.suffix(distance));
   }
 
   public static String bound(Plan plan, double distance) {

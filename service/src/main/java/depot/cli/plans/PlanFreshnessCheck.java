@@ -6,6 +6,7 @@ import depot.client.ClusterConnection;
 import depot.client.ClusterException;
 import depot.client.PartitionClient;
 import depot.client.PlanClient;
+import depot.formats.AssignmentCsv;
 import depot.formats.CertificateCsv;
 import depot.formats.PlanFiles;
 import depot.formats.PlanJson;
@@ -140,6 +141,10 @@ record PlanFreshnessCheck(List<String> faults, List<String> notes) {
             different.add(name);
           }
         });
+    if (!Arrays.equals(
+        AssignmentCsv.write(plan).orElse(null), AssignmentCsv.write(archived).orElse(null))) {
+      different.add(PlanFiles.ASSIGNMENT);
+    }
     return different;
   }
 

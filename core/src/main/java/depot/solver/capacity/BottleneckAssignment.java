@@ -1,0 +1,253 @@
+package depot.solver.capacity;
+
+import depot.geometry.Points;
+import depot.search.IntList;
+import depot.search.cells.CellBalls;
+import depot.search.schedule.ParallelLoop;
+import depot.solver.capacity.CellFlow.Cell;
+import depot.solver.capacity.CellFlow.Station;
+import depot.spatial.CellBoxes;
+import depot.spatial.NestedGrid;
+import depot.spatial.Vec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.stream.IntStream;
+
+/// Assigns counted cells to depots, within their capacities and a chord that only grows.
+///
+/// It is a parametric maximum flow. While that serves too little, its [Blockage] shows what to do:
+/// add the arcs that are in reach, split the cells that are partly in reach, or else open a site or
+/// lengthen the chord. So a cell has arcs only to the depots that it needs, the nearest first.
+public final class BottleneckAssignment {
+  /// The chord ends within this share of the least, until the work grows large.
+  private static final double FIRST_TOLERANCE = 0.001;
+
+  /// The tolerance doubles after so many visits to cells.
+  private static final double VISITS_PER_DOUBLING = 6e6;
+
+  private static final double MAX_TOLERANCE = 0.25;
+  private static final int VISITS_PER_QUERY = 40_000;
+  private static final int OPERATIONS_PER_VISIT = 200;
+  private static final byte HALVINGS = 3;
+
+  /// Cells are split until their parts in reach should weigh this many times what is unserved.
+  private static final double SPLIT_WEIGHT_PER_UNSERVED = 3;
+
+  /// @param weight how much more is unserved than may be
+  /// @param cells of the start, whose service that depends on
+  @SuppressWarnings("ArrayRecordComponent")
+  record Shortage(long weight, int[] cells) {}
+
+  private final CapacityProblem problem;
+  private final ParallelLoop loop;
+  private final CellFlow flow = new CellFlow();
+  private final Depots depots;
+
+  /// In Z-order.
+  private List<Cell> cells;
+
+  private double chord;
+  private long visits;
+
+  /// @param chord the least that is tried
+  public BottleneckAssignment(
+      CapacityProblem problem, CellBalls start, Points newSites, double chord, ParallelLoop loop) {
+    this.problem = problem;
+    this.loop = loop;
+    this.chord = chord;
+    depots = new Depots(problem, newSites);
+    cells = IntStream.range(0, start.size()).mapToObj(cell -> flow.addCell(start, cell)).toList();
+  }
+
+  /// Begins with as much as still fits of an assignment of another cut to the same sites.
+  public void inherit(CellAssignment earlier) {
+    List<Station> stations =
+        IntStream.range(0, earlier.sites().size())
+            .mapToObj(site -> depots.stationAt(earlier.sites().select(site)))
+            .toList();
+    int next = 0;
+    for (CellAssignment.Row row : earlier.rows()) {
+      while (next + 1 < cells.size() && endsBefore(cells.get(next), earlier.cells(), row.cell())) {
+        next++;
+      }
+      if (cells.get(next).isWithin(chord, stations.get(row.site()).vector)) {
+        var _ = flow.connect(cells.get(next), stations.get(row.site()), row.weight());
+      }
+    }
+  }
+
+  /// Lengthens the chord until enough is served. It opens sites only once those that are left
+  /// should do. Empty if the depots cannot hold the weight.
+  public Optional<CellAssignment> byLengthening(int maxSites) {
+    return solve(maxSites, true);
+  }
+
+  /// Opens sites until enough is served. Empty if no more of those are allowed, or would help.
+  public Optional<CellAssignment> byOpening(int maxSites) {
+    return solve(maxSites, false);
+  }
+
+  /// With the sites, cells and chord of the start.
+  Shortage shortage() {
+    int[] blocked = saturate().cells.stream().mapToInt(cell -> cell.index).toArray();
+    return new Shortage(flow.unserved() - problem.allowance().uncovered(), blocked);
+  }
+
+  /// Serves as much as the present sites, cells and chord allow.
+  private Blockage saturate() {
+    Blockage blockage;
+    do {
+      blockage = new Blockage(flow, flow.maximise(this::count), depots.stations(), loop);
+    } while (blockage.connectWithin(chord, loop.random()));
+    return blockage;
+  }
+
+  private Optional<CellAssignment> solve(int maxSites, boolean mayLengthen) {
+    while (true) {
+      Blockage blockage = saturate();
+      long shortfall = flow.unserved() - problem.allowance().uncovered();
+      if (shortfall <= 0) {
+        return Optional.of(depots.assignment(cells, chord));
+      }
+      if (!(mayLengthen
+          ? lengthen(blockage, shortfall, maxSites)
+          : open(blockage, shortfall, maxSites))) {
+        return Optional.empty();
+      }
+    }
+  }
+
+  private boolean lengthen(Blockage blockage, long shortfall, int maxSites) {
+    double enough = blockage.chordFor(shortfall, 1);
+    int spare = problem.allowance().uncovered() == 0 ? maxSites - depots.newSites() : 0;
+    double needed =
+        Math.min(
+            blockage.chordFor(shortfall, -1), spare > 0 ? blockage.chordForAllBut(spare) : enough);
+    double wanted = Math.min(enough, needed * (1 + tolerance()));
+    if (wanted <= chord * (1 + tolerance() / 2)
+        && enough > wanted
+        && splitOnRims(blockage, shortfall)) {
+      return true;
+    }
+    if (depots.newSites() < maxSites) {
+      var opener = new SiteOpener(problem, flow, depots, blockage, chord);
+      if (depots.newSites() + opener.sitesNeeded(shortfall) <= maxSites && opener.open(maxSites)) {
+        return true;
+      }
+    }
+    double least = visits > VISITS_PER_DOUBLING ? chord * (1 + tolerance() / 2) : chord;
+    chord =
+        Math.max(
+            least,
+            wanted > chord ? wanted : spare > 0 && needed > 0 ? chord * (1 + tolerance()) : enough);
+    return Double.isFinite(chord);
+  }
+
+  private boolean open(Blockage blockage, long shortfall, int maxSites) {
+    if (blockage.chordFor(shortfall, -1) <= chord && splitOnRims(blockage, shortfall)) {
+      return true;
+    }
+    var opener = new SiteOpener(problem, flow, depots, blockage, chord);
+    return opener.open(maxSites) || (depots.newSites() < maxSites && split(opener.partlyInReach()));
+  }
+
+  private double tolerance() {
+    return Math.min(
+        MAX_TOLERANCE, FIRST_TOLERANCE * StrictMath.pow(2, visits / VISITS_PER_DOUBLING));
+  }
+
+  private void count(long cellsVisited) {
+    if (problem.cancelled().getAsBoolean()) {
+      throw new CancellationException();
+    }
+    visits += cellsVisited;
+    loop.countWork(OPERATIONS_PER_VISIT * cellsVisited);
+  }
+
+  /// In each cluster, splits the cells that have the most weight within the chord of their exits.
+  private boolean splitOnRims(Blockage blockage, long shortfall) {
+    double minReach = tolerance() * chord / 4;
+    var gains = new double[blockage.cells.size()];
+    Arrays.setAll(
+        gains,
+        i -> {
+          Cell cell = blockage.cells.get(i);
+          double depth = chord + cell.reach() - blockage.chordToExit(i);
+          return cell.reach() > minReach && depth > 0
+              ? cell.weight() * Vec.square(depth / (2 * cell.reach()))
+              : 0;
+        });
+    var chosen = new ArrayList<Cell>();
+    for (Blockage.Cluster cluster : blockage.clusters()) {
+      IntList members = cluster.members();
+      members.sortBy(i -> gains[i]);
+      double wanted = SPLIT_WEIGHT_PER_UNSERVED * Math.min(shortfall, cluster.unserved());
+      for (int rank = members.size() - 1;
+          rank >= 0 && wanted > 0 && gains[members.get(rank)] > 0;
+          rank--) {
+        chosen.add(blockage.cells.get(members.get(rank)));
+        wanted -= gains[members.get(rank)];
+      }
+    }
+    return split(chosen);
+  }
+
+  /// Replaces as many of some cells as there is room for by their parts. Says whether it did any.
+  private boolean split(List<Cell> wanted) {
+    int room = Math.max(0, problem.maxCells() - cells.size()) >> HALVINGS;
+    var chosen = new HashSet<>(wanted.subList(0, Math.min(room, wanted.size())));
+    if (chosen.isEmpty()) {
+      return false;
+    }
+    int[] positions =
+        IntStream.range(0, cells.size()).filter(at -> chosen.contains(cells.get(at))).toArray();
+    var boxes = new CellBoxes.Builder(problem.space());
+    IntStream.of(positions)
+        .forEach(at -> boxes.add(cells.get(at).source.boxes(), cells.get(at).index, at));
+    var halvings = new byte[positions.length];
+    Arrays.fill(halvings, HALVINGS);
+    var parts = new CellBalls(problem.refiner().source().split(boxes.build(), halvings));
+    visits += VISITS_PER_QUERY;
+    var all = new ArrayList<Cell>(cells.size() + parts.size());
+    for (int at = 0, part = 0; at < cells.size(); at++) {
+      int first = all.size();
+      while (part < parts.size() && positions[parts.boxes().parents()[part]] == at) {
+        all.add(flow.addCell(parts, part++));
+      }
+      if (all.size() == first) {
+        all.add(cells.get(at));
+      } else {
+        handDown(cells.get(at), all.subList(first, all.size()));
+      }
+    }
+    cells = all;
+    return true;
+  }
+
+  /// A part's drops are within the chord of its cell's stations, even where its ball is not.
+  private void handDown(Cell cell, List<Cell> parts) {
+    long[] flows = cell.arcs.stream().mapToLong(arc -> arc.flow).toArray();
+    flow.removeCell(cell);
+    for (Cell part : parts) {
+      for (int arc = 0; arc < flows.length; arc++) {
+        if (flows[arc] > 0 && part.left > 0) {
+          flows[arc] -= flow.connect(part, cell.arcs.get(arc).station, flows[arc]);
+        }
+      }
+    }
+  }
+
+  private static boolean endsBefore(Cell cell, CellBoxes others, int other) {
+    return NestedGrid.compare(
+            cell.source.boxes().corners(),
+            CellBoxes.STRIDE * cell.index + CellBoxes.HIGH,
+            others.corners(),
+            CellBoxes.STRIDE * other,
+            2)
+        < 0;
+  }
+}
