@@ -49,3 +49,17 @@ The cluster keeps its own key for the names of series, which its processes cache
 
 The AWS SDK for Java (Apache-2.0), with the JDK's HTTP client in place of Netty and Apache's. Files are cut into objects of 4 MiB, so there are no multipart uploads to clean up, and a restore can resume
 at a checked block. Its default lookups of region and credentials ask a metadata address, so both are always given.
+It adds 31 jars and 9 MB.
+
+## Measured
+
+A billion drops in 600 partitions, on 8 nodes and SeaweedFS, all on one machine of 32 cores. One run, straight after the backfill, whose merges were probably still going on.
+
+| | Target | Measured |
+|---|---|---|
+| The first backup | 30 s | 29.6 s, 5.2 GB |
+| After a day | 5 s and 2% | **7.0 s** and 0.42% |
+| A restore | 60 s | **80.9 s** |
+
+The restore waited for the one disk. It wrote about 50 GB at 400 to 1,000 MB/s, where three logs and three copies account for 32. The pieces that checkpoints copy of half-staged files are the likely rest; that was not
+measured apart. The run's time limit ended the check of the restored drops, so at this size only their number is known to be right.

@@ -17,7 +17,11 @@ record BackupSources(
     ArchiveBackup archive,
     RecordCheck records) {
 
-  /// How many partitions there are, by the catalog.
+  boolean hasPartition(int partition) throws IOException {
+return partition >= 0 && (partition < topology.map().partitions() || partition < partitionCount());
+}
+
+/// How many partitions there are, by the catalog.
   int partitionCount() throws IOException {
     if (!topology.confirmPartitions()) {
       throw new IOException("the catalog does not answer; see 'depot status'");

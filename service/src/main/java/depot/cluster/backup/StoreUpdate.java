@@ -119,6 +119,11 @@ final class StoreUpdate {
   /// the removals may be under way on another node.
   void storeRemovals(Set<Integer> partitions) throws IOException {
     requireAllReadable();
+for (int partition : partitions) {
+if (!cluster.hasPartition(partition)) {
+throw new BackupRefusedException("there is no partition " + partition);
+}
+}
     List<Integer> asked =
         IntStream.range(
                 0,
@@ -132,8 +137,7 @@ final class StoreUpdate {
         asked,
         partition -> {
           // A restore of an older backup may have made a smaller cluster.
-          if (partition < cluster.topology().map().partitions()
-              || partition < cluster.partitionCount()) {
+          if (cluster.hasPartition(partition)) {
             Coverage pinned = pin(partition);
             long last =
                 cluster
