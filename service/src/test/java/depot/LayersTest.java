@@ -127,7 +127,7 @@ class LayersTest {
         "objectstore",
         "purge",
         "jobs",
-        "workers",
+        "roads",
         "archive",
         "tree",
         "partition",

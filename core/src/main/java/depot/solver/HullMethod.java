@@ -3,6 +3,7 @@ package depot.solver;
 import depot.geometry.Points;
 import depot.search.Auditor.AuditFindings;
 import depot.search.Problem;
+import depot.search.Solution;
 import depot.search.schedule.AsyncCall;
 import depot.search.schedule.HullSchedule;
 import depot.search.schedule.ParallelLoop;
@@ -12,7 +13,6 @@ import depot.search.workingset.WorkingSet;
 import depot.solver.hull.HullAnnealer;
 import depot.solver.hull.HullAnnealer.Cover;
 import depot.solver.hull.HullRegion;
-import depot.solver.hull.RemotePatches;
 import depot.solver.state.Incumbent;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -25,11 +25,13 @@ import java.util.concurrent.atomic.AtomicBoolean;
 ///
 /// A warm plan anneals from the earlier sites, with a price on moves, unless they are poor.
 ///
+/// @param lacking brings drops of the places that are newer than the region
 /// @param expectedRadius a guess at the radius that will be reached
 /// @param maxMoved the most sites that may move from the problem's origin
 record HullMethod(
     Problem problem,
     HullRegion region,
+    AsyncCall<Optional<Points>> lacking,
     double expectedRadius,
     int maxMoved,
     WorkingSet workingSet,
@@ -38,6 +40,9 @@ record HullMethod(
     implements SiteMethod {
   /// The share of a stage that goes to cooling. The rest is for polishing.
   private static final double COOLING_SHARE = 0.88;
+
+  /// The same in a short search, whose polishing would otherwise have only a round or two.
+  private static final double SHORT_COOLING_SHARE = 0.78;
 
   private static final int COOLING_ROUNDS_PER_POLISHING_ROUND = 4;
   private static final int MIN_POLISHING_ROUNDS = 8;
@@ -55,6 +60,12 @@ record HullMethod(
   /// An audit looks for drops beyond this share of the radius over the hulls.
   private static final double AUDIT_THRESHOLD = 0.995;
 
+  /// The same in a search of one stage, whose coarse hulls may overstate the radius.
+  private static final double COARSE_AUDIT_THRESHOLD = 0.98;
+
+  /// An audit seldom finds a radius above this multiple of that over the hulls.
+  private static final double UNAUDITED_RADIUS_RATIO = 1.01;
+
   @Override
   public String name() {
     return "sites by hull annealing";
@@ -64,27 +75,27 @@ record HullMethod(
   public boolean improve(Scheduler span) {
     var serves = new AtomicBoolean(true);
     var schedule = new HullSchedule(audits, span, problem.k(), !problem.origin().isEmpty());
-    try (var remote = new RemotePatches(region, span)) {
-      if (problem.origin().isEmpty()) {
-        // The workers build their regions while the first sites are laid.
-        var _ = remote.idle();
-      }
-      schedule
-          .withOvertime()
-          .runAbortably(loop -> serves.set(anneal(span, schedule, remote, loop)));
-    }
+    schedule.withOvertime().runAbortably(loop -> serves.set(anneal(span, schedule, loop)));
     return serves.get();
   }
 
-  private boolean anneal(
-      Scheduler span, HullSchedule schedule, RemotePatches remote, ParallelLoop loop) {
+  private boolean anneal(Scheduler span, HullSchedule schedule, ParallelLoop loop) {
     boolean limited = maxMoved < problem.k();
     boolean warm = !problem.origin().isEmpty();
+    if (incumbent.takesUnaudited() && schedule.isTooShortForAudits()) {
+      HullAnnealer annealer = fromLattice(schedule.rounds(span), loop);
+      Scheduler stage = schedule.unauditedStage();
+      int rounds = schedule.rounds(stage);
+      annealer.cool(stage.share(SHORT_COOLING_SHARE), schedule.coolingLimit(stage), rounds);
+      Optional<Cover> cover = polish(annealer, stage, rounds, POLISHING_BAND, schedule);
+      cover.ifPresent(this::offerUnaudited);
+      return cover.isPresent();
+    }
     int earlyStages = schedule.earlyStages();
     double rival = Double.POSITIVE_INFINITY;
     if (warm && earlyStages > 0) {
-      rival = quickRadiusFromLattice(schedule, remote, loop);
-      warm = fromOrigin(loop).targetRadius() <= rival;
+      rival = quickRadiusFromLattice(schedule, loop);
+      warm = fromOrigin(loop).targetRadius() <= (1 + MovePenalty.PENALTY_FOR_MOVING_ALL) * rival;
       earlyStages = Math.max(1, earlyStages - 1);
     }
     if (limited && (!warm || earlyStages == 0)) {
@@ -102,30 +113,43 @@ record HullMethod(
       }
       Scheduler stage = schedule.stage(following);
       int rounds = schedule.rounds(stage);
-      annealer.cool(stage.share(COOLING_SHARE), rounds, remote);
+      annealer.cool(stage.share(COOLING_SHARE), schedule.coolingLimit(stage), rounds);
       if (audit != null && audit.isDone()) {
-        absorb(audit, annealer, remote, span);
+        absorb(audit, annealer, span);
       }
-      rounds = Math.max(MIN_POLISHING_ROUNDS, rounds / COOLING_ROUNDS_PER_POLISHING_ROUND);
       cover =
-          annealer.polish(
-              stage.share(1),
-              schedule.polishingLimit(),
-              rounds,
-              warm ? WARM_POLISHING_BAND : POLISHING_BAND);
+          polish(annealer, stage, rounds, warm ? WARM_POLISHING_BAND : POLISHING_BAND, schedule);
       if (cover.isEmpty()) {
         return false;
       }
       schedule.endOvertime();
-      audit = limited && annealer.countMoved() > maxMoved ? null : startAudit(cover.get());
+      audit =
+          limited && annealer.countMoved() > maxMoved ? null : startAudit(cover.get(), schedule);
     }
     Scheduler wait = schedule.withGrace();
-    while (audit != null && cover.isPresent() && absorb(audit, annealer, remote, wait)) {
+    while (audit != null && cover.isPresent() && absorb(audit, annealer, wait)) {
       wait = span;
       cover = repaired(annealer, schedule);
-      audit = cover.map(this::startAudit).orElse(null);
+      audit = cover.map(it -> startAudit(it, schedule)).orElse(null);
+    }
+    if (audit != null && !audit.isDone()) {
+      cover.ifPresent(this::offerUnaudited);
     }
     return true;
+  }
+
+  private static Optional<Cover> polish(
+      HullAnnealer annealer,
+      Scheduler stage,
+      int coolingRounds,
+      double band,
+      HullSchedule schedule) {
+    int rounds = Math.max(MIN_POLISHING_ROUNDS, coolingRounds / COOLING_ROUNDS_PER_POLISHING_ROUND);
+    return annealer.polish(stage.share(1), schedule.polishingLimit(), rounds, band);
+  }
+
+  private void offerUnaudited(Cover cover) {
+    incumbent.offerUnaudited(new Solution(cover.sites(), UNAUDITED_RADIUS_RATIO * cover.radius()));
   }
 
   private static Optional<Cover> repaired(HullAnnealer annealer, HullSchedule schedule) {
@@ -133,7 +157,10 @@ record HullMethod(
   }
 
   private HullAnnealer fromLattice(int rounds, ParallelLoop loop) {
-    return new HullAnnealer(region, problem.fixed(), problem.k(), expectedRadius, rounds, loop);
+    var annealer =
+        new HullAnnealer(region, problem.fixed(), problem.k(), expectedRadius, rounds, loop);
+    annealer.requireOnArrival(lacking);
+    return annealer;
   }
 
   private HullAnnealer fromOrigin(ParallelLoop loop) {
@@ -143,32 +170,29 @@ record HullMethod(
     return annealer;
   }
 
-  /// What the shortest stage reaches if all sites may move. A long one would gain a few per cent
-  /// more, which pays the [MovePenalty]. So earlier sites with a longer radius are not worth
-  /// keeping.
-  private double quickRadiusFromLattice(
-      HullSchedule schedule, RemotePatches remote, ParallelLoop loop) {
+  /// What the shortest stage reaches if all sites may move. Earlier sites are not worth keeping if
+  /// they are worse by more than the [MovePenalty].
+  private double quickRadiusFromLattice(HullSchedule schedule, ParallelLoop loop) {
     Scheduler stage = schedule.stage(schedule.earlyStages());
     int rounds = schedule.rounds(stage);
     HullAnnealer annealer = fromLattice(rounds, loop);
-    annealer.cool(stage.share(COOLING_SHARE), rounds, remote);
+    annealer.cool(stage.share(COOLING_SHARE), schedule.coolingLimit(stage), rounds);
     return annealer
         .polish(stage.share(1), stage.share(1), MIN_POLISHING_ROUNDS, POLISHING_BAND)
         .map(Cover::radius)
         .orElse(Double.POSITIVE_INFINITY);
   }
 
-  private AsyncCall<AuditFindings> startAudit(Cover cover) {
-    double threshold = AUDIT_THRESHOLD * problem.space().toChord(cover.radius());
+  private AsyncCall<AuditFindings> startAudit(Cover cover, HullSchedule schedule) {
+    double share = schedule.earlyStages() == 0 ? COARSE_AUDIT_THRESHOLD : AUDIT_THRESHOLD;
+    double threshold = share * problem.space().toChord(cover.radius());
     return incumbent.startAudit(cover.sites(), Math.min(threshold, incumbent.radius()));
   }
 
   /// Waits for an audit, passes on its violators, and says whether it ended in time.
-  private boolean absorb(
-      AsyncCall<AuditFindings> audit, HullAnnealer annealer, RemotePatches remote, Scheduler span) {
+  private boolean absorb(AsyncCall<AuditFindings> audit, HullAnnealer annealer, Scheduler span) {
     Optional<Points> violators = span.await(audit).map(AuditFindings::violators);
     violators.ifPresent(annealer::require);
-    violators.ifPresent(remote::require);
     violators.ifPresent(workingSet::add);
     return violators.isPresent();
   }

@@ -19,9 +19,10 @@ import depot.cluster.partition.DropExporter;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PartitionOpener;
 import depot.cluster.purge.NodePurge;
+import depot.cluster.roads.ClusterRoads;
+import depot.cluster.roads.RoadMapTable;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcEndpoint;
-import depot.cluster.workers.WorkerHost;
 import depot.raft.Replica;
 import depot.raft.StateMachine;
 import depot.runtime.PeriodicTask;
@@ -35,6 +36,7 @@ import depot.server.api.PartitionRoutes;
 import depot.server.api.ProbeRoutes;
 import depot.server.api.RecordRoutes;
 import depot.server.api.RemovalRoutes;
+import depot.server.api.RoadRoutes;
 import depot.server.http.Router;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -53,7 +55,13 @@ import java.util.function.Supplier;
 final class NodeServices implements PartitionLifecycle, AutoCloseable {
   /// The tables that the catalog keeps in addition to the map.
   static final Map<String, Supplier<CatalogTable>> CATALOG_TABLES =
-      Map.of(PlanChain.NAME, PlanChain::new, FenceTable.NAME, FenceTable::new);
+      Map.of(
+          PlanChain.NAME,
+          PlanChain::new,
+          FenceTable.NAME,
+          FenceTable::new,
+          RoadMapTable.NAME,
+          RoadMapTable::new);
 
   private static final long ARCHIVE_LIMIT_BYTES = 2L << 30;
 
@@ -62,14 +70,13 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   private final LoadRoutes loadRoutes;
   private final RemovalRoutes removalRoutes;
   private final ExpiryRoutes expiryRoutes;
+  private final ClusterRoads roads;
   private final PlanningServices planning;
   private final RecordRoutes recordRoutes;
   private final GrowthRoutes growthRoutes;
   private final PeriodicTask opening;
   private final Backups backups;
   private final JitWarmUp warmUp;
-  private final WorkerHost worker;
-  private final PeriodicTask workerUpkeep;
   private final String allowedAreaDigest;
 
   NodeServices(
@@ -83,9 +90,18 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
       throws IOException {
     partitions = new PartitionHost(topology, peers, directory.resolve("partitions"), steadyClock());
     partitions.keepSummariesIn(directory.resolve(NodeDirectory.SUMMARIES));
+    roads =
+        new ClusterRoads(
+            topology, peers, catalog, partitions, directory.resolve(NodeDirectory.ROADS));
     planning =
         new PlanningServices(
-            topology, peers, catalog, partitions, directory.resolve("plans"), ARCHIVE_LIMIT_BYTES);
+            topology,
+            peers,
+            catalog,
+            partitions,
+            roads,
+            directory.resolve("plans"),
+            ARCHIVE_LIMIT_BYTES);
     recordRoutes =
         new RecordRoutes(topology, new RecordAdministration(planning.records(), partitions));
     partitionRoutes =
@@ -131,10 +147,6 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             policy.backups(),
             InstantSource.system());
     warmUp = new JitWarmUp(topology, partitions, planning);
-    worker = new WorkerHost(topology, peers);
-    workerUpkeep =
-        new PeriodicTask(
-            "worker-lease", WorkerHost.IDLE_LEASE, () -> worker.maintain(partitions::dropsHeld));
   }
 
   /// Stores only measure intervals, and delete old versions by them, so their clock must not jump.
@@ -153,6 +165,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     expiryRoutes.addTo(router);
     new BackupRoutes(backups).addTo(router);
     planning.addTo(router, maxSeconds);
+    new RoadRoutes(roads).addTo(router);
     ApiDescription.addTo(router);
   }
 
@@ -190,7 +203,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
 
   @Override
   public PlanCopies countPlanCopies(Set<String> nodes) throws IOException {
-    return planning.archive().countCopies(nodes);
+    return planning.archive().countCopies(nodes).withRoadMapsLacking(roads.lackingCopies(nodes));
   }
 
   @Override
@@ -222,9 +235,8 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     backups.close();
     warmUp.close();
     opening.close();
-    workerUpkeep.close();
-    worker.close();
     planning.close();
+    roads.close();
     partitions.close();
   }
 }
