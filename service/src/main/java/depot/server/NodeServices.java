@@ -144,6 +144,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             partitions,
             planning.archive().backup(),
             planning.records(),
+            roads,
             policy.backups(),
             InstantSource.system());
     warmUp = new JitWarmUp(topology, partitions, planning);

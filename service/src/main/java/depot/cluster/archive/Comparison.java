@@ -89,7 +89,8 @@ public record Comparison(PartitionRecords.Snapshot records, Coverage compared, M
               MissingPartitions.Cause.RESTORE,
               restoring,
               ("a restore has not finished partitions %s, and any scheduled plan waits for it. If it"
-                      + " was interrupted, run 'depot restore --resume' or 'depot backups restore'," + " or give it up with 'depot admin abandon-restore'")
+                      + " was interrupted, run 'depot restore --resume' or 'depot backups restore',"
+                      + " or give it up with 'depot admin abandon-restore'")
                   .formatted(named(restoring))));
     }
     return causes;

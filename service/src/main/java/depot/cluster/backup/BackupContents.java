@@ -16,13 +16,15 @@ record BackupContents(
     int formatLevel,
     List<StoredPartition> partitions,
     List<StoredPlan> plans,
-    ArchiveBackup.Ids ids) {
+    ArchiveBackup.Ids ids,
+    List<StoredRoadMap> roadMaps) {
   record StoredPlan(ArchiveBackup.Entry entry, StoredFile body) {}
 
   Stream<StoredFile> files() {
     return Stream.concat(
         partitions.stream().flatMap(partition -> partition.filesByName().values().stream()),
-        plans.stream().map(StoredPlan::body));
+        Stream.concat(
+            plans.stream().map(StoredPlan::body), roadMaps.stream().map(StoredRoadMap::file)));
   }
 
   BackupSummary summary(long id, Instant takenAt, String space, long sentBytes) {
@@ -48,6 +50,6 @@ record BackupContents(
     });
     return replaced.equals(partitions)
         ? this
-        : new BackupContents(Math.max(level, formatLevel), replaced, plans, ids);
+        : new BackupContents(Math.max(level, formatLevel), replaced, plans, ids, roadMaps);
   }
 }

@@ -65,7 +65,7 @@ final class BackupCoordinator {
   private TaskState run(BackupJob job, PolledTasks.Task task)
       throws IOException, InterruptedException {
     task.requireCaller();
-task.report("reading the store");
+    task.report("reading the store");
     return switch (job) {
       case BackupJob.Take(boolean full) -> take(full, settings.kept(), task);
       case BackupJob.Purge() -> take(false, 1, task);

@@ -9,6 +9,7 @@ import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.objectstore.ObjectStore;
 import depot.cluster.partition.PartitionHost;
+import depot.cluster.roads.ClusterRoads;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.runtime.PeriodicTask;
@@ -69,6 +70,7 @@ public final class Backups implements AutoCloseable {
       PartitionHost partitions,
       ArchiveBackup archive,
       RecordCheck records,
+      ClusterRoads roads,
       Optional<BackupSettings> settings,
       InstantSource clock) {
     this.identity = identity;
@@ -80,7 +82,7 @@ public final class Backups implements AutoCloseable {
         settings.map(it ->
             new BackupCoordinator(
                 new BackupSources(
-                    identity, topology, it.store(), partitions, transfers, archive, records),
+                    identity, topology, it.store(), partitions, transfers, archive, records, roads),
                 it,
                 clock));
     peers.serve(

@@ -61,6 +61,11 @@ final class ClusterRestore {
                       .partitions()
                       .openLoad(partition, loadOf(partition), Timing.CLIENT_COMMIT));
         });
+    // Before the partitions, so that the schedule finds its map.
+    for (StoredRoadMap map : contents.roadMaps()) {
+      task.report("the road map " + map.hash());
+      map.restore(cluster);
+    }
     restorePlans();
     Runnable counter = task.counter(count, "partitions");
     InParallel.forEachBelow(

@@ -112,18 +112,28 @@ final class StoreUpdate {
           counter.run();
         });
 
-    return new BackupContents(formatLevel(), List.copyOf(images.values()), plans, archive.ids());
+    List<StoredRoadMap> maps =
+        earlier.stream()
+            .flatMap(it -> it.roadMaps().stream())
+            .filter(map -> map.file().isIn(sizes))
+            .toList();
+    return new BackupContents(
+        formatLevel(),
+        List.copyOf(images.values()),
+        plans,
+        archive.ids(),
+        StoredRoadMap.storeAll(cluster, claim, maps));
   }
 
   /// See [BackupJob.StoreRemovals]. It commits even if nothing changes, since a backup from before
   /// the removals may be under way on another node.
   void storeRemovals(Set<Integer> partitions) throws IOException {
     requireAllReadable();
-for (int partition : partitions) {
-if (!cluster.hasPartition(partition)) {
-throw new BackupRefusedException("there is no partition " + partition);
-}
-}
+    for (int partition : partitions) {
+      if (!cluster.hasPartition(partition)) {
+        throw new BackupRefusedException("there is no partition " + partition);
+      }
+    }
     List<Integer> asked =
         IntStream.range(
                 0,

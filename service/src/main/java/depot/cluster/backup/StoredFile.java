@@ -4,11 +4,15 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import depot.cluster.objectstore.ObjectStore;
 import depot.store.Digest;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.Enumeration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -21,22 +25,36 @@ import java.util.stream.Stream;
 record StoredFile(String key, long bytes, List<String> digests) {
   static final int BLOCK_BYTES = 4 << 20;
 
+  interface Blocks {
+    /// Called in order. Empty at the end.
+    byte[] at(long offset) throws IOException;
+  }
+
+  static StoredFile write(ObjectStore store, Claim claim, Blocks blocks) throws IOException {
+    String key = claim.newKey();
+    var digests = new ArrayList<String>();
+    long bytes = 0;
+    for (byte[] block = blocks.at(0); block.length > 0; block = blocks.at(bytes)) {
+      store.put(keyOf(key, digests.size()), block);
+      digests.add(digestOf(block));
+      bytes += block.length;
+    }
+    return new StoredFile(key, bytes, digests);
+  }
+
   /// @param stillWanted is run before each block, and may throw
   static StoredFile write(
       ObjectStore store, Claim claim, MemorySegment content, Runnable stillWanted)
       throws IOException {
-    String key = claim.newKey();
-    var digests = new ArrayList<String>();
-    for (long offset = 0; offset < content.byteSize(); offset += BLOCK_BYTES) {
-      stillWanted.run();
-      byte[] block =
-          content
+    return write(
+        store,
+        claim,
+        offset -> {
+          stillWanted.run();
+          return content
               .asSlice(offset, Math.min(BLOCK_BYTES, content.byteSize() - offset))
               .toArray(JAVA_BYTE);
-      store.put(keyOf(key, digests.size()), block);
-      digests.add(digestOf(block));
-    }
-    return new StoredFile(key, content.byteSize(), digests);
+        });
   }
 
   static StoredFile write(ObjectStore store, Claim claim, byte[] content) throws IOException {
@@ -76,13 +94,31 @@ record StoredFile(String key, long bytes, List<String> digests) {
 
   byte[] read(ObjectStore store) throws IOException {
     var content = new ByteArrayOutputStream();
-    copyTo(store, content);
+    for (int block = 0; block < digests.size(); block++) {
+      content.writeBytes(readBlock(store, block));
+    }
     return content.toByteArray();
   }
 
-  void copyTo(ObjectStore store, OutputStream out) throws IOException {
-    for (int block = 0; block < digests.size(); block++) {
-      out.write(readBlock(store, block));
-    }
+  /// Holds one block at a time.
+  InputStream open(ObjectStore store) {
+    return new SequenceInputStream(
+        new Enumeration<InputStream>() {
+          private int block;
+
+          @Override
+          public boolean hasMoreElements() {
+            return block < digests.size();
+          }
+
+          @Override
+          public InputStream nextElement() {
+            try {
+              return new ByteArrayInputStream(readBlock(store, block++));
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          }
+        });
   }
 }

@@ -129,6 +129,19 @@ class ClusterBackupsIT {
       save(cluster, 0, "private", PRIVATE);
       save(cluster, 0, "stays", MANY.select(0, 1, 2));
       depot(cluster, "ingest", mistake).exits(0);
+      Path map = directory.resolve("town.roads");
+      CommandRun.depot(
+              "roads",
+              "import",
+              "--out",
+              map,
+              "--vertices",
+              Files.writeString(directory.resolve("vertices"), "id,lat,lon\na,5,5\nb,5,5.01\n"),
+              "--arcs",
+              Files.writeString(directory.resolve("arcs"), "from,to,seconds\na,b,60\nb,a,60\n"))
+          .exits(0);
+      depot(cluster, "roads", "add", map, "--name=town").exits(0);
+      String maps = depot(cluster, "roads", "list").exits(0).out();
       await().atMost(TestCluster.TIMEOUT).until(() -> !list(cluster).backups().isEmpty());
       depot(cluster, "plan", "-k=6", "--seconds=0", "--out", directory.resolve("on-drops"))
           .exits(0);
@@ -166,6 +179,7 @@ class ClusterBackupsIT {
       Files.move(aside, lost);
       assertThat(depot(cluster, "backups", "restore").exits(0).out())
           .contains("3 drops and 0 plans");
+      assertThat(depot(cluster, "roads", "list").out()).isEqualTo(maps).contains("town");
       assertThat(plan(cluster, "restored").coverage().drops()).isEqualTo(3);
       assertThat(cluster.send("node-00", "GET", "/v1/plans/1", "").statusCode()).isEqualTo(410);
       assertThat(depot(cluster, "ingest", mistake).exits(1).err()).contains("retracted");
