@@ -101,6 +101,7 @@ record StoredFile(String key, long bytes, List<String> digests) {
   }
 
   /// Holds one block at a time.
+  @SuppressWarnings("JdkObsolete") // SequenceInputStream takes nothing else.
   InputStream open(ObjectStore store) {
     return new SequenceInputStream(
         new Enumeration<InputStream>() {
