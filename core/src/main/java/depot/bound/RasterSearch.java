@@ -25,7 +25,7 @@ final class RasterSearch {
   private static final double ONE_ROUND_LOSS_FACTOR = 1.5;
 
   /// The first round that prices rows multiplies the weight by about this.
-  private static final double FIRST_PRICING_GAIN = 1.06;
+  private static final double FIRST_PRICING_GAIN = 1.08;
 
   /// One round advances its phase by at least this much.
   private static final double MIN_GENERATION_STRIDE = 1.0 / 400;

@@ -123,8 +123,10 @@ record HullMethod(
         return false;
       }
       schedule.endOvertime();
-      audit =
-          limited && annealer.countMoved() > maxMoved ? null : startAudit(cover.get(), schedule);
+      // A later stage with fewer moves could not replace sites with a slightly shorter radius.
+      boolean rejected =
+          limited ? annealer.countMoved() > maxMoved : warm && following > 0 && annealer.hasMovedTooMany();
+      audit = rejected ? null : startAudit(cover.get(), schedule);
     }
     Scheduler wait = schedule.withGrace();
     while (audit != null && cover.isPresent() && absorb(audit, annealer, wait)) {

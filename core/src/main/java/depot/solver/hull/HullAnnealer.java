@@ -238,6 +238,11 @@ public final class HullAnnealer {
     return (int) sites.stream().filter(moves.at(radius, 0)::hasMoved).count();
   }
 
+  /// Polishing may go far beyond the budget, if cooling has not freed enough sites.
+  public boolean hasMovedTooMany() {
+    return countMoved() > moveBudget / WANTED_BUDGET_SHARE;
+  }
+
   private Objective objective(PenaltyWeights weights, double band) {
     double price = movePriceShare * cooling.price() * radius / band;
     return new Objective(region, rim, weights, moves.at(radius, price), radius, band);
@@ -377,6 +382,9 @@ public final class HullAnnealer {
       }
       double goal = Math.min(VIOLATION_RADII * radius, POLISH_TARGET * bestRadius);
       radius += round == 0 ? 0 : POLISH_RADIUS_GAIN * (goal - radius);
+      if (moves.applies() && countMoved() >= moveBudget) {
+        movePriceShare = MAX_MOVE_PRICE;
+      }
       List<Site> worst = worstServed(byFarthest);
       double share = Math.min(1, (double) loop.threads() / patches.size()) / rounds;
       forEach(
