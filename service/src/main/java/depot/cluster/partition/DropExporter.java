@@ -13,11 +13,13 @@ import depot.cluster.rpc.Timeouts;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.index.SkippedDrops;
+import depot.plan.Coverage;
 import depot.runtime.Threads;
 import depot.runtime.Timing;
 import depot.search.Deadline;
 import depot.store.BackupReceipt;
 import depot.store.Digest;
+import depot.store.LoadQuery;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -55,6 +57,11 @@ public final class DropExporter {
           MessageCodec.packed(ReadStatus.class));
   private static final RpcMethod<DigestRequest, DigestReply> READ_DIGEST =
       RpcMethod.of("partition.digest", DigestRequest.class, DigestReply.class);
+  private static final RpcMethod<byte[], PartitionReply> READ_UNCONFIRMED =
+      new RpcMethod<>(
+          "partition.read-unconfirmed",
+          LeaderForwarder.SUBMIT.request(),
+          LeaderForwarder.SUBMIT.reply());
   private static final RpcMethod<SkipRequest, SkipReply> SKIP =
       RpcMethod.of("partition.skip", SkipRequest.class, SkipReply.class);
 
@@ -111,6 +118,7 @@ public final class DropExporter {
     peers.serve(
         READ_ERASURES, (it, _) -> served(host.erasures(it.partition(), it.version(), it.after())));
     peers.serve(READ_DIGEST, (request, _) -> serveDigest(request));
+    peers.serve(READ_UNCONFIRMED, (command, _) -> serveUnconfirmed(command));
     peers.serve(SKIP, (request, _) -> serveSkip(request));
   }
 
@@ -163,6 +171,27 @@ public final class DropExporter {
         .stream()
         .flatMap(reply -> reply.digest().stream())
         .findFirst();
+  }
+
+  /// The latest version that any replica has applied, if most of them answer. Unlike a pin, it may
+  /// lack acknowledged batches.
+  public Optional<Coverage> unconfirmedCut(int partition) {
+    return unconfirmedLoads(partition, PartitionHost.NO_LOAD)
+        .map(it ->
+            Coverage.of(new Coverage.Entry(partition, it.version(), it.drops(), it.digest())));
+  }
+
+  /// The same, with a page of that replica's loads.
+  public Optional<PartitionReply> unconfirmedLoads(int partition, LoadQuery query) {
+    List<String> replicas = replicasOf(partition);
+    byte[] command = new PartitionCommand.ListLoads(partition, query).encode();
+    List<PartitionReply> replies =
+        ask(replicas, READ_UNCONFIRMED, command, _ -> false).stream()
+            .filter(it -> it.kind() == PartitionReply.Kind.DONE)
+            .toList();
+    return replies.stream()
+        .max(Comparator.comparingLong(PartitionReply::version))
+        .filter(_ -> 2 * replies.size() > replicas.size());
   }
 
   /// A page of the encoded [BackupReceipt]s of the batches up to a version; empty if no replica can
@@ -260,6 +289,15 @@ public final class DropExporter {
     return receipts
         .map(page -> HeaderAndPayload.of(ReadStatus.FOUND, BackupReceipt.encode(page)))
         .orElseGet(() -> noPage(ReadStatus.UNAVAILABLE));
+  }
+
+  private PartitionReply serveUnconfirmed(byte[] command) {
+    Optional<PartitionReply> reply =
+        PartitionCommand.decode(command)
+                instanceof PartitionCommand.ListLoads(int partition, LoadQuery query)
+            ? host.find(partition).flatMap(here -> here.readUnconfirmed(query))
+            : Optional.empty();
+    return reply.orElse(PartitionReply.of(PartitionReply.Kind.UNKNOWN, ""));
   }
 
   private SkipReply serveSkip(SkipRequest request) {

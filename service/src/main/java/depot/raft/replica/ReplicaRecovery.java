@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /// Takes a stopped replica from whatever is on its disk to the point where Ratis may run it. Each
 /// [attempt][#attempt] asks the peers anew, so the target can also fall.
@@ -93,15 +94,16 @@ final class ReplicaRecovery {
         : List.of();
   }
 
-  /// @param inviter the leader that is waiting to add this replica, if any
+  /// @param inviters gives the leader that is waiting to add this replica, if any
   /// @throws IOException if this replica's own disk fails
-  Outcome attempt(Optional<String> inviter) throws IOException, InterruptedException {
+  Outcome attempt(Supplier<Optional<String>> inviters) throws IOException, InterruptedException {
+    Optional<String> inviter = inviters.get();
     Optional<FenceRecord> record = startRecord.refresh();
     record.ifPresent(promise::noteRebuild);
     if (promise.rebuild().isPresent()) {
       RebuildEntries.append(promise.rebuild().get(), stored);
     }
-    Round round = askPeers(record, inviter);
+    Round round = askPeers(record, it -> suffices(it, inviter) || !inviters.get().equals(inviter));
     RestartGate gate = round.gate();
     Map<String, PeerState> answers = gate.answers();
     if (!answers.isEmpty()) {
@@ -114,7 +116,7 @@ final class ReplicaRecovery {
     }
     if (gate.isNewGroup()) {
       if (gate.skipsLostMember() && startRecord.require()) {
-        return attempt(inviter);
+        return attempt(inviters);
       }
       if (gate.skipsLostMember() && startRecord.isMissing()) {
         return waiting("the catalog, to learn which terms a lost member may have used");
@@ -136,11 +138,16 @@ final class ReplicaRecovery {
               ? ids + " to found the group, or one that holds it"
               : "a copy from one of " + ids);
     }
-    if (!forgotNothing && (promise.exists() || gate.mayHaveFence()) && startRecord.require()) {
-      return attempt(inviter);
+    if (!forgotNothing
+        && (promise.exists() || gate.mayHaveFence() || gate.hasSwitched())
+        && startRecord.require()) {
+      return attempt(inviters);
     }
     if (startRecord.isMissing()) {
-      return waiting("the catalog, to learn whether a member is fenced");
+      return waiting(
+          gate.hasSwitched()
+              ? "the catalog, to learn whether the group has gone on without this node"
+              : "the catalog, to learn whether a member is fenced");
     }
     Optional<Outcome> differing =
         gate.members().includes(self) || inviter.isPresent() ? compareLogs(gate) : Optional.empty();
@@ -238,8 +245,9 @@ final class ReplicaRecovery {
     return withSource.map(it -> waiting("a majority to show which log is right: " + it.describe()));
   }
 
-  /// One round of questions. It ends early if more answers could not change what happens next.
-  private Round askPeers(Optional<FenceRecord> record, Optional<String> inviter)
+  /// One round of questions. It ends early if more answers could not change what happens next, or
+  /// an invitation has come.
+  private Round askPeers(Optional<FenceRecord> record, Predicate<Round> enough)
       throws InterruptedException {
     PeerState own = handle.publish(stored);
     var known = new ArrayList<>(knownMembers);
@@ -272,7 +280,7 @@ final class ReplicaRecovery {
             stored.replicaDir().group(),
             known,
             answers -> roundOf.apply(answers).awaitedUnlisted(),
-            answers -> suffices(roundOf.apply(answers), inviter)));
+            answers -> enough.test(roundOf.apply(answers))));
   }
 
   private boolean suffices(Round round, Optional<String> inviter) {
@@ -293,18 +301,25 @@ final class ReplicaRecovery {
                 || gate.awaitedAfterLeaving().isEmpty())
             && (stored.checkpoint().isPresent() || gate.awaitedIfEmpty().isEmpty());
     boolean needsRecordFirst =
-        gate.record().isEmpty() && gate.answers().values().stream().anyMatch(PeerState::promised);
+        gate.record().isEmpty()
+            && (gate.answers().values().stream().anyMatch(PeerState::promised)
+                || (gate.hasSwitched() && startRecord.hasRegistry() && remembered.isEmpty()));
     return (passes && stored.damage().isEmpty())
         || needsRecordFirst
         || isInvitedToRebuild(gate, inviter);
   }
 
-  /// Whether a running holder has invited this outsider, and no majority answers.
+  /// Whether a running survivor has invited this outsider, and no majority answers.
   private boolean isInvitedToRebuild(RestartGate gate, Optional<String> inviter) {
     return !ids(gate.voters()).contains(self)
-        && !gate.awaited().isEmpty()
         && inviter
-            .filter(id -> gate.record().filter(record -> record.isHolder(id)).isPresent())
+            .filter(id ->
+                gate.record()
+                    .filter(record ->
+                        record.adopted()
+                            ? !gate.groupRuns()
+                            : record.isHolder(id) && !gate.awaited().isEmpty())
+                    .isPresent())
             .map(gate.answers()::get)
             .filter(PeerState::running)
             .isPresent();
