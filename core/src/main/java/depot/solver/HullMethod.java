@@ -125,7 +125,9 @@ record HullMethod(
       schedule.endOvertime();
       // A later stage with fewer moves could not replace sites with a slightly shorter radius.
       boolean rejected =
-          limited ? annealer.countMoved() > maxMoved : warm && following > 0 && annealer.hasMovedTooMany();
+          limited
+              ? annealer.countMoved() > maxMoved
+              : warm && following > 0 && annealer.hasMovedTooMany();
       audit = rejected ? null : startAudit(cover.get(), schedule);
     }
     Scheduler wait = schedule.withGrace();

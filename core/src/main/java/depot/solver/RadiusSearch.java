@@ -105,21 +105,25 @@ public final class RadiusSearch {
       if (fresh && unaudited != null) {
         incumbent.reportUnauditedTo(unaudited);
       }
-      if (!warm && !schedule.adoptIfSlow(auditor.latestSeconds(), incumbent.takesUnaudited())) {
+      boolean mayAnneal = !(warm && problem.origin().isEmpty()) && mayUseHulls(problem, start);
+      double radius = mayAnneal ? expectedRadius(problem, start) : start.radius();
+      double minFullShare =
+          incumbent.takesUnaudited() ? minFullShare(problem, scheduler) : MIN_FULL_SHARE;
+      Optional<HullSummary> remembered =
+          fresh && mayAnneal
+              ? workingSet.hulls().remembered(radius, minFullShare)
+              : Optional.empty();
+      boolean auditsOptional = remembered.isPresent() && incumbent.takesUnaudited();
+      if (!warm && !schedule.adoptIfSlow(auditor.latestSeconds(), auditsOptional)) {
         // Only to time an audit. If audits fail, the next one will report it.
         var _ = incumbent.startAudit(start.sites(), incumbent.radius());
       }
       SiteMethod nets = new NetMethod(problem, start, warm, workingSet, incumbent, schedule);
-      if ((warm && problem.origin().isEmpty()) || !mayUseHulls(problem, start)) {
+      if (!mayAnneal) {
         nets.improve(scheduler);
         incumbent.awaitAuditOfLargeGain();
         return Optional.of(nets.name());
       }
-      double radius = expectedRadius(problem, start);
-      double minFullShare =
-          incumbent.takesUnaudited() ? minFullShare(problem, scheduler) : MIN_FULL_SHARE;
-      Optional<HullSummary> remembered =
-          fresh ? workingSet.hulls().remembered(radius, minFullShare) : Optional.empty();
       AsyncCall<Optional<SiteMethod>> hulls =
           scheduler.start(() ->
               fetchHulls(problem, radius, minFullShare, remembered, workingSet.hulls(), scheduler)

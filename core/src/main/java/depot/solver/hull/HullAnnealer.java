@@ -53,7 +53,7 @@ public final class HullAnnealer {
 
   /// Cooling leaves a share of k for the worst places that remain: this over its number of rounds,
   /// and at least the second figure.
-  private static final double SPARE_SHARE_ROUNDS = 0.12;
+  private static final double SPARE_SHARE_ROUNDS = 0.2;
 
   private static final double MIN_SPARE_SHARE = 0.003;
 
@@ -62,6 +62,12 @@ public final class HullAnnealer {
   private static final double START_SHARE = 0.99;
 
   private static final double START_SHORTFALL_ROUNDS = 0.25;
+
+  /// Ragged drops need a longer radius than the start is laid for: by this share if no cell is
+  /// full, and by none from the second share on. A few rounds could not find that out.
+  private static final double SPARSE_RISE = 0.1;
+
+  private static final double DENSE_FULL_SHARE = 0.5;
 
   /// With fewer rounds, the radius is no shorter than that of greedy sites.
   private static final int MIN_COOLING_ROUNDS = 6;
@@ -186,7 +192,8 @@ public final class HullAnnealer {
     LatticeStart.Start start =
         LatticeStart.of(region, fixed, count, region.surface().toLength(guess), loop);
     start.sites().forEach(site -> sites.add(new Site(site, false)));
-    radius = start.radius();
+    radius =
+        start.radius() * (1 + SPARSE_RISE * Math.max(0, 1 - region.fullShare() / DENSE_FULL_SHARE));
   }
 
   /// Starts from an earlier plan's sites, gives new places sites of their own, and moves few

@@ -44,6 +44,7 @@ public final class HullRegion {
   }
 
   private final Surface surface;
+  private final double fullShare;
   private final int halfColumns;
   private final long[] tileKeys;
 
@@ -58,6 +59,7 @@ public final class HullRegion {
 
   public HullRegion(Space space, HullSummary summary) {
     CellHulls hulls = summary.hulls();
+    fullShare = hulls.fullShare();
     surface = Surface.of(space, summary.exponent());
     halfColumns = (int) Math.min(CellHulls.MAX_INDEX, surface.columns() / 2);
     int tileCount = 0;
@@ -226,6 +228,11 @@ public final class HullRegion {
             : (int) (Math.floorMod((long) column + halfColumns, 2L * halfColumns) - halfColumns);
     int[] tile = tiles[slotOf(wrapped, row)];
     return tile == null ? -1 : tile[(row & TILE_MASK) << TILE_BITS | (wrapped & TILE_MASK)] - 1;
+  }
+
+  /// See [CellHulls#fullShare].
+  double fullShare() {
+    return fullShare;
   }
 
   Surface surface() {

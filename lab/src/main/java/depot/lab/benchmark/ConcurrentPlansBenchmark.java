@@ -42,6 +42,11 @@ public final class ConcurrentPlansBenchmark implements Callable<Integer> {
   @Option(names = "--planners")
   private int planners = 50;
 
+  @Option(
+      names = "--rest",
+      description = "Seconds after the ingest, in which the planners rehearse.")
+  private int restSeconds;
+
   @Override
   public Integer call() throws Exception {
     try (var bench = new BenchmarkCluster(options, options.seed)) {
@@ -49,6 +54,7 @@ public final class ConcurrentPlansBenchmark implements Callable<Integer> {
       bench.ingest();
       try (LiveTraffic traffic = bench.startTraffic();
           var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+        Thread.sleep(Duration.ofSeconds(restSeconds));
         bench.plan(1);
         List<Timed> alone = nightly(bench, 0);
         Future<List<Timed>> nightly = threads.submit(() -> nightly(bench, HEAD_START_SECONDS));
