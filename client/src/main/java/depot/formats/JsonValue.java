@@ -10,6 +10,7 @@ import java.time.format.DateTimeParseException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -94,14 +95,14 @@ public record JsonValue(
     return parse(() -> JSON.readTree(json));
   }
 
-  /// The same, but the numbers in fields of one name keep all their digits.
-  static JsonValue parseKeepingDigits(byte[] json, String field) {
+  /// The same, but the numbers in fields of some names keep all their digits.
+  static JsonValue parseKeepingDigits(byte[] json, Set<String> fields) {
     return parse(() -> {
       try (JsonParser parser =
           new JsonParserDelegate(JSON.createParser(json)) {
             @Override
             public NumberTypeFP getNumberTypeFP() {
-              return field.equals(currentName())
+              return currentName() != null && fields.contains(currentName())
                   ? NumberTypeFP.BIG_DECIMAL
                   : super.getNumberTypeFP();
             }

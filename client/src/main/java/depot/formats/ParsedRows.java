@@ -2,12 +2,14 @@ package depot.formats;
 
 import depot.geometry.Drops;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /// The drops, rejected rows and warnings from consecutive rows of a file.
 public final class ParsedRows {
@@ -18,9 +20,10 @@ public final class ParsedRows {
   private final List<Integer> partitions = new ArrayList<>();
 
   private final List<RejectedRow> rejects = new ArrayList<>();
-  private final List<RowText> texts = new ArrayList<>();
+  private List<RowText> texts = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
 
+  private final BitSet withoutDrops = new BitSet();
   private int goodRows;
   private String plane = "";
   private boolean interpreted;
@@ -37,6 +40,7 @@ public final class ParsedRows {
     goodRows++;
     long count = header.count(slots);
     if (count == 0) {
+      withoutDrops.set(goodRows - 1);
       return;
     }
     drops.add(slots, 0, count, header.weight(slots), header.day(slots));
@@ -50,9 +54,19 @@ public final class ParsedRows {
     texts.add(row);
   }
 
-  /// One for each good row, or none.
+  /// In place of [#addText]: a list that the reader fills itself.
+  void keepTextsIn(List<RowText> rows) {
+    texts = rows;
+  }
+
+  /// One for each row of the [#drops], or none.
   public List<RowText> texts() {
-    return texts;
+    return withoutDrops.isEmpty()
+        ? texts
+        : IntStream.range(0, texts.size())
+            .filter(row -> !withoutDrops.get(row))
+            .mapToObj(texts::get)
+            .toList();
   }
 
   public void reject(long line, String reason, String row) {

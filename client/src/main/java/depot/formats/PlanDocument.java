@@ -5,6 +5,7 @@ import static depot.formats.BadInputException.quote;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Weights;
+import depot.plan.Capacity;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Demand;
@@ -165,7 +166,7 @@ record PlanDocument(
           onlyIf(site < plan.fixedSites(), true),
           plan.weight(site),
           statistics
-              .filter(all -> all.drops()[site] > 0)
+              .filter(all -> all.serves(site))
               .map(Plan.SiteStatistics::nearest)
               .map(nearest -> nearest[site]),
           town.map(Gazetteer.NearestTown::name),
@@ -421,7 +422,7 @@ record PlanDocument(
                 .toArray());
   }
 
-  private static long thousandths(String path, Optional<BigDecimal> weight) {
+  static long thousandths(String path, Optional<BigDecimal> weight) {
     try {
       return required(path, weight).scaleByPowerOfTen(3).longValueExact();
     } catch (ArithmeticException _) {
@@ -429,17 +430,24 @@ record PlanDocument(
     }
   }
 
-  private void compareDerivedFields(Plan plan) {
-    requireEqual("k", k, plan.k(), "the question's ");
-    requireEqual("drops", drops, plan.coverage().drops(), "the partitions' total of ");
+  void compareWeight(Plan plan) {
     Plan.SiteStatistics served = plan.statistics();
     if (weight.isPresent() || plan.weight().isPresent()) {
       long total = served == null ? 0 : Arrays.stream(served.weightsInThousandths()).sum();
       requireEqual(
           "weight",
           Weights.decimal(thousandths("weight", weight)),
-          Weights.decimal(total),
+          plan.weight().orElse(Weights.decimal(total)),
           "the sites' total of ");
+    }
+  }
+
+  private void compareDerivedFields(Plan plan) {
+    requireEqual("k", k, plan.k(), "the question's ");
+    requireEqual("drops", drops, plan.coverage().drops(), "the partitions' total of ");
+    // Under a capacity, it depends on details that are read later.
+    if (plan.question().rules().find(Capacity.class).isEmpty()) {
+      compareWeight(plan);
     }
     if (complete != plan.complete()) {
       String expected = "%s when %s partitions are missing".formatted(!complete, missing.size());

@@ -8,6 +8,7 @@ public final class PlaceCursor {
   private final SegmentReader reader;
   private final int axes;
   private final ArrayDeque<SegmentNode> unread = new ArrayDeque<>();
+  private final double[] box;
   private SegmentLeaf leaf;
   private int place;
 
@@ -16,6 +17,7 @@ public final class PlaceCursor {
     this.axes = axes;
     this.leaf = new SegmentLeaf(axes);
     reader.root().ifPresent(unread::push);
+    this.box = unread.isEmpty() ? new double[2 * axes] : unread.getFirst().box();
   }
 
   /// Moves on, and says whether there is a place to read.
@@ -51,6 +53,19 @@ public final class PlaceCursor {
       }
     }
     return false;
+  }
+
+  /// Around all its places.
+  double[] box() {
+    return box;
+  }
+
+  int indexInLeaf() {
+    return place;
+  }
+
+  int leafSize() {
+    return leaf.size();
   }
 
   /// Holds the current place at [#offset], until the next move.

@@ -9,6 +9,7 @@ import depot.cut.VacatedSites;
 import depot.geometry.Points;
 import depot.plan.Coverage;
 import depot.plan.PartialCover;
+import depot.plan.Plan;
 import depot.search.Problem;
 import depot.search.Solution;
 import depot.search.cells.Allowance;
@@ -17,6 +18,7 @@ import depot.search.cells.CellRefiner;
 import depot.search.schedule.ParallelLoop;
 import depot.solver.partial.PartialCoverSearch;
 import java.util.BitSet;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -110,7 +112,23 @@ record CoverCells(StrategyContext context, Cut cut, CellBalls cells, Allowance a
             .orElse(Points.of(sites.space()));
   }
 
-  static Points without(Points sites, BitSet gone) {
+  /// The sites from which a question starts: those of a lost planner, an earlier plan or its own.
+  static Points givenSites(StrategyContext context, Cut cut) {
+    SearchDraft inherited = context.handover().inherited().orElse(null);
+    if (inherited != null) {
+      return surviving(inherited.sites(), inherited.cut(), cut);
+    }
+    Plan earlier = context.earlier();
+    if (earlier == null) {
+      return Objects.requireNonNullElse(context.question().from(), Points.of(context.space()));
+    }
+    BitSet gone =
+        cut.descendsFrom(earlier.coverage()) ? new BitSet() : VacatedSites.of(earlier, cut);
+    gone.set(0, earlier.fixedSites());
+    return without(earlier.sites(), gone);
+  }
+
+  private static Points without(Points sites, BitSet gone) {
     return sites.select(IntStream.range(0, sites.size()).filter(site -> !gone.get(site)).toArray());
   }
 

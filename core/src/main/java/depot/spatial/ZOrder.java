@@ -65,14 +65,7 @@ public final class ZOrder {
   }
 
   private void sort(int from, int to) {
-    int level = NestedGrid.NEVER;
-    for (int slot = from + 1; slot < to; slot++) {
-      level =
-          Math.min(
-              level,
-              NestedGrid.splitLevel(
-                  coordinates, pointAt(from) * axes, coordinates, pointAt(slot) * axes, axes));
-    }
+    int level = to - from < 2 ? NestedGrid.NEVER : splitLevelOfBox(from, to);
     if (level == NestedGrid.NEVER) {
       return;
     }
@@ -90,6 +83,22 @@ public final class ZOrder {
     }
   }
 
+  private int splitLevelOfBox(int from, int to) {
+    var box = new double[2 * axes];
+    for (int axis = 0; axis < axes; axis++) {
+      double low = Double.POSITIVE_INFINITY;
+      double high = Double.NEGATIVE_INFINITY;
+      for (int slot = from; slot < to; slot++) {
+        double value = coordinates[pointAt(slot) * axes + axis];
+        low = value < low ? value : low;
+        high = value > high ? value : high;
+      }
+      box[axis] = low;
+      box[axes + axis] = high;
+    }
+    return NestedGrid.splitLevel(box, 0, box, axes, axes);
+  }
+
   private long key(int point, int sharedHalvings) {
     int digits = (Long.SIZE - 1 - indexBits) / axes;
     int lastExponent = NestedGrid.SIGN_EXPONENT + 1 - sharedHalvings - digits;
@@ -98,13 +107,17 @@ public final class ZOrder {
       double value = coordinates[point * axes + axis];
       long ascending =
           sharedHalvings == 0 ? (value < 0 ? 0 : 1) : ascendingDigits(value, lastExponent);
-      key = key << 1 | Long.expand(ascending & ((1L << digits) - 1), LANES[axes - 2]);
+      key = key << 1 | Long.expand(ascending & ((1L << digits) - 1), laneOfLastAxis(axes));
     }
     return key;
   }
 
+  static long laneOfLastAxis(int axes) {
+    return LANES[axes - 2];
+  }
+
   /// The low bits of ⌊|value| / 2^exponent⌋, inverted below zero, where sizes run backwards.
-  private static long ascendingDigits(double value, int exponent) {
+  static long ascendingDigits(double value, int exponent) {
     long mantissa = (Double.doubleToRawLongBits(value) & ((1L << 52) - 1)) | 1L << 52;
     int shift = Math.getExponent(value) - 52 - exponent;
     long digits =

@@ -4,19 +4,25 @@ import depot.cli.common.FileOptions;
 import depot.cli.common.PlanSummaryText;
 import depot.formats.RuleJson;
 import depot.geometry.Points;
+import depot.plan.Capacity;
 import depot.plan.DateWindow;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
 import depot.plan.ServiceRules;
+import depot.plan.SiteColumns;
 import depot.plan.Siting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -40,16 +46,20 @@ final class ExpectedQuestion {
   private Scope ownScope = Scope.EVERYTHING;
   private @Nullable Siting ownSiting;
   private @Nullable Points ownFixed;
+  private SiteColumns.Given ownColumns = SiteColumns.Given.NONE;
 
   /// Call it first.
   void readFiles(FileOptions reading) {
     ownScope = service.scope().scope(reading.polygons());
-    ownSiting =
-        sites == null
-            ? null
-            : QuestionFiles.siting(sites, QuestionFiles.candidates(sites, reading));
-    ownFixed =
-        fixed == null ? null : QuestionFiles.sites(fixed, Question.MAX_SITES, reading).points();
+    Optional<QuestionFiles.SiteTable> candidates =
+        Optional.ofNullable(sites).flatMap(it -> QuestionFiles.candidates(it, reading));
+    Optional<QuestionFiles.SiteTable> depots =
+        Optional.ofNullable(fixed).map(it -> QuestionFiles.sites(it, Question.MAX_SITES, reading));
+    ownSiting = sites == null ? null : QuestionFiles.siting(sites, candidates);
+    ownFixed = depots.map(QuestionFiles.SiteTable::points).orElse(null);
+    ownColumns =
+        new SiteColumns.Given(
+            PlanCommand.columnsOf(depots), PlanCommand.columnsOf(candidates), SiteColumns.NONE);
   }
 
   /// Takes a plan's road map from the cluster, unless its file was given.
@@ -74,6 +84,10 @@ final class ExpectedQuestion {
     if (ownFixed != null) {
       compare("fixed depots", "--fixed", asked.fixedIn(ownFixed.space()), ownFixed, faults);
     }
+    asked
+        .rules()
+        .find(Capacity.class)
+        .ifPresent(stated -> compareCapacities(stated, asked, faults));
     Scope own = ownScope;
     if (!own.window().equals(DateWindow.ALL_TIME) && !mayHaveBecome(own.window(), plan)) {
       faults.add("the plan's window is %s, not %s".formatted(asked.scope().window(), own.window()));
@@ -88,6 +102,39 @@ final class ExpectedQuestion {
       faults.add("the plan was not asked with exactly the rules " + RuleJson.text(rules));
     }
     return faults;
+  }
+
+  private void compareCapacities(Capacity stated, Question asked, List<String> faults) {
+    Capacity own = Capacity.parse(stated.text()).withColumns(ownColumns);
+    if (ownFixed != null) {
+      compare(
+          "capacities",
+          "--fixed",
+          withCapacities(asked.fixedIn(ownFixed.space()), stated.fixed()),
+          withCapacities(ownFixed, own.fixed()),
+          faults);
+    }
+    if (ownSiting instanceof Siting.Among among && asked.siting() instanceof Siting.Among theirs) {
+      compare(
+          "capacities",
+          "--sites",
+          withCapacities(theirs.candidates(), stated.candidates()),
+          withCapacities(among.candidates(), own.candidates()),
+          faults);
+    }
+  }
+
+  /// Each place, with the own capacities of all the depots there.
+  private static List<Map.Entry<Points, List<Long>>> withCapacities(
+      Points places, List<Long> capacities) {
+    var byPlace = new HashMap<Points, List<Long>>();
+    for (int site = 0; site < places.size(); site++) {
+      byPlace
+          .computeIfAbsent(places.select(site), _ -> new ArrayList<>())
+          .add(site < capacities.size() ? capacities.get(site) : 0);
+    }
+    byPlace.values().forEach(Collections::sort);
+    return List.copyOf(byPlace.entrySet());
   }
 
   /// The plan with any road map that was given. Call it once there are no differences.

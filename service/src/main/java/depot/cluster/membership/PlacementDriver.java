@@ -10,6 +10,7 @@ import depot.cluster.catalog.MapChange.PlaceGroups.Step;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRecord;
 import depot.cluster.catalog.NodeRole;
+import depot.cluster.catalog.PartitionWeights;
 import depot.cluster.catalog.PlacementPolicy;
 import depot.cluster.catalog.ZoneSpread;
 import depot.cluster.rpc.RpcEndpoint;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -47,6 +49,8 @@ final class PlacementDriver {
   private final StuckNewcomers stuckNewcomers;
   private final FlappingNodes flappingNodes;
   private final ZoneOutages zoneOutages;
+  private final Function<CatalogMap, PartitionWeights> sizes;
+  private PartitionWeights weights = PartitionWeights.UNKNOWN;
   private long settledEpoch;
   private final Duration repairDelay;
 
@@ -65,6 +69,7 @@ final class PlacementDriver {
       LocalReplicas replicas,
       NodeReporter reports,
       StuckNewcomers stuckNewcomers,
+      Function<CatalogMap, PartitionWeights> sizes,
       Duration repairDelay,
       Duration zoneRepairDelay,
       LongSupplier nanoClock) {
@@ -77,6 +82,7 @@ final class PlacementDriver {
     this.flappingNodes = new FlappingNodes(repairDelay, nanoClock);
     this.zoneOutages = new ZoneOutages(reports::silent, repairDelay, zoneRepairDelay, nanoClock);
     this.nanoClock = nanoClock;
+    this.sizes = sizes;
     this.repairDelay = repairDelay;
     this.nextSubstitutionNanos = nanoClock.getAsLong();
   }
@@ -92,6 +98,11 @@ final class PlacementDriver {
       silentSinceNanos.clear();
       zoneOutages.forget();
       return;
+    }
+    PartitionWeights measured = sizes.apply(map);
+    if (!measured.equals(weights)) {
+      weights = measured;
+      settledEpoch = 0;
     }
     Set<String> stuck = stuckNewcomers.nodes();
     if (substituteInCatalog(map, leading.get(), stuck) || placeAddedPartitions(map, stuck)) {
@@ -114,10 +125,11 @@ final class PlacementDriver {
         return;
       }
     }
-    List<Step> steps = PlacementPolicy.next(map, Set.of(), stuck, flappingNodes.current(), awaited);
+    List<Step> steps =
+        PlacementPolicy.next(map, Set.of(), stuck, flappingNodes.current(), awaited, weights);
     if (zoneOutages.discover(map, steps)) {
       awaited = zoneOutages.awaitedNodes(map);
-      steps = PlacementPolicy.next(map, Set.of(), stuck, flappingNodes.current(), awaited);
+      steps = PlacementPolicy.next(map, Set.of(), stuck, flappingNodes.current(), awaited, weights);
     }
     if (steps.isEmpty()) {
       settledEpoch = map.epoch();
@@ -160,7 +172,7 @@ final class PlacementDriver {
     }
     var avoided = new HashSet<>(stuck);
     reports.silent(map.membersWith(NodeRole.DATA)).forEach(node -> avoided.add(node.id()));
-    List<Step> steps = PlacementPolicy.ofAdded(map, avoided);
+    List<Step> steps = PlacementPolicy.ofAdded(map, avoided, weights);
     if (!steps.isEmpty()) {
       commit(map, steps);
     }
@@ -214,7 +226,7 @@ final class PlacementDriver {
     Set<String> silent = findSilent(map, neighbours);
     return silent.isEmpty()
         ? steps
-        : PlacementPolicy.next(map, silent, stuck, flappingNodes.current(), awaited);
+        : PlacementPolicy.next(map, silent, stuck, flappingNodes.current(), awaited, weights);
   }
 
   /// Asks these nodes, and marks away those that have been silent for the repair delay.

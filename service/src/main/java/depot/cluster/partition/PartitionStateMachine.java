@@ -14,7 +14,6 @@ import depot.store.PartitionStore;
 import depot.store.RefusedException;
 import depot.store.RemovalResult;
 import depot.store.SaveResult;
-import depot.store.SnapshotHandle;
 import depot.store.StoreSettings;
 import depot.store.UnknownFormatException;
 import depot.store.VersionDigest;
@@ -295,7 +294,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       case PartitionCommand.Pin _ -> current -> Optional.of(pin(current));
       case PartitionCommand.Retain(int _, long version) ->
           current -> {
-            current.read(version).ifPresent(SnapshotHandle::close);
+            current.pin(version);
             return Optional.of(PartitionReply.of(List.of()));
           };
       case PartitionCommand.Skip(int _, long version) ->
