@@ -52,8 +52,8 @@ public final class HullAnnealer {
   private static final double EXCESS_ENDS = 0.8;
 
   /// Cooling leaves a share of k for the worst places that remain: this over its number of rounds,
-  /// and at least the second figure.
-  private static final double SPARE_SHARE_ROUNDS = 0.2;
+  /// up to twice that on ragged drops, and at least the second figure.
+  private static final double SPARE_SHARE_ROUNDS = 0.12;
 
   private static final double MIN_SPARE_SHARE = 0.003;
 
@@ -63,11 +63,9 @@ public final class HullAnnealer {
 
   private static final double START_SHORTFALL_ROUNDS = 0.25;
 
-  /// Ragged drops need a longer radius than the start is laid for: by this share if no cell is
-  /// full, and by none from the second share on. A few rounds could not find that out.
-  private static final double SPARSE_RISE = 0.1;
-
-  private static final double DENSE_FULL_SHARE = 0.5;
+  /// Ragged drops need a radius up to this much longer than the start is laid for. A few rounds
+  /// could not find that out.
+  private static final double RAGGED_RISE = 0.1;
 
   /// With fewer rounds, the radius is no shorter than that of greedy sites.
   private static final int MIN_COOLING_ROUNDS = 6;
@@ -192,8 +190,7 @@ public final class HullAnnealer {
     LatticeStart.Start start =
         LatticeStart.of(region, fixed, count, region.surface().toLength(guess), loop);
     start.sites().forEach(site -> sites.add(new Site(site, false)));
-    radius =
-        start.radius() * (1 + SPARSE_RISE * Math.max(0, 1 - region.fullShare() / DENSE_FULL_SHARE));
+    radius = start.radius() * (1 + RAGGED_RISE * region.raggedness());
   }
 
   /// Starts from an earlier plan's sites, gives new places sites of their own, and moves few
@@ -294,7 +291,9 @@ public final class HullAnnealer {
     double radiusGain = RADIUS_GAIN * Math.min(1, 2 * NOMINAL_ROUNDS / rounds);
     // Freeing a site costs a warm start too much to leave any for polishing.
     double spareShare =
-        moves.applies() ? 0 : Math.max(MIN_SPARE_SHARE, SPARE_SHARE_ROUNDS / rounds);
+        moves.applies()
+            ? 0
+            : Math.max(MIN_SPARE_SHARE, (1 + region.raggedness()) * SPARE_SHARE_ROUNDS / rounds);
     wantedCount = k * (1 - spareShare);
     var weights = new PenaltyWeights(sites.size(), radius);
     for (int round = 0;

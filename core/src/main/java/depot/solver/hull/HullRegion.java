@@ -44,7 +44,7 @@ public final class HullRegion {
   }
 
   private final Surface surface;
-  private final double fullShare;
+  private final double raggedness;
   private final int halfColumns;
   private final long[] tileKeys;
 
@@ -59,7 +59,7 @@ public final class HullRegion {
 
   public HullRegion(Space space, HullSummary summary) {
     CellHulls hulls = summary.hulls();
-    fullShare = hulls.fullShare();
+    raggedness = Math.max(0, 1 - 2 * hulls.fullShare());
     surface = Surface.of(space, summary.exponent());
     halfColumns = (int) Math.min(CellHulls.MAX_INDEX, surface.columns() / 2);
     int tileCount = 0;
@@ -230,9 +230,9 @@ public final class HullRegion {
     return tile == null ? -1 : tile[(row & TILE_MASK) << TILE_BITS | (wrapped & TILE_MASK)] - 1;
   }
 
-  /// See [CellHulls#fullShare].
-  double fullShare() {
-    return fullShare;
+  /// From 1 if no cell is [full][CellHulls#fullShare], to 0 if half of them are.
+  double raggedness() {
+    return raggedness;
   }
 
   Surface surface() {
