@@ -21,6 +21,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Catching up before voting](decisions/catching-up.md) | Copy from a peer's files, with no leader |
 | [The factors that plans reach on a cluster](decisions/cluster-factors.md) | Every target for the factor, met or missed |
 | [Which disk is foreign](decisions/cluster-identity.md) | Decide before touching the disk; a running cluster prevails, or else the later one with a quorum |
+| [Comparing plans, and assigning rows](decisions/comparing-plans.md) | Both plans meet each drop in one pass; `assign` writes while it reads |
 | [Comparing replicas by their versions](decisions/comparing-versions.md) | A partition's replicas are compared by the digests of their versions, however long ago they parted |
 | [Constraint generation: from the net's radius to the true one](decisions/constraint-generation.md) | Audit and repair periodically, and keep the target radius until time runs short |
 | [Counting real copies](decisions/counting-copies.md) | `healthy`, `ready` and removal ask the disks, of plans too |
@@ -113,6 +114,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Vector loops](decisions/vector-loops.md) | Twins of the inner loops in the Vector API, with the same bits, no flag and no warning |
 | [How the verifier checks a certificate](decisions/verifying-certificates.md) | Branch and bound over regions of centres |
 | [Verifying solid discs](decisions/verifying-discs.md) | A Taylor bound on the discs' weight, and a tree of regions for their holes |
+| [Verifying in shares](decisions/verifying-in-shares.md) | Each share passes on the regions that it fills, and the drops along their border |
 | [Old versions must not hold compaction back](decisions/versions-under-compaction.md) | Merges mostly ignore pins, and one file serves many versions |
 | [Warm plans on a cluster](decisions/warm-plans.md) | Cached nets are used without a refresh, moving sites is penalised, and dense drops are annealed with a price on moves |
 | [Weights and counts of drops](decisions/weights.md) |  |

@@ -110,7 +110,11 @@ record ClusterDrops(PartitionClient client, int threads, Terminal terminal) {
     try {
       while (true) {
         for (Range partition : inTurn) {
-          Thread.sleep(Collections.min(List.of(PAUSE_PER_SHARE.multipliedBy(share.count()), MAX_ROUND.dividedBy(inTurn.size()))));
+          Thread.sleep(
+              Collections.min(
+                  List.of(
+                      PAUSE_PER_SHARE.multipliedBy(share.count()),
+                      MAX_ROUND.dividedBy(inTurn.size()))));
           try {
             client.renew(partition.partition, partition.version);
           } catch (IOException _) {
