@@ -17,7 +17,7 @@ final class MovePenalty implements Consumer<Solution> {
   static final double MOVE_THRESHOLD_RADII = 0.1;
 
   /// The share of the radius that moving every site must gain.
-  private static final double PENALTY_FOR_MOVING_ALL = 0.02;
+  static final double PENALTY_FOR_MOVING_ALL = 0.02;
 
   /// This many moves are free, so that a plan of a few sites still reaches its optimum.
   private static final int FREE_MOVES = 5;

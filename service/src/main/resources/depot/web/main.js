@@ -121,7 +121,7 @@ async function listArchive(path = '/v1/plans?limit=10', newer = []) {
   fillTable('archive', ['Plan', 'New depots', 'Radius', 'Factor', ''], plans.map((plan) => [
     link(`${plan.id} ${plan.name ?? ''}${plan.complete ? '' : ' PARTIAL'}${plan.allPartitions ? '' : ' (some partitions)'}${plan.leftOut ? ' (some drops)' : ''}`,
       async () => step(await fetchPlan(plan.id), [])),
-    plan.kind === 'score' ? 'score' : count(plan.k), length(space, plan.radius), factorText(plan.factor),
+    plan.kind === 'score' ? 'score' : count(plan.k), length(plan.byRoad ? 'time' : space, plan.radius), factorText(plan.factor),
     !shown ? '' : plan.id === shown.id ? 'shown' : link('compare', async () => compareWith(await fetchPlan(plan.id))),
   ]));
   Object.assign($('older'), {hidden: !page.next, onclick: attempt(() => listArchive(page.next, plans))});

@@ -1,4 +1,5 @@
 // The bundled towns, and the depot that is nearest to one.
+// oxlint-disable no-unused-vars -- the page joins its scripts into one module, and others call these.
 
 const TOWNS_AT_ONCE = 5;
 

@@ -6,8 +6,10 @@ import com.atlassian.oai.validator.OpenApiInteractionValidator;
 import com.atlassian.oai.validator.model.Request;
 import com.atlassian.oai.validator.model.SimpleResponse;
 import depot.cluster.TestCluster;
+import depot.formats.RoadMapBlocks;
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Set;
@@ -56,6 +58,7 @@ class ApiIT {
     callRequests();
     callOtherQuestions();
     callLoads();
+    callRoads();
     callRemovals();
     callOperations();
     assertThat(uncalled).isEmpty();
@@ -226,6 +229,22 @@ class ApiIT {
     }
   }
 
+  private void callRoads() throws IOException {
+    String start = "DEPOTMAP";
+    String block = RoadMapBlocks.idOf(start.getBytes(StandardCharsets.UTF_8));
+    String[] binary = {"Content-Type", "application/octet-stream"};
+    call(400, "PUT", "/v1/road-blocks/" + block, "other", binary);
+    call(200, "PUT", "/v1/road-blocks/" + block, start, binary);
+    assertThat(get(200, "/v1/road-blocks/" + block).body()).isEqualTo(start);
+    call(400, "PUT", "/v1/roads/us", "{\"blocks\": []}");
+    assertThat(call(422, "PUT", "/v1/roads/us", "{\"blocks\": [\"%s\"]}".formatted(block)).body())
+        .contains("cut short");
+    get(404, "/v1/roads/us");
+    get(200, "/v1/roads");
+    call(204, "DELETE", "/v1/roads/us", "");
+    call(422, "POST", "/v1/plans", "{\"k\": 1, \"roads\": \"us\"}");
+  }
+
   private void callOperations() throws IOException {
     for (String path :
         Set.of(
@@ -251,6 +270,9 @@ class ApiIT {
     call(400, "POST", "/v1/admin/losses/accept", "{\"partitions\": [0]}");
     call(400, "POST", "/v1/admin/losses/accept?acceptRisk=true", "{\"partitions\": [99999]}");
     call(200, "POST", "/v1/admin/losses/accept?acceptRisk=true", "{\"partitions\": [0]}");
+    call(404, "GET", "/v1/admin/backups", "");
+    call(404, "PUT", "/v1/admin/backup-jobs/1", "{\"kind\": \"purge\"}");
+    call(400, "PUT", "/v1/admin/backup-jobs/1", "{\"kind\": \"removals\"}");
     call(400, "POST", "/v1/admin/restore/begin", "[");
     call(200, "POST", "/v1/admin/restore/begin", "{\"partitions\": []}");
     call(400, "POST", "/v1/admin/restore/abandon", "");

@@ -10,6 +10,7 @@ import depot.plan.Question;
 import depot.plan.Scope;
 import depot.plan.ServiceRules;
 import depot.plan.Siting;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -49,6 +50,13 @@ final class ExpectedQuestion {
             : QuestionFiles.siting(sites, QuestionFiles.candidates(sites, reading));
     ownFixed =
         fixed == null ? null : QuestionFiles.sites(fixed, Question.MAX_SITES, reading).points();
+  }
+
+  /// Takes a plan's road map from the cluster, unless its file was given.
+  void fetchRoads(Plan plan, @Nullable PlanSource source) throws IOException {
+    if (source instanceof ClusterPlanSource cluster) {
+      service.roads().fetchFor(plan, cluster.connection());
+    }
   }
 
   /// How a plan's question differs from the options that were given. Order and repeats are ignored.

@@ -83,6 +83,7 @@ record HostedPartition(
     if (entry instanceof PartitionCommand.Save
         || entry instanceof PartitionCommand.Restore
         || entry instanceof PartitionCommand.Skip
+        || entry instanceof PartitionCommand.StageImage
         || (entry instanceof PartitionCommand.Expire expiry && !expiry.dryRun())) {
       return write(encoded, 0, MAX_RUNS, timeout);
     }
@@ -170,6 +171,25 @@ record HostedPartition(
     return left;
   }
 
+  /// This replica's own version, which may be behind, and then its loads.
+  Optional<PartitionReply> readUnconfirmed(LoadQuery query) {
+    return machine
+        .store()
+        .flatMap(store -> {
+          PartitionStore.Statistics now = store.statistics();
+          return digestAt(now.version())
+              .map(digest ->
+                  new PartitionReply(
+                      Kind.DONE,
+                      now.version(),
+                      now.drops(),
+                      digest,
+                      "",
+                      false,
+                      store.loads(query)));
+        });
+  }
+
   Optional<QuorumPins.LocalPin> pinLocally() {
     return replica
         .readLocally(machine::pinLocally)
@@ -231,7 +251,7 @@ record HostedPartition(
         });
   }
 
-  private <R> Optional<R> use(long version, PartitionStateMachine.StoreAction<R> action) {
+  <R> Optional<R> use(long version, PartitionStateMachine.StoreAction<R> action) {
     if (!replica.status().phase().running()) {
       return Optional.empty();
     }

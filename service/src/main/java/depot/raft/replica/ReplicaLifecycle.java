@@ -2,7 +2,6 @@ package depot.raft.replica;
 
 import depot.raft.FailureStreak;
 import depot.raft.FenceCommand;
-import depot.raft.FenceRecord;
 import depot.raft.FenceRegistry;
 import depot.raft.ProcessStart;
 import depot.raft.RaftMember;
@@ -101,6 +100,10 @@ public final class ReplicaLifecycle implements Replica {
 
   /// A rebuild has been asked for since the last run. It may yet take effect, whatever the answer.
   private boolean rebuildRequested;
+
+  /// As of its last run. The disk may lose the marker, and a start that has forgotten no entry asks
+  /// nobody.
+  private boolean wasSwitched;
 
   ReplicaLifecycle(
       SharedRatisServer ratisServer,
@@ -255,7 +258,7 @@ public final class ReplicaLifecycle implements Replica {
               handle,
               promise,
               startRecord)
-          .attempt(inviter())) {
+          .attempt(this::inviter)) {
         case ReplicaRecovery.Ready(RecoveryTarget target, boolean peerRuns, boolean switched) -> {
           boolean missedPeer = attempt < MAX_ATTEMPTS_TO_COPY && target.entry().precedes(toCopy);
           if (handle.reportedDamage().isEmpty() && !missedPeer && starts.isOwn(start)) {
@@ -296,7 +299,9 @@ public final class ReplicaLifecycle implements Replica {
   private StartRecord newStartRecord(ProcessStart start) {
     var startRecord =
         new StartRecord(fences, new FenceCommand.StartAs(ratisServer.self.id(), start));
-    if (rebuildRequested || (rememberedUnder(start).isEmpty() && promise.exists())) {
+    if (rebuildRequested
+        || (rememberedUnder(start).isEmpty()
+            && (promise.exists() || new RepairMarkers(replicaDir).switched()))) {
       startRecord.require();
     }
     return startRecord;
@@ -349,30 +354,28 @@ public final class ReplicaLifecycle implements Replica {
 
   /// The replica has stopped, so its log holds all that the group has committed or ever can.
   private void requestRebuildIfPrepared(StoredReplica stored) {
-    Optional<FenceKeeper.RebuildRequest> prepared =
+    Optional<SurvivorWatch.RebuildRequest> prepared =
         fenceKeeper
             .flatMap(FenceKeeper::rebuildRequest)
             .filter(_ -> starts.isOwn(admittedAs))
             .filter(it -> stored.damage().isEmpty() && stored.log().last().equals(it.last()));
     fenceKeeper = Optional.empty();
     prepared.ifPresent(request -> {
-      long term = Math.max(remembered.orElseThrow().term(), stored.peerState().term()) + 1;
-      LogPosition last = request.last();
-      var rebuild = new FenceRecord.Rebuild(last.term(), last.index(), term, request.members());
+      long term = Math.max(remembered.orElseThrow().term(), stored.peerState().term());
       LOG.warn(
           "{}: rebuilding from entry {} on {}",
           replicaDir.group(),
-          last.index(),
+          request.last().index(),
           request.members());
       rebuildRequested = true;
-      var _ = fences.orElseThrow().submit(new FenceCommand.SetRebuild(request.epoch(), rebuild));
+      var _ = fences.orElseThrow().submit(request.toCommand(ratisServer.self.id(), term));
     });
   }
 
   private RatisStateMachineAdapter restore(StoredReplica stored, long targetTerm, boolean switched)
       throws IOException {
     stored.prepareForRatis(targetTerm, ratisServer.self.id());
-    if (switched) {
+    if (switched || wasSwitched) {
       new RepairMarkers(replicaDir).markSwitched();
     }
     remembered = Optional.of(new RecoveryTarget(targetTerm, stored.log().last()));
@@ -393,6 +396,9 @@ public final class ReplicaLifecycle implements Replica {
     var adapter =
         new RatisStateMachineAdapter(
             replicaDir, machine, checkpoint, this::ignores, wakeups::release);
+    if (fences.isPresent()) {
+      adapter.threeDisks().relyOn(command -> fenceKeeper.flatMap(it -> it.askWitness(command)));
+    }
     stored.addCommittedTo(adapter.digests());
     adapter.startVersions(stored.heldVersion(machine));
     return adapter;
@@ -422,6 +428,7 @@ public final class ReplicaLifecycle implements Replica {
       while (running.alive() && adapter.failure().isEmpty() && !mustRestart(running)) {
         watchdog.check();
         switchIfDue(running);
+        running.reviewSilentMembers();
         peerCheck.startIfDue();
         founding.startIfDue();
         fenceKeeper.ifPresent(FenceKeeper::startChecks);
@@ -438,6 +445,7 @@ public final class ReplicaLifecycle implements Replica {
       handle.stopAnswering();
       peerCheck.end();
       stopped = Optional.of(running);
+      wasSwitched = adapter.threeDisks().isOn();
       try {
         lastRun = Optional.of(running.stop());
       } finally {
@@ -453,10 +461,13 @@ public final class ReplicaLifecycle implements Replica {
     }
   }
 
+  /// Not during a change of members, which another leader might end under the earlier rules.
   private void switchIfDue(RunningReplica running) throws IOException {
     ThreeDiskSwitch threeDisks = running.adapter().threeDisks();
     if (!threeDisks.isOn()
+        && founding.passed()
         && running.requests().leading()
+        && running.members().previous().isEmpty()
         && ratisServer.switchIsDue.test(replicaDir.group())) {
       threeDisks.turnOn();
       announceCommits();
