@@ -36,4 +36,19 @@ The profile had the arc tangent at 21%, the vantage-point tree at 17% and the se
 
 These were not timed one by one.
 
+## At full size
+
+A ten-second plan on 667 million drops of courier-dense, with 16,034 discs. `depot verify --url` named one node, and shared 32 cores with 16 nodes that had just restarted.
+
+| | Seconds | The client's processor seconds |
+|---|---|---|
+| Before, once | 144 | 1,379 |
+| After | 132, 131, 113, 119 | 964 to 1,038 |
+| Each of four shares, in turn; 2.9 MB together | 26 to 30 | 241 to 323 |
+| Their join | 6.5 | 48 |
+
+**That misses the target of 15 s by far.** The nodes took about twice the client's processor time. Not yet tried: asking each page of a node that holds it, since one node passes on
+only 16 at a time; not decoding a page there to find its last place; and sending leaves without packing them anew.
+From the seed, on three cores, a drop takes 0.5 µs. That path was not timed at full size.
+
 **A wrong guess.** That the join could split its tree along the shares' closed regions. Deferring a subtree to a later pass would forget them, so they are a tree of their own.

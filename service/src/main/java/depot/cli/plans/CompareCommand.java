@@ -17,6 +17,7 @@ import depot.files.DropFiles;
 import depot.formats.DistanceLiteral;
 import depot.formats.OutputFile;
 import depot.formats.PlanFiles;
+import depot.formats.TimeLiteral;
 import depot.geometry.Drops;
 import depot.plan.Plan;
 import depot.plan.Scope;
@@ -109,7 +110,7 @@ public final class CompareCommand implements Callable<Integer> {
           "%s is of space %s, but %s is of space %s"
               .formatted(firstDirectory, first.space(), secondDirectory, second.space()));
     }
-    Plan measuredAs = roads.attachTo(Measure.of(second) == Measure.SECONDS ? second : first);
+    Plan measuredAs = withRoads(Measure.of(second) == Measure.SECONDS ? second : first);
     List<Band> bands = bands(measuredAs, first, second);
     var before = new Survey(first, measuredAs, bands);
     var after = new Survey(second, measuredAs, bands);
@@ -152,6 +153,15 @@ public final class CompareCommand implements Callable<Integer> {
     }
   }
 
+  private Plan withRoads(Plan plan) throws IOException {
+    if (cluster != null) {
+      try (ClusterConnection connection = cluster.connect()) {
+        roads.fetchFor(plan, connection);
+      }
+    }
+    return roads.attachTo(plan);
+  }
+
   private void deliver(PlanComparison comparison, Terminal terminal) throws IOException {
     comparison.lines().forEach(terminal::result);
     Scope scope = comparison.second().plan().question().scope();
@@ -189,7 +199,7 @@ public final class CompareCommand implements Callable<Integer> {
             new Band(
                 text,
                 measure == Measure.SECONDS
-                    ? roads.seconds("a band", text)
+                    ? TimeLiteral.seconds("a band", text)
                     : DistanceLiteral.parse("a band", text).in(measuredAs.space())))
         .sorted(Comparator.comparingDouble(Band::distance))
         .toList();
