@@ -3,6 +3,8 @@
 
 const HEALTH_GAP_MS = 30_000;
 const HEALTH_TIMEOUT_MS = 8_000;
+/** A node gives the same density for ten seconds, so the one that comes with a plan may be older than that plan. */
+const DENSITY_AGAIN_MS = 11_000;
 const USUAL_SCHEDULE_NAME = 'nightly';
 const WHOLE_WORLD = [[-50, -150], [65, 150]];
 
@@ -18,6 +20,7 @@ let space = carried.plan?.space;
 let shown;
 let compared;
 let densityLayer;
+let densityTimer;
 /** What a click on the map does: 'look', 'edit' or 'draw'. */
 let tool = 'look';
 
@@ -96,6 +99,10 @@ function showMarks() {
 async function step(plan, pins, other) {
   remember({plan: plan.id, site: undefined, pins: new Set(pins)}, true);
   show(plan, other);
+  if (plan.kind !== 'score') {
+    clearTimeout(densityTimer);
+    densityTimer = setTimeout(() => shade(true).catch(() => {}), DENSITY_AGAIN_MS);
+  }
   await Promise.all([listArchive(), shade(plan.kind !== 'score')]);
 }
 
