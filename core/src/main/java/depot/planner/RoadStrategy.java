@@ -20,6 +20,7 @@ import depot.search.schedule.Scheduler;
 import depot.spatial.Rounding;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,12 +33,18 @@ final class RoadStrategy implements PlanStrategy {
   /// What is known of one cut.
   ///
   /// @param sites the vertices of the new sites
+  /// @param radius in seconds, for the drops that were searched
   private record Draft(
       SnappedDrops drops,
       SnappedSites places,
       int[] sites,
+      double radius,
       Certificate certificate,
-      int leastSites) {}
+      int leastSites) {
+    Draft with(SnappedDrops later, int[] others) {
+      return new Draft(later, places, others, radius, certificate, leastSites);
+    }
+  }
 
   private final StrategyContext context;
   private final Question question;
@@ -77,18 +84,13 @@ final class RoadStrategy implements PlanStrategy {
     SnappedDrops raised =
         last == null ? null : last.drops.raisedTo(cut, expectedSites, untimed()).orElse(null);
     if (last != null && raised != null) {
-      draft =
-          withArrivals(
-              new Draft(raised, places, last.sites, last.certificate, last.leastSites),
-              expectedSites);
+      draft = withArrivals(last.with(raised, last.sites), expectedSites);
       return draft;
     }
     SnappedDrops drops = SnappedDrops.of(cut, rule, expectedSites, untimed());
     context.timer().charge("summarise");
-    draft =
-        question.kind() == Question.Kind.SCORE
-            ? new Draft(drops, places, new int[0], Certificate.none(Space.GEO), 0)
-            : solve(drops, places, last == null ? places.near(earlierSites()) : last.sites);
+    Draft start = last == null ? first(drops, places) : last.with(drops, last.sites);
+    draft = question.kind() == Question.Kind.SCORE ? start : solve(start);
     return draft;
   }
 
@@ -113,7 +115,7 @@ final class RoadStrategy implements PlanStrategy {
           RoadSearch.run(
               late,
               goalWithinReach(late, arrived),
-              new int[0],
+              RoadSolution.NONE,
               context.scheduler(0),
               untimed(),
               _ -> {});
@@ -121,24 +123,56 @@ final class RoadStrategy implements PlanStrategy {
       int[] sites =
           IntStream.concat(Arrays.stream(last.sites), Arrays.stream(more.sites())).toArray();
       if (sites.length <= Question.MAX_SITES) {
-        return new Draft(last.drops, last.places, sites, last.certificate, last.leastSites);
+        return last.with(last.drops, sites);
       }
     } else if (radius < UNREACHABLE
         && Rounding.factorUp(radius / 1000.0, last.certificate.lowerBound())
             <= question.guaranteedFactor()) {
       return last;
     }
-    Draft found = solve(last.drops.merged(expectedSites, untimed()), last.places, last.sites);
-    return last.certificate.lowerBound() > found.certificate.lowerBound()
-            || last.leastSites > found.leastSites
-        ? new Draft(found.drops, found.places, found.sites, last.certificate, last.leastSites)
-        : found;
+    return solve(last.with(last.drops.merged(expectedSites, untimed()), last.sites));
   }
 
-  private Points earlierSites() {
-    Points from = question.from();
+  private Draft first(SnappedDrops drops, SnappedSites places) {
     Plan earlier = context.earlier();
-    return from != null ? from : earlier != null ? earlier.newSites() : Points.of(Space.GEO);
+    if (earlier != null) {
+      return new Draft(
+          drops,
+          places,
+          places.near(earlier.newSites()),
+          earlier.radius(),
+          earlier.certificate(),
+          0);
+    }
+    Points from = Objects.requireNonNullElse(question.from(), Points.of(Space.GEO));
+    return new Draft(drops, places, places.near(from), 0, Certificate.none(Space.GEO), 0);
+  }
+
+  /// The rows of an earlier certificate, as clients. It still holds if each row's stop has a drop
+  /// with a leg at least as long; otherwise the rest are only a start.
+  private RoadSolution.Packing packingOf(Draft earlier) {
+    StopDemand demand = earlier.drops.searched().demand();
+    SnappedPlaces rows = rule.requireMap().stopIndex().snapWithLegs(earlier.certificate.rows());
+    int[] clients =
+        Arrays.stream(rows.stops())
+            .map(stop -> Arrays.binarySearch(demand.stops(), stop))
+            .toArray();
+    int[] kept =
+        IntStream.range(0, rows.size())
+            .filter(row ->
+                clients[row] >= 0 && demand.legMillis()[clients[row]] >= rows.legMillis()[row])
+            .toArray();
+    long[] weights = earlier.certificate.weights();
+    boolean hasK = question.kind() == Question.Kind.PLAN;
+    return new RoadSolution.Packing(
+        Arrays.stream(kept).map(row -> clients[row]).toArray(),
+        Arrays.stream(kept).mapToLong(row -> weights[row]).toArray(),
+        hasK ? millis(earlier.certificate.lowerBound()) : radiusMillis() + 1,
+        kept.length < rows.size() ? 0 : hasK ? question.k() + 1 : earlier.leastSites);
+  }
+
+  private static int millis(double seconds) {
+    return (int) Math.round(1000 * seconds);
   }
 
   private RoadProblem problem(
@@ -155,7 +189,12 @@ final class RoadStrategy implements PlanStrategy {
   }
 
   /// Searches for whatever time is left.
-  private Draft solve(SnappedDrops drops, SnappedSites places, int[] start) {
+  ///
+  /// @param earlier its sites and its certificate may be of other drops
+  private Draft solve(Draft earlier) {
+    SnappedDrops drops = earlier.drops;
+    SnappedSites places = earlier.places;
+    var start = new RoadSolution(earlier.sites, millis(earlier.radius), packingOf(earlier));
     RoadProblem problem = problem(drops.searched(), places, places.fixed());
     RoadGoal goal = goalWithinReach(problem, drops.searched());
     StopDemand demand = drops.searched().demand();
@@ -172,7 +211,13 @@ final class RoadStrategy implements PlanStrategy {
             demand.farthest().select(packing.clients()),
             packing.weights(),
             hasK ? packing.bound() / 1000.0 : 0);
-    return new Draft(drops, places, solution.sites(), certificate, hasK ? 0 : packing.sites());
+    return new Draft(
+        drops,
+        places,
+        solution.sites(),
+        solution.radius() / 1000.0,
+        certificate,
+        hasK ? 0 : packing.sites());
   }
 
   private RoadGoal goalWithinReach(RoadProblem problem, SnappedDrops.Part drops) {

@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 final class BestSolution {
   private final RoadGoal goal;
   private final Consumer<RoadSolution> listener;
-  private volatile RoadSolution best = new RoadSolution(new int[0], UNREACHABLE, Packing.NONE);
+  private volatile RoadSolution best = RoadSolution.NONE;
   private volatile boolean guaranteed;
   private volatile boolean goodEnough;
 

@@ -19,6 +19,9 @@ public final class RoadSearch {
   private static final double STAGE_GROWTH = 3;
   private static final double PACKING_SHARE = 0.55;
 
+  /// Of the time, for fitting earlier sites to the clients that are new.
+  private static final double WARM_CLOSING_SHARE = 0.25;
+
   /// One-way streets can put the best packing far below the best plan, so the guarantee may never
   /// be proved. A late stage counts only if it lowers the factor by less than [#MIN_LATE_GAIN].
   private static final int MAX_LATE_STAGES = 12;
@@ -56,13 +59,14 @@ public final class RoadSearch {
 
   /// The goal must be within reach of the [remotest client][RoadProblem#remotestClient].
   ///
-  /// @param start distinct allowed vertices to start from, if any
+  /// @param start an earlier solution, or [RoadSolution#NONE]. Its sites are distinct allowed
+  ///   vertices, its radius is only a guess, and its packing must hold for these clients
   /// @param overtime ends when the search is no longer wanted, even if the guarantee is not kept
   /// @param listener gets each better solution
   public static RoadSolution run(
       RoadProblem problem,
       RoadGoal goal,
-      int[] start,
+      RoadSolution start,
       Scheduler time,
       Scheduler overtime,
       Consumer<RoadSolution> listener) {
@@ -76,7 +80,9 @@ public final class RoadSearch {
     return best.get();
   }
 
-  private void run(int[] start) {
+  private void run(RoadSolution earlier) {
+    int[] start = earlier.sites();
+    best.offer(earlier.packing());
     // Any rehearsal then ends before the first sweep.
     var _ = context.loops();
     int remotest = context.problem().remotestClient();
@@ -102,7 +108,7 @@ public final class RoadSearch {
     }
     context.loop().abortIfOver();
     if (best.get().radius() < UNREACHABLE) {
-      improve(unserved, start);
+      improve(unserved, earlier);
     }
   }
 
@@ -140,13 +146,14 @@ public final class RoadSearch {
                         loop),
                     time,
                     overtime)
-                .run(new int[0]));
+                .run(RoadSolution.NONE));
     int[] sites = fewest.get().sites();
     return fewest.keepsGuarantee() && sites.length <= k ? context.audit(sites, -1) : greedy;
   }
 
   /// Ends by being aborted, unless it is long overdue.
-  private void improve(RoadAudit unserved, int[] start) {
+  private void improve(RoadAudit unserved, RoadSolution earlier) {
+    boolean warm = earlier.packing().clients().length > best.expectedSites();
     var packing =
         new PackingSearch(
             context,
@@ -154,12 +161,24 @@ public final class RoadSearch {
                 .mapToInt(Outlier::client)
                 .sorted()
                 .toArray(),
-            unserved.sample(SEEDS_PER_SITE * best.expectedSites()).stream()
-                .mapToInt(Outlier::client),
-            FIRST_TRIAL_SHARE * best.get().radius());
+            warm
+                ? Arrays.stream(earlier.packing().clients())
+                : unserved.sample(SEEDS_PER_SITE * best.expectedSites()).stream()
+                    .mapToInt(Outlier::client),
+            warm ? earlier.packing().bound() : FIRST_TRIAL_SHARE * best.get().radius());
     packing.estimate();
-    var cover = new RoadCoverSearch(context, packing, start, QUICK_COVER_RADII * packing.radius());
-    cover.closeQuickly();
+    double quick = QUICK_COVER_RADII * packing.radius();
+    // A quick cover would undo sites that are better than any that it finds.
+    boolean keepsSites = warm && earlier.radius() < quick;
+    var cover =
+        new RoadCoverSearch(
+            context, packing, earlier.sites(), keepsSites ? earlier.radius() : quick);
+    if (keepsSites) {
+      var _ = cover.close(time.share(WARM_CLOSING_SHARE));
+    }
+    if (!keepsSites || best.get().radius() > quick) {
+      cover.closeQuickly();
+    }
     for (int late = 0; late < MAX_LATE_STAGES; ) {
       double before = factor();
       double share = STAGE_GROWTH * time.progress() / Math.max(1e-9, 1 - time.progress());

@@ -8,7 +8,10 @@ import depot.roads.MinHeap;
 import depot.search.schedule.ParallelLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 
@@ -23,6 +26,7 @@ final class TripEnds {
   private final IntMap indices = new IntMap();
   private List<TripEnd> all = new ArrayList<>();
   private boolean sorted = true;
+  private final Deque<BallSearch> idleSearches = new ConcurrentLinkedDeque<>();
 
   TripEnds(RoadGraph.Arcs upward, int core, IntFunction<TripEnd> factory) {
     this.upward = upward;
@@ -110,14 +114,16 @@ final class TripEnds {
   /// Extends the balls of some of them to at least this radius.
   void findBalls(List<TripEnd> some, int radius, ParallelLoop loop) {
     int reach = (int) Math.min(UNREACHABLE - 1, BALL_SLACK * radius);
-    ThreadStates.forEach(
-        loop,
+    loop.forEach(
         some.size(),
-        () -> new UpwardSearch(upward),
-        (search, index) -> {
+        index -> {
           TripEnd one = some.get(index);
           if (one.ballMillis < radius) {
-            one.ball = search.throughCore(one.node, one.legMillis, reach);
+            BallSearch search =
+                Objects.requireNonNullElseGet(
+                    idleSearches.pollLast(), () -> new BallSearch(upward, core));
+            one.ball = search.run(one.node, one.legMillis, reach);
+            idleSearches.addLast(search);
             one.ballMillis = reach;
             loop.countWork(80L * one.ball.length);
           }

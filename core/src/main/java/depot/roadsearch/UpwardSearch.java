@@ -27,10 +27,6 @@ final class UpwardSearch {
     return run(node, startMillis, UNREACHABLE - 1, core, NO_BOUNDS);
   }
 
-  int[] throughCore(int node, int startMillis, int maxMillis) {
-    return run(node, startMillis, maxMillis, 0, NO_BOUNDS);
-  }
-
   /// The space without the nodes of the core that it reaches no sooner than these times.
   int[] soonerThan(int node, int startMillis, int maxMillis, int[] coreMillis) {
     return run(node, startMillis, maxMillis, 0, coreMillis);

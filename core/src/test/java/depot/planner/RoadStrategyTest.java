@@ -13,6 +13,7 @@ import depot.plan.Question;
 import depot.plan.RoadMap;
 import depot.query.CoveredResult;
 import depot.query.DropSource;
+import depot.query.LocalDropSource;
 import depot.query.PartitionQuery;
 import depot.query.PartitionSnapshot;
 import depot.query.StopDemandCache;
@@ -27,6 +28,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.SplittableRandom;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
@@ -66,6 +68,35 @@ class RoadStrategyTest {
     assertThat(KCenter.verify(plan, more)).isEmpty();
     assertThat(plan.dropsLeftOut()).isEqualTo(1);
     assertThat(fetched).containsExactly(100L, 500L);
+  }
+
+  @Test
+  void anEarlierBoundIsKeptAtOnceUnlessOneOfItsRowsIsGone() {
+    Plan earlier = planWhile(all, all, 0);
+
+    Plan again = planFrom(earlier, all);
+
+    assertThat(again.lowerBound()).isEqualTo(earlier.lowerBound());
+    assertThat(KCenter.verify(again, all)).isEmpty();
+    assertThat(KCenter.verify(planFrom(earlier, corner), corner)).isEmpty();
+    Points atStops = map.graph().places(map.stopIndex().snap(all));
+    assertThat(KCenter.verify(planFrom(earlier, atStops), atStops)).isEmpty();
+  }
+
+  private static Plan planFrom(Plan earlier, Points drops) {
+    var source =
+        new LocalDropSource(
+            Space.GEO,
+            List.of(PartitionSnapshot.of(0, 1, List.of(Segment.of(drops)))),
+            ForkJoinPool.commonPool());
+    PlanOutcome outcome =
+        new Planner(source, PlanPublisher.ALONE, InstantSource.system(), 2)
+            .answer(
+                earlier.question().withSeconds(0),
+                Deadline.after(0, new WorkClock()),
+                earlier,
+                _ -> {});
+    return ((PlanOutcome.Issued) outcome).plan();
   }
 
   private Plan planWhile(Points before, Points after, long lastRemoval) {
