@@ -5,6 +5,7 @@ import depot.geometry.Points;
 import depot.plan.Coverage;
 import depot.plan.Scope;
 import depot.query.NetQuery;
+import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +74,8 @@ public final class NetCache {
   record Outermost(int level, Points drops, Coverage coverage) {}
 
   private volatile @Nullable Outermost outermost;
+
+  private volatile @Nullable SoftReference<StopDemandFetcher.Kept> stopDemand;
 
   /// Whether the latest [PartitionSampling] of a net succeeded.
   private volatile boolean partitionsAlike;
@@ -153,6 +156,14 @@ public final class NetCache {
                 && cut.coverage().drops() <= MAX_OUTERMOST_GROWTH * known.coverage().drops()
                 && cut.descendsFrom(known.coverage()))
         .map(Outermost::drops);
+  }
+
+  Optional<StopDemandFetcher.Kept> stopDemand() {
+    return Optional.ofNullable(stopDemand).map(SoftReference::get);
+  }
+
+  void put(StopDemandFetcher.Kept kept) {
+    stopDemand = new SoftReference<>(kept);
   }
 
   void put(Outermost found) {

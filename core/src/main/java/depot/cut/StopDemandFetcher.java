@@ -1,5 +1,6 @@
 package depot.cut;
 
+import depot.audit.AuditRequest;
 import depot.plan.Coverage;
 import depot.plan.RoadMap;
 import depot.query.StopDemandQuery;
@@ -8,6 +9,7 @@ import depot.search.schedule.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 
 /// Fetches the drops of a cut as they snap to a road map.
@@ -17,8 +19,46 @@ public record StopDemandFetcher(Cut cut, RoadMap map) {
 
   private static final int SLICES_AT_ONCE = 4;
 
-  public StopDemand all(long sampleStride) {
-    return fetch(cut, sampleStride, Coverage.NONE, cut.inArea().drops());
+  /// Past this much growth, a node's own snapped layers are quicker than the arrivals.
+  private static final double MAX_GROWTH = 1.05;
+
+  /// What a planner fetched last. It is in no plan's share of the heap, so it is held softly.
+  record Kept(String mapHash, Coverage coverage, StopDemand demand) {}
+
+  /// All of them, sampled at the stride that suits the number on the map.
+  public StopDemand all(NetCache cache) {
+    StopDemand demand =
+        cache
+            .stopDemand()
+            .filter(kept ->
+                kept.mapHash.equals(map.hash())
+                    && cut.coverage().drops() <= MAX_GROWTH * kept.coverage.drops())
+            .flatMap(this::raised)
+            .orElseGet(this::anew);
+    if (cut.drops().acceptsWrites()) {
+      cache.put(new Kept(map.hash(), cut.coverage(), demand));
+    }
+    return demand;
+  }
+
+  private Optional<StopDemand> raised(Kept kept) {
+    long onMap = kept.demand.dropsOnMap();
+    long stride = AuditRequest.sampleStrideFor(onMap);
+    return since(kept.coverage, onMap + kept.demand.dropsOffMap(), stride)
+        .map(late ->
+            late.merge(kept.demand)
+                .thinned(
+                    AuditRequest.sampleStrideFor(onMap + late.dropsOnMap()) / stride,
+                    new SplittableRandom(onMap)));
+  }
+
+  /// It asks again if so many drops are off the map that too few of the others were sampled.
+  private StopDemand anew() {
+    long drops = cut.inArea().drops();
+    long stride = AuditRequest.sampleStrideFor(drops);
+    StopDemand first = fetch(cut, stride, Coverage.NONE, drops);
+    long wanted = AuditRequest.sampleStrideFor(drops - first.dropsOffMap());
+    return wanted == stride ? first : fetch(cut, wanted, Coverage.NONE, drops);
   }
 
   /// Those that an earlier cut lacks. Empty unless it is an ancestor with the same partitions, and

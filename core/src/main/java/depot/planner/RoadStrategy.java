@@ -87,7 +87,8 @@ final class RoadStrategy implements PlanStrategy {
       draft = withArrivals(last.with(raised, last.sites), expectedSites);
       return draft;
     }
-    SnappedDrops drops = SnappedDrops.of(cut, rule, expectedSites, untimed());
+    SnappedDrops drops =
+        SnappedDrops.of(cut, context.planner().cache(), rule, expectedSites, untimed());
     context.timer().charge("summarise");
     Draft start = last == null ? first(drops, places) : last.with(drops, last.sites);
     draft = question.kind() == Question.Kind.SCORE ? start : solve(start);

@@ -4,6 +4,7 @@ import static depot.geometry.RoadGraph.UNREACHABLE;
 
 import depot.audit.AuditRequest;
 import depot.cut.Cut;
+import depot.cut.NetCache;
 import depot.cut.StopDemandFetcher;
 import depot.geometry.Points;
 import depot.plan.ByRoad;
@@ -76,21 +77,17 @@ record SnappedDrops(
     }
   }
 
-  /// It asks again if so many drops are off the map that too few of the others were sampled.
-  ///
   /// @throws UnanswerableException if drops are off the map, unless some remain and the rule allows
-  static SnappedDrops of(Cut cut, ByRoad rule, int expectedSites, Scheduler threads) {
-    var fetcher = new StopDemandFetcher(cut, rule.requireMap());
-    long stride = AuditRequest.sampleStrideFor(cut.inArea().drops());
-    StopDemand first = fetcher.all(stride);
-    long wanted = AuditRequest.sampleStrideFor(cut.inArea().drops() - first.dropsOffMap());
-    Coverage onMap = onMap(cut, rule, first.offMap());
+  static SnappedDrops of(
+      Cut cut, NetCache cache, ByRoad rule, int expectedSites, Scheduler threads) {
+    StopDemand demand = new StopDemandFetcher(cut, rule.requireMap()).all(cache);
+    Coverage onMap = onMap(cut, rule, demand.offMap());
     return new SnappedDrops(
         rule,
         cut.coverage(),
         onMap,
-        wanted,
-        Part.of(wanted == stride ? first : fetcher.all(wanted), rule, expectedSites, threads),
+        AuditRequest.sampleStrideFor(onMap.drops()),
+        Part.of(demand, rule, expectedSites, threads),
         Part.of(StopDemand.ofSize(0, 0), rule, expectedSites, threads));
   }
 

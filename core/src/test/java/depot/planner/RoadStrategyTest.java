@@ -83,6 +83,28 @@ class RoadStrategyTest {
     assertThat(KCenter.verify(planFrom(earlier, atStops), atStops)).isEmpty();
   }
 
+  @Test
+  void theNextPlanFetchesOnlyTheArrivalsToo() {
+    Points more = all.concat(RandomRoads.places(20, 20, random));
+    var first = PartitionSnapshot.of(0, 1, List.of(Segment.of(all)));
+    var held = new AtomicReference<>(first);
+    var cache = new StopDemandCache(1 << 30, _ -> map.stopIndex().paged());
+    var planner =
+        new Planner(
+            new OnePartition(held, first, cache, fetched),
+            PlanPublisher.ALONE,
+            InstantSource.system(),
+            1);
+    Question question = Question.of(5, 0).withThreads(1).withRoads(ByRoad.on(map));
+    var _ = planner.answer(question, Deadline.after(0, new WorkClock()), null, _ -> {});
+    held.set(PartitionSnapshot.of(0, 2, List.of(Segment.of(more))));
+
+    PlanOutcome next = planner.answer(question, Deadline.after(0, new WorkClock()), null, _ -> {});
+
+    assertThat(KCenter.verify(((PlanOutcome.Issued) next).plan(), more)).isEmpty();
+    assertThat(fetched).containsExactly(600L, 20L);
+  }
+
   private static Plan planFrom(Plan earlier, Points drops) {
     var source =
         new LocalDropSource(
@@ -154,6 +176,11 @@ class RoadStrategyTest {
       R demand = cache.answer(query, snapshot(), (_, reader) -> Optional.of(reader.apply(first)));
       fetched.add(((StopDemand) demand).dropsOnMap());
       return new CoveredResult<>(Coverage.of(snapshot().entry()), demand);
+    }
+
+    @Override
+    public boolean acceptsWrites() {
+      return true;
     }
 
     @Override
