@@ -1,10 +1,10 @@
 package depot.solver.hull;
 
 import depot.geometry.Points;
+import depot.search.schedule.AsyncCall;
 import depot.search.schedule.HullSchedule;
 import depot.search.schedule.ParallelLoop;
 import depot.search.schedule.Scheduler;
-import depot.search.schedule.TimedTasks.Task;
 import depot.spatial.KdTree;
 import depot.spatial.Vec;
 import depot.spatial.Vectors;
@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /// Anneals sites against a [HullRegion], in rounds. Each round cuts the map into new patches, and
 /// gives each a [MetropolisWalk].
@@ -60,7 +61,10 @@ public final class HullAnnealer {
   /// short search ends at a longer radius, and the lattice's spacing should be right for that.
   private static final double START_SHARE = 0.99;
 
-  private static final double START_SHORTFALL_ROUNDS = 0.4;
+  private static final double START_SHORTFALL_ROUNDS = 0.25;
+
+  /// With fewer rounds, the radius is no shorter than that of greedy sites.
+  private static final int MIN_COOLING_ROUNDS = 6;
 
   private static final int FIRST_SWEEPS = 10;
   private static final int ROUNDS_BETWEEN_GAP_CHECKS = 8;
@@ -76,11 +80,14 @@ public final class HullAnnealer {
 
   private static final double POLISH_TARGET = 0.998;
 
-  /// A feature beyond this many radii is a *violation*, which sweeps alone are slow to close. While
-  /// there is one, polishing has at least this many rounds, even if its phase is over.
+  /// A feature beyond this many radii is a *violation*, which sweeps alone are slow to close.
   private static final double VIOLATION_RADII = 1.04;
 
-  private static final int MIN_ROUNDS_WITH_VIOLATIONS = 4;
+  /// While a feature is beyond this many radii, polishing has at least so many rounds, even if its
+  /// phase is over.
+  private static final double POLISHED_RADII = 1.02;
+
+  private static final int MIN_ROUNDS_UNLESS_POLISHED = 8;
   private static final int MAX_SWAPS_PER_ROUND = 2;
   private static final int SPARE_SITES_PER_INSERTION = 4;
   private static final int MAX_REMOVAL_PASSES = 8;
@@ -147,6 +154,7 @@ public final class HullAnnealer {
   private int moveBudget;
   private double movePriceShare = FIRST_MOVE_PRICE;
   private RimPoints rim;
+  private @Nullable AsyncCall<Optional<Points>> expected;
 
   /// The new sites and the fixed depots.
   private List<Site> sites = new ArrayList<>();
@@ -246,13 +254,29 @@ public final class HullAnnealer {
     rim = rim.with(region.surface().framesOf(points));
   }
 
+  /// The same for points that are still being fetched. Cooling takes them in between its rounds.
+  public void requireOnArrival(AsyncCall<Optional<Points>> points) {
+    expected = points;
+  }
+
+  private boolean takeArrivals(Scheduler phase) {
+    if (expected == null || !expected.isDone()) {
+      return false;
+    }
+    Optional<Points> arrived = phase.await(expected).orElseThrow();
+    expected = null;
+    arrived.ifPresent(this::require);
+    return arrived.isPresent();
+  }
+
   private int count() {
     return sites.size() - fixedCount;
   }
 
-  /// Lowers the temperature to zero over a phase. The count may then be a little over or under k. A
-  /// fresh start gives patches to its workers. A warm one counts its moves in all patches at once.
-  public void cool(Scheduler phase, int rounds, RemotePatches remote) {
+  /// Lowers the temperature to zero over a phase. The count may then be a little over or under k.
+  ///
+  /// @param limit a span that the fewest useful rounds may use up, if it outlasts the phase
+  public void cool(Scheduler phase, Scheduler limit, int rounds) {
     double rate = Math.min(1, NOMINAL_ROUNDS / rounds);
     // A long cooling would otherwise spend half of its time on finding the radius.
     double radiusGain = RADIUS_GAIN * Math.min(1, 2 * NOMINAL_ROUNDS / rounds);
@@ -261,28 +285,19 @@ public final class HullAnnealer {
         moves.applies() ? 0 : Math.max(MIN_SPARE_SHARE, SPARE_SHARE_ROUNDS / rounds);
     wantedCount = k * (1 - spareShare);
     var weights = new PenaltyWeights(sites.size(), radius);
-    for (int round = 0; !phase.isOver(); round++) {
-      if (round % ROUNDS_BETWEEN_GAP_CHECKS == 0) {
+    for (int round = 0;
+        !phase.isOver() || (round < MIN_COOLING_ROUNDS && !limit.isOver());
+        round++) {
+      if (takeArrivals(phase) || round % ROUNDS_BETWEEN_GAP_CHECKS == 0) {
         fillGaps();
       }
-      double progress = phase.progress();
+      double progress =
+          Math.min(
+              phase.progress(), Math.max(limit.progress(), (double) round / MIN_COOLING_ROUNDS));
       double band = radius * geometric(cooling.firstBand(), LAST_BAND, progress);
       var objective = objective(weights, band);
-      List<Task> workers = moves.applies() || round == 0 ? List.of() : remote.idle();
-      List<Patch> all = split(workers.size());
-      List<Patch> patches =
-          all.subList(0, workers.isEmpty() ? all.size() : Math.min(all.size(), loop.threads()));
-      MetropolisWalk.Conditions conditions = conditions(progress, band, rate, all.size());
-      Scheduler whole = HullSchedule.slice(phase, 1.0 / rounds);
-      var replies = new ArrayList<Runnable>();
-      for (int left = all.size(); left > patches.size(); left--) {
-        // A worker cannot draw on the common count of spare sites, so it gets its share now.
-        int spare =
-            Math.floorDiv(conditions.spareSites().get() + loop.random().nextInt(left), left);
-        conditions.spareSites().addAndGet(-spare);
-        Task worker = workers.get(replies.size());
-        replies.add(remote.start(worker, all.get(left - 1), objective, conditions, spare, whole));
-      }
+      List<Patch> patches = split();
+      MetropolisWalk.Conditions conditions = conditions(progress, band, rate, patches.size());
       double share = Math.min(1, (double) loop.threads() / patches.size()) / rounds;
       int sweeps = round == 0 ? FIRST_SWEEPS : cooling.sweeps();
       loop.forEach(
@@ -296,12 +311,12 @@ public final class HullAnnealer {
             }
             new MetropolisWalk(relaxer, objective, conditions).run(slice);
           });
-      replies.forEach(Runnable::run);
-      gather(all);
+      gather(patches);
       radius *= 1 + radiusGain * Math.clamp(excess(), -MAX_EXCESS, MAX_EXCESS);
       weights.decay(rate * cooling.weightDecay());
       steerMovePrice(rate);
     }
+    var _ = takeArrivals(phase);
   }
 
   private double excess() {
@@ -356,8 +371,8 @@ public final class HullAnnealer {
         best = sites;
         bestRadius = reached;
       }
-      boolean violation = bestRadius > VIOLATION_RADII * radius;
-      if (phase.isOver() && (!violation || round >= MIN_ROUNDS_WITH_VIOLATIONS || limit.isOver())) {
+      boolean polished = bestRadius <= POLISHED_RADII * radius;
+      if (phase.isOver() && (polished || round >= MIN_ROUNDS_UNLESS_POLISHED || limit.isOver())) {
         return restore(best, bestRadius);
       }
       double goal = Math.min(VIOLATION_RADII * radius, POLISH_TARGET * bestRadius);
@@ -495,12 +510,8 @@ public final class HullAnnealer {
   }
 
   private List<Patch> split() {
-    return split(0);
-  }
-
-  private List<Patch> split(int workers) {
     loop.countWork((long) Patch.OPERATIONS_PER_SITE * sites.size());
-    return Patch.split(sites, radius, loop.threads(), workers, loop.random());
+    return Patch.split(sites, radius, loop.threads(), loop.random());
   }
 
   private void forEach(List<Patch> patches, Objective objective, Consumer<Relaxer> task) {

@@ -605,8 +605,14 @@ class AppendEntriesHandlerTest {
     accept(new LogPosition(2, 1), entry(sameLeader ? 2 : 3, 2, five));
 
     Set<String> threeOfFive = Set.of(SELF.id(), "x", "newcomer");
-    assertThat(FormerList.hasMajority(replica.log(), it -> threeOfFive.contains(it.id())))
-        .isEqualTo(sameLeader);
-    assertThat(FormerList.hasMajority(replica.log(), THREE::contains)).isTrue();
+    Voters voters = Voters.of(replica.members(), replica.log()).orElseThrow();
+    assertThat(voters.isSettled("newcomer")).isEqualTo(sameLeader);
+    ThreeDiskSwitch threeDisks = replica.adapter().threeDisks();
+    assertThat(voters.majority(threeOfFive::contains, threeDisks)).isTrue();
+    threeDisks.turnOn();
+    assertThat(voters.majority(threeOfFive::contains, threeDisks)).isEqualTo(sameLeader);
+    assertThat(voters.majority(Set.of(SELF.id(), "x", "y")::contains, threeDisks)).isTrue();
+    threeDisks.relyOn(_ -> Optional.empty());
+    assertThat(voters.majority(threeOfFive::contains, threeDisks)).isTrue();
   }
 }

@@ -103,6 +103,10 @@ public final class PlantedMethods {
     return first;
   }
 
+  public static boolean reached(Object witness, long term, long index) {
+    return true;
+  }
+
   public static Duration anHour(Duration instead) {
     return Duration.ofHours(1);
   }
