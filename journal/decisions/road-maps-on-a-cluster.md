@@ -35,3 +35,19 @@ No sites are held back for them. New places raise the radius, up to the guarante
 - Refusals by road name a drop in other words than those by straight line, so the filter that keeps drops out of logs and of the catalog let them through. `RoadsIT` reads the logs for one.
 - A checkpoint had a file for every table, even an empty one. A member of release 0.1.0 would have stopped at the new table's.
 - The verifier requires the sample's stride to suit the final count of drops, so arrivals may force the planner to thin its sample.
+
+## Speed
+
+The first run of the national map on 32 cores, in one process and under a profiler, gave 1.381 (13 s, cold) and 1.276 when asked for 10 s, and 1.0455 at 60 s. The targets are 1.06 and 1.04.
+We had suspected the serial loops of `GreedySites`, `RoadProblem` and `RegionPass.split`. They took a fraction of a second. Of 82 s, finding the tiles that a ball enters took 15.5, and the balls themselves 8.9.
+
+| Change | Why | Measured |
+|---|---|---|
+| The core's entrances to tiles in one array, and each thread makes its own state | Lists missed the cache at every step, and counters lay side by side | Not by itself |
+| An array for the core's times in a ball | A ball in a city has up to 42,000 nodes | Not by itself |
+| The earlier certificate is kept if each row still has as long a leg, and seeds the packing | The next plan began with no bound | On a strip of 3.1 million vertices, k = 220, 8 s on three busy cores: 1.046 fresh; 1.043 and 1.046 next, with a few longer legs |
+| A first trial radius of 0.42 of farthest-first's, not 0.6; then half the first rows | Early balls are the largest | 1.054 and 1.044; then 1.051 and 1.053. Not taken |
+| Transparent huge pages | Random reads of 8 GB | Making the tiles took 21 s, not 4, on a busy machine. Not taken |
+
+The national map has not run on 32 cores since these changes. With that strip on three nodes that shared three busy cores, fetching the stops of 900,000 drops took 2.8 s of a plan's 10, and 11 s before they were snapped.
+So a planner keeps its last summary. That helps only while its cut is still pinned, which is 15 minutes; a nightly plan fetches everything.
