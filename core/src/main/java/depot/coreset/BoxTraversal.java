@@ -8,22 +8,22 @@ import depot.spatial.CellBoxes;
 import depot.spatial.NestedGrid;
 
 /// Walks the parts of a segment that lie in some boxes, which are ordered as [CellBoxes] are.
-abstract class BoxTraversal {
+public abstract class BoxTraversal {
   final double[] boxes;
-  final SegmentReader reader;
+  protected final SegmentReader reader;
 
-  BoxTraversal(double[] boxes, Segment segment) {
+  protected BoxTraversal(double[] boxes, Segment segment) {
     this.boxes = boxes;
     this.reader = segment.reader();
   }
 
   /// Takes a subtree that lies wholly in a box.
-  abstract void subtree(int box, SegmentNode node);
+  protected abstract void subtree(int box, SegmentNode node);
 
   /// Takes the places `[from, to)` of a leaf, which all lie in a box.
-  abstract void places(int box, SegmentLeaf leaf, int from, int to);
+  protected abstract void places(int box, SegmentLeaf leaf, int from, int to);
 
-  final void run() {
+  protected final void run() {
     reader.root().ifPresent(root -> visit(root, 0, boxes.length / CellBoxes.STRIDE));
   }
 
@@ -32,14 +32,17 @@ abstract class BoxTraversal {
     if (node.drops() == 0) {
       return;
     }
-    int from = firstEndingAtOrAfter(node.box(), 0, inheritedFrom, inheritedTo);
+    int from = CellBoxes.firstEndingAtOrAfter(boxes, node.box(), 0, inheritedFrom, inheritedTo);
     if (from == inheritedTo
         || NestedGrid.compare(boxes, CellBoxes.STRIDE * from, node.box(), CellBoxes.HIGH, 2) > 0) {
       return;
     }
     int to =
         Math.min(
-            inheritedTo, 1 + firstEndingAtOrAfter(node.box(), CellBoxes.HIGH, from, inheritedTo));
+            inheritedTo,
+            1
+                + CellBoxes.firstEndingAtOrAfter(
+                    boxes, node.box(), CellBoxes.HIGH, from, inheritedTo));
     if (CellBoxes.holds(boxes, from, node.box(), 0)
         && CellBoxes.holds(boxes, from, node.box(), CellBoxes.HIGH)) {
       subtree(from, node);
@@ -53,7 +56,7 @@ abstract class BoxTraversal {
 
   private void scan(SegmentLeaf leaf, int box, int to) {
     for (int place = 0; place < leaf.size(); ) {
-      box = firstEndingAtOrAfter(leaf.coordinates(), 2 * place, box, to);
+      box = CellBoxes.firstEndingAtOrAfter(boxes, leaf.coordinates(), 2 * place, box, to);
       if (box == to) {
         return;
       }
@@ -66,18 +69,5 @@ abstract class BoxTraversal {
       }
       place = Math.max(end, place + 1);
     }
-  }
-
-  private int firstEndingAtOrAfter(double[] point, int offset, int from, int to) {
-    while (from < to) {
-      int middle = (from + to) >>> 1;
-      if (NestedGrid.compare(boxes, CellBoxes.STRIDE * middle + CellBoxes.HIGH, point, offset, 2)
-          < 0) {
-        from = middle + 1;
-      } else {
-        to = middle;
-      }
-    }
-    return from;
   }
 }

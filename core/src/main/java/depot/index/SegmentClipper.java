@@ -1,56 +1,60 @@
 package depot.index;
 
-import depot.spatial.Area;
 import depot.spatial.NestedGrid;
+import depot.spatial.Region;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.Optional;
 
-/// A segment's tree with the places outside an area cut away.
+/// A segment's tree with the places outside a region cut away.
 ///
-/// Only the nodes that the area's edge passes through are visited and replaced. A subtree wholly
-/// inside stays as it is, so every walk skips and counts whole boxes as it does without an area.
+/// Only the nodes that the region's edge passes through are visited and replaced. A subtree wholly
+/// inside stays as it is, so every walk skips and counts whole boxes as it does without a region.
 final class SegmentClipper {
   private record Branch(SegmentNode left, SegmentNode right) {}
 
-  /// @param kept which of the whole leaf's places are in the area
+  /// @param kept which of the whole leaf's places are in the region
   private record ClippedLeaf(SegmentNode whole, BitSet kept) {}
 
   private final MemorySegment bytes;
   private final SegmentFormat.Layout layout;
-  private final Area area;
-  private final Runnable yieldPoint;
+
   private final IdentityHashMap<SegmentNode, Branch> branches = new IdentityHashMap<>();
   private final IdentityHashMap<SegmentNode, ClippedLeaf> clippedLeaves = new IdentityHashMap<>();
   private final Optional<SegmentNode> root;
 
-  SegmentClipper(MemorySegment bytes, SegmentFormat.Layout layout, Area area, Runnable yieldPoint) {
+  SegmentClipper(
+      MemorySegment bytes, SegmentFormat.Layout layout, Region region, Runnable yieldPoint) {
     this.layout = layout;
     this.bytes = bytes;
-    this.area = area;
-    this.yieldPoint = yieldPoint;
+
     var reader = new SegmentReader(bytes, layout, yieldPoint);
-    this.root = reader.root().flatMap(node -> clip(reader, node));
+    this.root = reader.root().flatMap(node -> clip(reader, node, region));
   }
 
-  SegmentReader reader() {
-    return new Reader();
+  SegmentReader reader(Runnable yieldPoint) {
+    return new Reader(yieldPoint);
   }
 
-  private Optional<SegmentNode> clip(SegmentReader reader, SegmentNode node) {
-    return switch (area.overlapWith(node.box())) {
+  private Optional<SegmentNode> clip(SegmentReader reader, SegmentNode node, Region region) {
+    return switch (region.overlapWith(node.box())) {
       case NONE -> Optional.empty();
       case ALL -> Optional.of(node);
-      case SOME -> node.isLeaf() ? clipLeaf(reader.places(node), node) : clipHalves(reader, node);
+      case SOME -> {
+        Region near = region.narrowedTo(node.box());
+        yield node.isLeaf() ? clipLeaf(reader, node, near) : clipHalves(reader, node, near);
+      }
     };
   }
 
-  private Optional<SegmentNode> clipHalves(SegmentReader reader, SegmentNode node) {
-    Optional<SegmentNode> left = clip(reader, reader.left(node));
-    Optional<SegmentNode> right = clip(reader, reader.right(node));
+  private Optional<SegmentNode> clipHalves(SegmentReader reader, SegmentNode node, Region region) {
+    Optional<SegmentNode> left = clip(reader, reader.left(node), region);
+    Optional<SegmentNode> right = clip(reader, reader.right(node), region);
     if (left.isEmpty() || right.isEmpty()) {
       return left.or(() -> right);
+    } else if (left.get().drops() + right.get().drops() == node.drops()) {
+      return Optional.of(node);
     }
     SegmentNode branch =
         replace(
@@ -63,7 +67,8 @@ final class SegmentClipper {
     return Optional.of(branch);
   }
 
-  private Optional<SegmentNode> clipLeaf(SegmentLeaf leaf, SegmentNode node) {
+  private Optional<SegmentNode> clipLeaf(SegmentReader reader, SegmentNode node, Region region) {
+    SegmentLeaf leaf = reader.places(node);
     int axes = node.axes();
     double[] places = leaf.coordinates();
     var kept = new BitSet();
@@ -71,8 +76,8 @@ final class SegmentClipper {
     long weight = 0;
     for (int place = 0; place < leaf.size(); place++) {
       // One place may have to be tested against every edge.
-      yieldPoint.run();
-      if (area.contains(places, place * axes)) {
+      reader.yieldPoint.run();
+      if (region.contains(places, place * axes)) {
         kept.set(place);
         drops += leaf.count(place);
         weight += leaf.weight(place);
@@ -80,6 +85,8 @@ final class SegmentClipper {
     }
     if (kept.isEmpty()) {
       return Optional.empty();
+    } else if (drops == node.drops()) {
+      return Optional.of(node);
     }
     int first = kept.nextSetBit(0) * axes;
     int splitLevel = NestedGrid.splitLevel(places, first, places, (kept.length() - 1) * axes, axes);
@@ -96,7 +103,7 @@ final class SegmentClipper {
   }
 
   private final class Reader extends SegmentReader {
-    Reader() {
+    Reader(Runnable yieldPoint) {
       super(bytes, layout, yieldPoint);
     }
 

@@ -2,6 +2,7 @@ package depot.verify;
 
 import depot.geometry.Points;
 import depot.plan.ByRoad;
+import depot.plan.Capacity;
 import depot.plan.NearestSite;
 import depot.plan.PartialCover;
 import depot.plan.Plan;
@@ -43,7 +44,11 @@ interface RuleCheck {
   static RuleCheck of(ServiceRule rule, Plan plan) {
     return switch (rule) {
       case ByRoad roads -> new RoadCheck(roads, plan);
+      case Capacity capacity -> new CapacityCheck(capacity, plan);
       case NearestSite _ -> new NearestSiteCheck(plan);
+      // The check of a capacity includes the cover.
+      case PartialCover _ when plan.question().rules().find(Capacity.class).isPresent() ->
+          new NoClaim();
       case PartialCover cover -> new PartialCoverCheck(cover, plan);
       case ShorterTrips _ -> new NoClaim();
     };

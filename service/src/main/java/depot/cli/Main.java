@@ -21,6 +21,7 @@ import depot.cli.nodes.StatusCommand;
 import depot.cli.nodes.TrainCommand;
 import depot.cli.nodes.UpCommand;
 import depot.cli.plans.AssignCommand;
+import depot.cli.plans.CompareCommand;
 import depot.cli.plans.PlanCommand;
 import depot.cli.plans.ScoreCommand;
 import depot.cli.plans.VerifyCommand;
@@ -47,6 +48,7 @@ import picocli.CommandLine.Command;
       ScoreCommand.class,
       VerifyCommand.class,
       AssignCommand.class,
+      CompareCommand.class,
       RoadsCommand.class,
       GenerateCommand.class,
       IngestCommand.class,

@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -163,10 +164,14 @@ final class RemovalTable {
   /// For each of some consecutive runs, its drops in an area, less those that a pending erasure or
   /// expiry in a later one takes. Each distinct polygon is indexed once.
   List<List<Segment>> clipped(List<SortedRun> runs, Area area) {
-    return clipped(runs, area, () -> {});
+    return clipped(runs, SortedRun::segmentForLookups, area, () -> {});
   }
 
-  List<List<Segment>> clipped(List<SortedRun> runs, Area area, Runnable yieldPoint) {
+  List<List<Segment>> clipped(
+      List<SortedRun> runs,
+      Function<SortedRun, Segment> segmentOf,
+      Area area,
+      Runnable yieldPoint) {
     var clipped = new ArrayList<List<Segment>>();
     int expiredBefore = pendingExpiry(runs);
     var excluded = new HashSet<Polygon>();
@@ -174,7 +179,7 @@ final class RemovalTable {
     for (SortedRun run : runs.reversed()) {
       clipped.add(
           DatedSegments.withoutMonthsBefore(
-              run.segment().withYieldPoint(yieldPoint).clippedTo(left), expiredBefore));
+              segmentOf.apply(run).withYieldPoint(yieldPoint).clippedTo(left), expiredBefore));
       left = left.without(erasedBy(run).stream().filter(excluded::add).toList());
     }
     return clipped.reversed();
@@ -194,9 +199,15 @@ final class RemovalTable {
     return pendingExpiry(List.of(run)) != Days.NONE;
   }
 
-  /// Whether some runs must be merged before they are read. A reader can pass over expired months.
+  boolean isRetraction(SortedRun run) {
+    return pendingIn(run).filter(removal -> removal.erased().isEmpty()).isPresent()
+        && !isExpiry(run);
+  }
+
+  /// Whether some runs must be merged before they are read, since no [RemovalView] is made of them.
   boolean blocksReading(List<SortedRun> runs) {
-    return runs.stream().anyMatch(run -> pendingIn(run).isPresent() && !isExpiry(run));
+    return runs.stream().filter(this::isRetraction).mapToLong(run -> run.segment().drops()).sum()
+        > RemovalView.MAX_RETRACTED_DROPS;
   }
 
   private List<Polygon> erasedBy(SortedRun run) {

@@ -8,6 +8,7 @@ import depot.search.Problem;
 import depot.search.cells.Allowance;
 import depot.search.cells.CellBalls;
 import depot.search.cells.CellRefiner;
+import depot.search.cells.SiteCapacities;
 import depot.search.schedule.ParallelLoop;
 import depot.search.schedule.Scheduler;
 import depot.spatial.CellBoxes;
@@ -20,6 +21,7 @@ import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /// Searches for [BoxWeights] that prove a great radius for k sites, or many sites for a radius.
 ///
@@ -84,6 +86,10 @@ public final class BoxBoundSearch {
   private final CellBalls cells;
   private final int maxRows;
   private final Consumer<BoxWeights> found;
+  private @Nullable Pricing pricing;
+
+  /// @param cells those that may get a price
+  private record Pricing(SiteCapacities capacities, CellBalls cells) {}
 
   /// @param problem where the number of sites is sought, its k is a guess at that
   /// @param found gets every result, good or not
@@ -103,6 +109,14 @@ public final class BoxBoundSearch {
     this.found = found;
   }
 
+  /// Makes it a search for depots that have capacities.
+  ///
+  /// @param priced the cells that may get a price
+  public BoxBoundSearch withPrices(SiteCapacities capacities, CellBalls priced) {
+    pricing = new Pricing(capacities, priced);
+    return this;
+  }
+
   /// Among candidates, proves the radius within which too few drops have any candidate or depot.
   public void proveOutOfReach(ParallelLoop loop) {
     if (problem.siting() instanceof Siting.Among among) {
@@ -114,12 +128,31 @@ public final class BoxBoundSearch {
       if (chord > 0) {
         double radius = space.toDistance(chord);
         CellBoxes far = cells.boxes().filter(cell -> chords[cell] > touchingChord(radius));
-        // No ball touches them, so any weights will do.
-        double[] weights =
-            Arrays.stream(far.weights()).mapToDouble(it -> 2.0 * Question.MAX_SITES * it).toArray();
-        found.accept(BoxWeights.of(far, weights, radius, allowance.uncovered()));
+        found.accept(untouched(far, radius));
       }
     }
+  }
+
+  /// No ball touches the boxes, so any weights or prices will do.
+  private BoxWeights untouched(CellBoxes far, double radius) {
+    double perWeight = 2.0 * Question.MAX_SITES;
+    if (pricing == null) {
+      return BoxWeights.of(
+          far,
+          Arrays.stream(far.weights()).mapToDouble(it -> perWeight * it).toArray(),
+          radius,
+          allowance.uncovered(),
+          null);
+    }
+    long capacity = pricing.capacities.greatest();
+    var prices = new double[far.size()];
+    Arrays.fill(prices, perWeight * capacity);
+    return BoxWeights.of(
+        far.filter(_ -> false),
+        new double[0],
+        radius,
+        allowance.uncovered(),
+        new PricedDemand(far, prices, capacity, 0));
   }
 
   /// Proves some radius above 0 for k sites, if the k heaviest cells are not enough. Each cell
@@ -160,7 +193,8 @@ public final class BoxBoundSearch {
   public void proveAgainForK(BoxWeights earlier, ParallelLoop loop) {
     var rows = new CellBalls(refiner.source().recount(earlier.boxes()));
     double sites =
-        BoxWeights.of(rows.boxes(), scaled(earlier, rows, 1), 0, allowance.uncovered()).sites();
+        BoxWeights.of(rows.boxes(), scaled(earlier, rows, 1), 0, allowance.uncovered(), null)
+            .sites();
     for (double share : RADII_TO_PROVE_AGAIN) {
       double scale = problem.k() / sites * (1 + Slack.CHECKABLE + (1 - share) / 2);
       if (sites == 0
@@ -210,6 +244,10 @@ public final class BoxBoundSearch {
             * (LEFT_OUT_WEIGHT_PER_SITE / (allowance.uncovered() + 1)
                 + NEEDED_WEIGHT_PER_SITE / allowance.needed());
     double[] even = evenWeights(radius, price, loop);
+    PriceProgramme prices =
+        pricing == null
+            ? null
+            : new PriceProgramme(pricing.cells, pricing.capacities, problem, allowance.uncovered());
     var programme =
         new BoxProgramme(
             rowsFor(parents, even, price),
@@ -217,6 +255,7 @@ public final class BoxBoundSearch {
             allowance.uncovered(),
             price,
             !(problem.siting() instanceof Siting.Among),
+            prices,
             loop);
     double[] toFixed = programme.rows().chordsTo(problem.fixed(), loop);
     double lastResolution = hasFewCells() ? LAST_RESOLUTION_FOR_FEW_CELLS : LAST_RESOLUTION;
@@ -246,15 +285,18 @@ public final class BoxBoundSearch {
       programme.solve(
           round == 0 ? 1 : STEPS_PER_SWEEP, step, nearFixed(programme.rows(), toFixed, radius));
       double[] weights = programme.weights().clone();
+      CellPrices frozen = prices == null ? null : prices.frozen(touchingChord(radius), loop);
       programme.add(
           sweep(
               programme.rows(),
               weights,
+              frozen,
               radius,
               resolution,
               1 + REPORTED_EXCESS_PER_STEP * step,
               loop));
-      BoxWeights proved = report(programme.rows(), weights, radius);
+      BoxWeights proved =
+          report(programme.rows(), weights, radius, frozen == null ? null : frozen.demand());
       radius = nextRadius.applyAsDouble(proved);
     }
   }
@@ -285,14 +327,20 @@ public final class BoxBoundSearch {
   }
 
   private CellBalls rowsFor(CellBalls parents, double[] weights, double price) {
+    long maxDemand =
+        pricing == null || allowance.uncovered() == 0
+            ? Long.MAX_VALUE
+            : pricing.capacities.greatest();
     return new CellBalls(
-        refiner.shrink(
-            parents,
-            cell ->
-                Math.clamp(
-                    (long) (DEMAND_HEADROOM * weights[cell] / price),
-                    1,
-                    allowance.uncovered() + 1)));
+        refiner
+            .shrink(
+                parents,
+                cell ->
+                    Math.clamp(
+                        (long) (DEMAND_HEADROOM * weights[cell] / price),
+                        1,
+                        Math.min(maxDemand, allowance.uncovered() + 1)))
+            .weighingAtMost(maxDemand));
   }
 
   /// Forgets the cells of negligible rows, splits those of heavy ones, and returns the new cells.
@@ -344,12 +392,13 @@ public final class BoxBoundSearch {
 
   private BoxWeights prove(
       CellBalls rows, double[] weights, double radius, double resolution, ParallelLoop loop) {
-    var _ = sweep(rows, weights, radius, resolution, Double.POSITIVE_INFINITY, loop);
-    return report(rows, weights, radius);
+    var _ = sweep(rows, weights, null, radius, resolution, Double.POSITIVE_INFINITY, loop);
+    return report(rows, weights, radius, null);
   }
 
-  private BoxWeights report(CellBalls rows, double[] weights, double radius) {
-    BoxWeights proved = BoxWeights.of(rows.boxes(), weights, radius, allowance.uncovered());
+  private BoxWeights report(
+      CellBalls rows, double[] weights, double radius, @Nullable PricedDemand priced) {
+    BoxWeights proved = BoxWeights.of(rows.boxes(), weights, radius, allowance.uncovered(), priced);
     found.accept(proved);
     return proved;
   }
@@ -357,19 +406,24 @@ public final class BoxBoundSearch {
   private List<BallSweep.Violation> sweep(
       CellBalls rows,
       double[] weights,
+      @Nullable CellPrices prices,
       double radius,
       double resolution,
       double reportedLoad,
       ParallelLoop loop) {
     double chord = touchingChord(radius);
-    var sweep = new BallSweep(rows, weights, chord, resolution * chord, reportedLoad, loop);
+    var sweep = new BallSweep(rows, weights, prices, chord, resolution * chord, reportedLoad, loop);
     return problem.siting() instanceof Siting.Among among
         ? sweep.at(among.candidates())
         : sweep.anywhere();
   }
 
-  /// The chord of a radius, with room for a checker whose arithmetic differs.
   private double touchingChord(double radius) {
+    return touchingChord(space, radius);
+  }
+
+  /// The chord of a radius, with room for a checker whose arithmetic differs.
+  static double touchingChord(Space space, double radius) {
     return space.toChord(radius) * (1 + Slack.CHECKABLE) + 20 * space.embeddingError();
   }
 

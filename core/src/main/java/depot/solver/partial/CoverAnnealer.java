@@ -4,6 +4,7 @@ import depot.geometry.Points;
 import depot.plan.Question;
 import depot.search.IntList;
 import depot.search.cells.Allowance;
+import depot.search.cells.AllowedPlaces;
 import depot.search.cells.CellBalls;
 import depot.search.schedule.ParallelLoop;
 import depot.spatial.ZOrder;

@@ -1,6 +1,7 @@
 package depot.solver.partial;
 
 import depot.search.IntList;
+import depot.search.cells.AllowedPlaces;
 import depot.search.cells.CellBalls;
 import depot.spatial.Vectors;
 import java.util.SplittableRandom;

@@ -7,6 +7,7 @@ import depot.cli.common.FileOptions;
 import depot.cli.common.Terminal;
 import depot.cli.common.ThreadsOption;
 import depot.cli.plans.QuestionFiles.SiteTable;
+import depot.formats.PlanFiles;
 import depot.plan.Question;
 import depot.plan.SiteColumns;
 import java.io.IOException;
@@ -189,6 +190,7 @@ public final class PlanCommand implements Callable<Integer> {
     List<Path> directories =
         PlanOutput.directories(out, question.forEachK().stream().map(Question::k).toList());
     PlanOutput.requireWritable(spec, out, directories);
+    PlanFiles.requireRoomFor(question, out);
     try (Terminal terminal = Terminal.of(spec);
         PlanSource source = PlanSource.of(files, reading, cluster, threads.here(), terminal)) {
       int exitCode = PlanOutput.deliver(source.answer(question, service::requireIn), out, terminal);
@@ -218,7 +220,7 @@ public final class PlanCommand implements Callable<Integer> {
     return QuestionFiles.sites(file, Question.MAX_SITES, reading);
   }
 
-  private static SiteColumns columnsOf(Optional<SiteTable> table) {
+  static SiteColumns columnsOf(Optional<SiteTable> table) {
     return table.map(SiteTable::columns).orElse(SiteColumns.NONE);
   }
 }
