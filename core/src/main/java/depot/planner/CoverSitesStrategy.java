@@ -91,7 +91,7 @@ final class CoverSitesStrategy implements PlanStrategy {
       best = completed(cellsOf(cut), best).orElseThrow(this::unreachable);
       found = audit.exact(cut, best, radius);
     }
-    int least = leastSites(bound.allowing(found.allowance().uncovered()));
+    int least = (int) Math.ceil(bound.sitesAllowing(found.allowance().uncovered()));
     return least == 0
         ? found.evaluation()
         : found

@@ -5,6 +5,7 @@ import depot.formats.CertificateHeader;
 import depot.formats.PlanJson;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.plan.Assignment;
 import depot.plan.Certificate;
 import depot.plan.Plan;
 import depot.plan.Question;
@@ -15,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /// A plan as the archive stores and sends it, before it has an id.
@@ -22,6 +24,7 @@ import java.util.regex.Pattern;
 /// ```
 /// front: format u8 | length of the JSON i32 | the plan's JSON
 /// back:  how many coordinates of candidate sites i32 | those f64...
+///        | any assignment, as AssignmentCodec writes it
 ///        | for each smaller plan: the length of its certificate i32 | that certificate
 ///        | the certificate, as CertificateCodec writes it
 /// ```
@@ -56,6 +59,7 @@ record PlanBody(byte[] bytes) {
             .array(),
         back(
             plan.question(),
+            plan.details(Assignment.class).map(AssignmentCodec::bytes).orElse(new byte[0]),
             plan.smallerPlans().stream().map(Plan::certificate).toList(),
             plan.certificate()));
   }
@@ -66,6 +70,14 @@ record PlanBody(byte[] bytes) {
   }
 
   static byte[] back(Question question, List<Certificate> ofSmallerPlans, Certificate certificate) {
+    return back(question, new byte[0], ofSmallerPlans, certificate);
+  }
+
+  private static byte[] back(
+      Question question,
+      byte[] assignment,
+      List<Certificate> ofSmallerPlans,
+      Certificate certificate) {
     double[] candidates =
         question.siting() instanceof Siting.Among among
             ? among.candidates().coordinates()
@@ -74,12 +86,14 @@ record PlanBody(byte[] bytes) {
         ByteBuffer.allocate(
             Integer.BYTES
                 + Double.BYTES * candidates.length
+                + assignment.length
                 + ofSmallerPlans.stream()
                     .mapToInt(it -> Integer.BYTES + CertificateCodec.sizeBytes(it))
                     .sum()
                 + CertificateCodec.sizeBytes(certificate));
     bytes.putInt(candidates.length);
     Arrays.stream(candidates).forEachOrdered(bytes::putDouble);
+    bytes.put(assignment);
     for (Certificate smaller : ofSmallerPlans) {
       bytes.putInt(CertificateCodec.sizeBytes(smaller));
       CertificateCodec.write(smaller, bytes);
@@ -126,15 +140,20 @@ record PlanBody(byte[] bytes) {
     };
   }
 
-  /// The plan of a body that has been checked. From the front alone its certificate has no rows,
-  /// and its own sites stand in for any candidates.
+  /// The plan of a body that has been checked. From the front alone its certificate has no rows, it
+  /// has no assignment, and its own sites stand in for any candidates.
   Plan plan() {
     var back = ByteBuffer.wrap(bytes).position(frontLength());
     if (back.hasRemaining()) {
       int candidateBytes = Double.BYTES * candidateCoordinates(back);
       back.position(back.position() + candidateBytes);
     }
-    return PlanJson.read(json(), header -> nextCertificate(header, back), this::candidates);
+    Optional<ByteBuffer> assignment = AssignmentCodec.take(back);
+    Plan plan = PlanJson.read(json(), header -> nextCertificate(header, back), this::candidates);
+    return assignment
+        .map(rows ->
+            plan.toBuilder().addDetails(List.of(AssignmentCodec.read(rows, plan.space()))).build())
+        .orElse(plan);
   }
 
   /// The plan's JSON, in which the id is 0.

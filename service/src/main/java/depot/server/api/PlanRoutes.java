@@ -8,6 +8,7 @@ import depot.cluster.archive.PlanChainReply;
 import depot.cluster.archive.PlanHeader;
 import depot.cluster.archive.PlanListing;
 import depot.cluster.rpc.Timeouts;
+import depot.formats.AssignmentCsv;
 import depot.formats.CertificateCsv;
 import depot.formats.DropCsv;
 import depot.formats.PlanJson;
@@ -93,6 +94,7 @@ public final class PlanRoutes {
         .get(
             "/v1/plans/{id}/discs.csv",
             file("discs.csv", certificate(it -> CertificateCsv.write(it.discs()))))
+        .get("/v1/plans/{id}/assignment.csv", file("assignment.csv", this::assignment))
         .get("/v1/plans/{id}/candidate-sites.csv", file("candidate-sites.csv", this::candidates))
         .get(
             "/v1/plans/{id}/curve.csv",
@@ -254,6 +256,20 @@ public final class PlanRoutes {
                     200,
                     "text/csv",
                     csv.apply(chosen(archive.read(listing, timeout), k).certificate())));
+  }
+
+  private HttpReply assignment(PlanListing listing, Optional<Long> k, Duration timeout)
+      throws Exception {
+    return memoryLimit.withReservation(
+        CERTIFICATE_HEAP_MULTIPLE * listing.header().bodyBytes(),
+        () ->
+            AssignmentCsv.write(chosen(archive.read(listing, timeout), k))
+                .map(csv -> HttpReply.of(200, "text/csv", csv))
+                .orElseThrow(() ->
+                    new ProblemException(
+                        404,
+                        "plan %s has no capacity, so each drop goes to its nearest site"
+                            .formatted(listing.id()))));
   }
 
   private HttpReply candidates(PlanListing listing, Optional<Long> k, Duration timeout)
