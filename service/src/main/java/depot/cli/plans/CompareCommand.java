@@ -109,7 +109,13 @@ public final class CompareCommand implements Callable<Integer> {
           "%s is of space %s, but %s is of space %s"
               .formatted(firstDirectory, first.space(), secondDirectory, second.space()));
     }
-    Plan measuredAs = roads.attachTo(Measure.of(second) == Measure.SECONDS ? second : first);
+    Plan measured = Measure.of(second) == Measure.SECONDS ? second : first;
+    if (cluster != null) {
+      try (ClusterConnection connection = cluster.connect()) {
+        roads.fetchFor(measured, connection);
+      }
+    }
+    Plan measuredAs = roads.attachTo(measured);
     List<Band> bands = bands(measuredAs, first, second);
     var before = new Survey(first, measuredAs, bands);
     var after = new Survey(second, measuredAs, bands);

@@ -72,8 +72,7 @@ final class RoadOptions {
   }
 
   double seconds(String name, String text) {
-
-    if (file == null) {
+    if (file == null && map == null) {
       throw new IllegalArgumentException(
           "%s %s is a time, which needs --roads".formatted(name, quote(text)));
     }

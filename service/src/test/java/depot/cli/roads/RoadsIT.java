@@ -121,6 +121,9 @@ class RoadsIT {
     depot("score", depots, "--roads", file, "--out", out(), url()).exits(0);
     assertThat(PlanFiles.read(out()).radius()).isEqualTo(PlanFiles.read(overFiles).radius());
     assertThat(Files.readString(out().resolve("sites.csv"))).contains("minutes", "OpenStreetMap");
+    Path compared = directory.resolve("compared");
+    assertThat(depot("compare", overFiles, out(), "--out", compared, url()).exits(0).out())
+        .contains(" min");
 
     String question = "{\"radius\": \"30min\", \"seconds\": 0, \"roads\": \"andorra\"}";
     assertThat(cluster.send("node-00", "POST", "/v1/plans", question).body())
