@@ -29,3 +29,18 @@ All on `courier`, 100 million drops, `2x`, 600 rounds of annealing; single runs.
 | Freezing again whenever any gap is left | 43.3 km became 48.1 at k = 2,000. One site in 150 is now kept for such gaps |
 | Annealing alone for 2 to 7 places | A fifth of the cases were over 1.55 times the optimum. With `SwapSearch`, nine in ten are optimal |
 | Counting as left out only the need above the greatest price | Stiffness stops growing at that price, so the count was near 0 and the price never rose: 144 km, where 125 is found now, for 16,474 towns, k = 200 and 99% |
+| For a radius, cooling at 98.5% of it | Freezing lengthened it by 5%, and every small hole then cost a site: 3,594 sites. Cooling at 92% gives 2,349 |
+
+## Measurements
+
+100 million drops, of which a tenth were picked by population and weigh 171, and k = 2,000. One process with four threads on three busy cores, for 40 s; single runs, on the seed that was used for the last tuning.
+
+| Question | Found | Proved | Ratio |
+|---|--:|--:|--:|
+| `2x` | 44.81 km | 37.97 km | 1.18 |
+| `1.25x` | 60.84 km | 49.19 km | 1.24 |
+| `2x`, and a cover of 99% | 28.69 km | 22.78 km | 1.26 |
+| Fewest sites for 40 km, each with a thousandth of the weight | 2,349 | 1,878 | 1.25 |
+
+Verifying such a plan took 26 s for the drops, and 5 s for the certificate. Most of the gap is probably the bound's, which has no solid discs.
+Three runs with other temperatures, shares of cooling, first steps and numbers of rows gave 1.18 to 1.20.

@@ -1,5 +1,7 @@
 package depot.planner;
 
+import java.util.concurrent.atomic.AtomicInteger;
+
 import depot.bound.boxes.BoxBound;
 import depot.bound.boxes.BoxBoundSearch;
 import depot.bound.boxes.BoxWeights;
@@ -32,13 +34,14 @@ final class CapacitySitesStrategy implements PlanStrategy {
   private static final int MAX_SITES_FOR_SEVERAL_RUNS = 250;
 
   /// Good sites are about this share of greedy ones.
-  private static final double GREEDY_SHARE = 0.7;
+  private static final double GREEDY_SHARE = 0.6;
 
   /// Annealing leaves the rest of its time to the exact assignment.
   private static final double ANNEALING_SHARE = 0.8;
 
-  /// Annealing aims at this share of the radius, since it counts cells on a rim in part.
-  private static final double AIM = 0.985;
+  /// Cooling aims at this share of the radius, since freezing lengthens it and every hole that is
+/// left costs a site. Short runs each draw an aim from there up to 1.
+ private static final double AIM = 0.92;
 
   /// Of the question's seconds, for the final cut and publishing.
   private static final double FINAL_SHARE = 0.08;
@@ -129,22 +132,24 @@ final class CapacitySitesStrategy implements PlanStrategy {
   private void reduceSites(CapacityCells on, Scheduler scheduler) {
     CapacitySearch search = on.siteSearch();
     var random = new SplittableRandom(context.planner().seed());
-    int likely = likelySites();
+    int likely = likelySites(); var failed = new AtomicInteger();
     GrowingRuns.run(
         sites().size() > MAX_SITES_FOR_SEVERAL_RUNS ? GrowingRuns.UNLIMITED : FIRST_SITE_ROUNDS,
         scheduler.share(ANNEALING_SHARE * ANNEALING_SHARE).until(() -> sites().size() <= 1),
         rounds -> {
           Scheduler run = scheduler.share(ANNEALING_SHARE);
           int fewer = sites().size() - 1;
+// Few sites are tried halfway to the greatest count that has failed.
+ int tried = Math.clamp((Math.max(failed.get(), leastSites) + fewer + 1) / 2, 1, fewer);
           CapacitySearch.Result found =
               fewer > MAX_SITES_FOR_FIXED_COUNTS
                   ? search.annealForRadius(
                       CapacitySearch.someOf(sites(), Math.min(fewer, likely), random),
-                      AIM * chord,
+                      (rounds == GrowingRuns.UNLIMITED ? AIM : random.nextDouble(AIM, 1)) * chord,
                       rounds,
                       run)
                   : search.anneal(
-                      CapacitySearch.someOf(sites(), fewer, random), chord, false, rounds, run);
+                      CapacitySearch.someOf(sites(), tried, random), chord, false, rounds, run);
           run.compute(loop ->
                   on.assignment(
                           found.cells(),
@@ -162,7 +167,7 @@ final class CapacitySitesStrategy implements PlanStrategy {
               .ifPresent(assigned -> {
                 best = new AssignedCut(on, assigned);
                 report();
-              });
+              }); if (sites().size() > tried) { failed.set(tried); }
         });
   }
 
