@@ -48,6 +48,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [An independent check](decisions/independent-check.md) | The same, for a check written from the documents alone |
 | [Bytes and nanoseconds a drop](decisions/ingestion-cost.md) | A loser tree, and merges at a ratio of seven |
 | [A miscompilation by the JIT](decisions/jit-miscompilation.md) | Why every JVM runs with one optimisation off |
+| [Large and uneven partitions](decisions/large-partitions.md) |  |
 | [The last step](decisions/last-step.md) | The final cut is pinned while the search ends, and searches end by the measured time of publication |
 | [What `latest` means, and how to find the nightly plan](decisions/latest-plan.md) | Recorded ids, a reserved name, marked replays, and verification against the archive |
 | [The library, the modules and JSON binding](decisions/library.md) | What core exports and why; the client without Parquet; what binding cost |
@@ -59,6 +60,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [What many machines showed](decisions/many-machines.md) | Three partners to gossip with, a map that is seldom saved, and a status through aggregators |
 | [The map is one document](decisions/map-page.md) | Vendored libraries, and no Node in the build |
 | [Measurements up to release 0.1.0](decisions/measurements.md) | Every benchmark run, commit by commit, with its goal |
+| [Merging on integer keys](decisions/merging-on-keys.md) |  |
 | [Drops in new places](decisions/new-places.md) | A search leaves a few sites spare, and the coarse levels of a cached net follow every cut |
 | [A nightly plan that runs once](decisions/nightly-schedule.md) | Every planner asks, under one id |
 | [No plan is cold](decisions/no-cold-plans.md) | Planners rehearse on the real drops, data nodes keep their summaries on disk, and a removal costs only what it touched |
