@@ -1,7 +1,5 @@
 package depot.planner;
 
-import java.util.concurrent.atomic.AtomicInteger;
-
 import depot.bound.boxes.BoxBound;
 import depot.bound.boxes.BoxBoundSearch;
 import depot.bound.boxes.BoxWeights;
@@ -17,6 +15,7 @@ import depot.solver.capacity.CapacitySearch;
 import depot.spatial.Slack;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /// Finds the fewest new sites that serve enough within a radius and their capacities, and proves a
@@ -40,8 +39,8 @@ final class CapacitySitesStrategy implements PlanStrategy {
   private static final double ANNEALING_SHARE = 0.8;
 
   /// Cooling aims at this share of the radius, since freezing lengthens it and every hole that is
-/// left costs a site. Short runs each draw an aim from there up to 1.
- private static final double AIM = 0.92;
+  /// left costs a site. Short runs each draw an aim from there up to 1.
+  private static final double AIM = 0.92;
 
   /// Of the question's seconds, for the final cut and publishing.
   private static final double FINAL_SHARE = 0.08;
@@ -132,15 +131,16 @@ final class CapacitySitesStrategy implements PlanStrategy {
   private void reduceSites(CapacityCells on, Scheduler scheduler) {
     CapacitySearch search = on.siteSearch();
     var random = new SplittableRandom(context.planner().seed());
-    int likely = likelySites(); var failed = new AtomicInteger();
+    int likely = likelySites();
+    var failed = new AtomicInteger();
     GrowingRuns.run(
         sites().size() > MAX_SITES_FOR_SEVERAL_RUNS ? GrowingRuns.UNLIMITED : FIRST_SITE_ROUNDS,
         scheduler.share(ANNEALING_SHARE * ANNEALING_SHARE).until(() -> sites().size() <= 1),
         rounds -> {
           Scheduler run = scheduler.share(ANNEALING_SHARE);
           int fewer = sites().size() - 1;
-// Few sites are tried halfway to the greatest count that has failed.
- int tried = Math.clamp((Math.max(failed.get(), leastSites) + fewer + 1) / 2, 1, fewer);
+          // Few sites are tried halfway to the greatest count that has failed.
+          int tried = Math.clamp((Math.max(failed.get(), leastSites) + fewer + 1) / 2, 1, fewer);
           CapacitySearch.Result found =
               fewer > MAX_SITES_FOR_FIXED_COUNTS
                   ? search.annealForRadius(
@@ -167,7 +167,10 @@ final class CapacitySitesStrategy implements PlanStrategy {
               .ifPresent(assigned -> {
                 best = new AssignedCut(on, assigned);
                 report();
-              }); if (sites().size() > tried) { failed.set(tried); }
+              });
+          if (sites().size() > tried) {
+            failed.set(tried);
+          }
         });
   }
 

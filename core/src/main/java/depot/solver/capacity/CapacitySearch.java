@@ -36,10 +36,11 @@ public final class CapacitySearch {
   private static final int FREEZING_STEPS = 16;
 
   private static final int STEPS_WITH_RELOCATION = 4;
-  /// Once the time is over.
- private static final int STEPS_PER_LATE_AUDIT = 3;
 
-private static final int MAX_RETRIES = 3;
+  /// Once the time is over.
+  private static final int STEPS_PER_LATE_AUDIT = 3;
+
+  private static final int MAX_RETRIES = 3;
   private static final int STEPS_PER_REFINEMENT = FREEZING_STEPS / 4;
   private static final double CELL_GROWTH_PER_REFINEMENT = 1.15;
 
@@ -161,7 +162,9 @@ private static final int MAX_RETRIES = 3;
       if (step == STEPS_WITH_RELOCATION) {
         annealer.closeGaps(1 + (double) step / FREEZING_STEPS, loop);
       }
-      if (!scheduler.isOver() || step % STEPS_PER_LATE_AUDIT == 0) { annealer.auditRims(); }
+      if (!scheduler.isOver() || step % STEPS_PER_LATE_AUDIT == 0) {
+        annealer.auditRims();
+      }
       int done = step;
       stage(
           (1 - COOLING_SHARE) / FREEZING_STEPS,
@@ -202,7 +205,8 @@ private static final int MAX_RETRIES = 3;
           });
       freeze(annealer, true, rounds, scheduler, loop);
       for (int retry = 0;
-          retry < (scheduler.isOver() ? 1 : MAX_RETRIES) && annealer.hasGaps(annealer.sites().size() / SITES_PER_SPARE);
+          retry < (scheduler.isOver() ? 1 : MAX_RETRIES)
+              && annealer.hasGaps(annealer.sites().size() / SITES_PER_SPARE);
           retry++) {
         freeze(annealer, false, MIN_ROUNDS, scheduler, loop);
       }
