@@ -1,5 +1,7 @@
 package depot.planner;
 
+import depot.plan.Capacity;
+
 import depot.bound.boxes.BoxBoundSearch;
 import depot.bound.boxes.BoxWeights;
 import depot.cut.BoxFetcher;

@@ -1,5 +1,7 @@
 package depot.planner;
 
+import java.util.stream.IntStream;
+
 import depot.bound.boxes.BoxBound;
 import depot.bound.boxes.BoxBoundSearch;
 import depot.bound.boxes.BoxWeights;
@@ -39,8 +41,11 @@ final class CapacitySitesStrategy implements PlanStrategy {
   private static final double ANNEALING_SHARE = 0.8;
 
   /// Cooling aims at this share of the radius, since freezing lengthens it and every hole that is
-  /// left costs a site. Short runs each draw an aim from there up to 1.
+  /// left costs a site.
   private static final double AIM = 0.92;
+
+  /// The same where most cells are single places, so that most holes are empty.
+  private static final double AIM_AMONG_PLACES = 0.985;
 
   /// Of the question's seconds, for the final cut and publishing.
   private static final double FINAL_SHARE = 0.08;
@@ -132,7 +137,7 @@ final class CapacitySitesStrategy implements PlanStrategy {
     CapacitySearch search = on.siteSearch();
     var random = new SplittableRandom(context.planner().seed());
     int likely = likelySites();
-    var failed = new AtomicInteger();
+    var failed = new AtomicInteger(); long places = IntStream.range(0, on.cells().size()).filter(cell -> on.cells().reach(cell) == 0).count(); double aim = 2 * places > on.cells().size() ? AIM_AMONG_PLACES : AIM;
     GrowingRuns.run(
         sites().size() > MAX_SITES_FOR_SEVERAL_RUNS ? GrowingRuns.UNLIMITED : FIRST_SITE_ROUNDS,
         scheduler.share(ANNEALING_SHARE * ANNEALING_SHARE).until(() -> sites().size() <= 1),
@@ -145,7 +150,7 @@ final class CapacitySitesStrategy implements PlanStrategy {
               fewer > MAX_SITES_FOR_FIXED_COUNTS
                   ? search.annealForRadius(
                       CapacitySearch.someOf(sites(), Math.min(fewer, likely), random),
-                      (rounds == GrowingRuns.UNLIMITED ? AIM : random.nextDouble(AIM, 1)) * chord,
+                      aim * chord,
                       rounds,
                       run)
                   : search.anneal(

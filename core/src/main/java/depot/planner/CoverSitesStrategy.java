@@ -1,5 +1,7 @@
 package depot.planner;
 
+import depot.plan.PartialCover;
+
 import depot.bound.boxes.BoxWeights;
 import depot.cut.Cut;
 import depot.cut.DistanceQuantile;

@@ -1,5 +1,7 @@
 package depot.files;
 
+import depot.formats.DropCsv;
+
 import depot.formats.BadInputException;
 import depot.formats.ColumnMapping;
 import depot.formats.CsvBlockReader;
