@@ -52,7 +52,7 @@ public final class HullAnnealer {
   private static final double EXCESS_ENDS = 0.8;
 
   /// Cooling leaves a share of k for the worst places that remain: this over its number of rounds,
-  /// and at least the second figure.
+  /// up to twice that on ragged drops, and at least the second figure.
   private static final double SPARE_SHARE_ROUNDS = 0.12;
 
   private static final double MIN_SPARE_SHARE = 0.003;
@@ -62,6 +62,10 @@ public final class HullAnnealer {
   private static final double START_SHARE = 0.99;
 
   private static final double START_SHORTFALL_ROUNDS = 0.25;
+
+  /// Ragged drops need a radius up to this much longer than the start is laid for. A few rounds
+  /// could not find that out.
+  private static final double RAGGED_RISE = 0.1;
 
   /// With fewer rounds, the radius is no shorter than that of greedy sites.
   private static final int MIN_COOLING_ROUNDS = 6;
@@ -186,7 +190,7 @@ public final class HullAnnealer {
     LatticeStart.Start start =
         LatticeStart.of(region, fixed, count, region.surface().toLength(guess), loop);
     start.sites().forEach(site -> sites.add(new Site(site, false)));
-    radius = start.radius();
+    radius = start.radius() * (1 + RAGGED_RISE * region.raggedness());
   }
 
   /// Starts from an earlier plan's sites, gives new places sites of their own, and moves few
@@ -238,6 +242,11 @@ public final class HullAnnealer {
     return (int) sites.stream().filter(moves.at(radius, 0)::hasMoved).count();
   }
 
+  /// Polishing may go far beyond the budget, if cooling has not freed enough sites.
+  public boolean hasMovedTooMany() {
+    return countMoved() > moveBudget / WANTED_BUDGET_SHARE;
+  }
+
   private Objective objective(PenaltyWeights weights, double band) {
     double price = movePriceShare * cooling.price() * radius / band;
     return new Objective(region, rim, weights, moves.at(radius, price), radius, band);
@@ -282,7 +291,9 @@ public final class HullAnnealer {
     double radiusGain = RADIUS_GAIN * Math.min(1, 2 * NOMINAL_ROUNDS / rounds);
     // Freeing a site costs a warm start too much to leave any for polishing.
     double spareShare =
-        moves.applies() ? 0 : Math.max(MIN_SPARE_SHARE, SPARE_SHARE_ROUNDS / rounds);
+        moves.applies()
+            ? 0
+            : Math.max(MIN_SPARE_SHARE, (1 + region.raggedness()) * SPARE_SHARE_ROUNDS / rounds);
     wantedCount = k * (1 - spareShare);
     var weights = new PenaltyWeights(sites.size(), radius);
     for (int round = 0;
@@ -377,6 +388,9 @@ public final class HullAnnealer {
       }
       double goal = Math.min(VIOLATION_RADII * radius, POLISH_TARGET * bestRadius);
       radius += round == 0 ? 0 : POLISH_RADIUS_GAIN * (goal - radius);
+      if (moves.applies() && countMoved() >= moveBudget) {
+        movePriceShare = MAX_MOVE_PRICE;
+      }
       List<Site> worst = worstServed(byFarthest);
       double share = Math.min(1, (double) loop.threads() / patches.size()) / rounds;
       forEach(
