@@ -1,7 +1,5 @@
 package depot.planner;
 
-import java.util.stream.IntStream;
-
 import depot.bound.boxes.BoxBound;
 import depot.bound.boxes.BoxBoundSearch;
 import depot.bound.boxes.BoxWeights;
@@ -18,6 +16,7 @@ import depot.spatial.Slack;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// Finds the fewest new sites that serve enough within a radius and their capacities, and proves a
@@ -137,7 +136,10 @@ final class CapacitySitesStrategy implements PlanStrategy {
     CapacitySearch search = on.siteSearch();
     var random = new SplittableRandom(context.planner().seed());
     int likely = likelySites();
-    var failed = new AtomicInteger(); long places = IntStream.range(0, on.cells().size()).filter(cell -> on.cells().reach(cell) == 0).count(); double aim = 2 * places > on.cells().size() ? AIM_AMONG_PLACES : AIM;
+    var failed = new AtomicInteger();
+    long places =
+        IntStream.range(0, on.cells().size()).filter(cell -> on.cells().reach(cell) == 0).count();
+    double aim = 2 * places > on.cells().size() ? AIM_AMONG_PLACES : AIM;
     GrowingRuns.run(
         sites().size() > MAX_SITES_FOR_SEVERAL_RUNS ? GrowingRuns.UNLIMITED : FIRST_SITE_ROUNDS,
         scheduler.share(ANNEALING_SHARE * ANNEALING_SHARE).until(() -> sites().size() <= 1),
