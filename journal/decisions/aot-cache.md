@@ -18,6 +18,9 @@ The launcher and `depot up` look for that name. One case remains, a saved comman
 
 **A second wrong guess: that a class knows its jar.** A cached class names the place where the cache was built, so that check first refused every copy of a build. It now reads the class path.
 
+**A third: that it never checks.** Once the training used TLS, the JVM did compare the jars' times, for a reason that we did not find. It rejected the cache in every release, whose copy had changed them, and said nothing.
+Three runs on borrowed machines had no cache before a crash report gave that away; their nodes took 36 to 80 s to be ready, against 24 to 36. The release now keeps the times, and `lab/fleet/machine` checks.
+
 ## Results
 
 Every figure is one run, on a machine with a load average of 90 to 400. "After" also has the compiler's usual thresholds, but for the first two rows.

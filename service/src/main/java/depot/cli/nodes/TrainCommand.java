@@ -30,7 +30,7 @@ public final class TrainCommand implements Callable<Integer> {
     if (trainingDirectory == null) {
       spec.commandLine().getOut().println(AotCache.build());
     } else {
-      TrainingRun.run(trainingDirectory, spec.root().commandLine());
+      TrainingRun.run(trainingDirectory);
     }
     return ExitCode.DONE;
   }

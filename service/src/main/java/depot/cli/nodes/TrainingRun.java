@@ -1,6 +1,5 @@
 package depot.cli.nodes;
 
-import depot.cli.common.ExitCode;
 import depot.cli.local.FreePorts;
 import depot.client.ApiRequest;
 import depot.client.ClusterConnection;
@@ -35,7 +34,7 @@ import java.util.stream.IntStream;
 import picocli.CommandLine;
 
 /// What the AOT cache is recorded from: three nodes in this JVM form a cluster with TLS, take large
-/// and small batches, answer `depot plan`, and lose and regain a node. The nodes end with the JVM.
+/// and small batches, plan, and lose and regain a node. The nodes end with the JVM.
 final class TrainingRun {
   private static final String HOST = "127.0.0.1";
   private static final int NODES = 3;
@@ -69,12 +68,11 @@ final class TrainingRun {
     PrivateFiles.SECRET.create(secretFile, secret);
   }
 
-  /// @param depot the whole command
-  static void run(Path directory, CommandLine depot) throws IOException, InterruptedException {
-    new TrainingRun(directory, FreePorts.freeRun(0, 2 * NODES, Set.of(), new Random())).run(depot);
+  static void run(Path directory) throws IOException, InterruptedException {
+    new TrainingRun(directory, FreePorts.freeRun(0, 2 * NODES, Set.of(), new Random())).run();
   }
 
-  private void run(CommandLine depot) throws IOException, InterruptedException {
+  private void run() throws IOException, InterruptedException {
     inParallel(NODES, this::start);
     List<URI> urls =
         IntStream.range(0, NODES).mapToObj(node -> URI.create("https://" + address(node))).toList();
@@ -94,20 +92,9 @@ final class TrainingRun {
             }
           });
       sendSmallBatches(partitions, BATCHES_PER_SENDER);
-      new PlanClient(connection).plan(Question.of(SITES, 0));
-      int code =
-          depot.execute(
-              "plan",
-              "--url=" + urls.getFirst(),
-              "--identity=" + ClusterStatus.fetch(connection).identity(),
-              "--ca-file=" + tls.authorities(),
-              "--token-file=" + secretFile,
-              "-k=" + SITES,
-              "--seconds=2",
-              "--out=" + directory.resolve("plan"));
-      if (code != ExitCode.DONE) {
-        throw new IOException("the training run's plan ended with exit code " + code);
-      }
+      var plans = new PlanClient(connection);
+      plans.plan(Question.of(SITES, 0));
+      plans.plan(Question.of(SITES, 1));
       connection.send(ApiRequest.get("/metrics"));
 
       nodes.get(0).close();

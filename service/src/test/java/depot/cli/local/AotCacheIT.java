@@ -26,6 +26,7 @@ class AotCacheIT {
         """
         mkdir elsewhere
         tar -xzf "$("$ROOT/tools/release" --no-build .)" -C elsewhere --strip-components 1 --exclude '*.aot'
+        test "$(date -r elsewhere/depot.jar +%s)" = "$(date -r "$ROOT/service/target/depot.jar" +%s)" || exit 1
         DEPOT_SECRET=that-of-another-cluster-0123456789 elsewhere/depot train >/dev/null
         mv elsewhere/* .
         ls "$(pwd -P)"/*.aot
