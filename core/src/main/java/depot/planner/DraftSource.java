@@ -175,7 +175,11 @@ final class DraftSource {
     }
     boolean hasOrigin = earlier != null || context.question().from() != null;
     boolean unsearched = !hasOrigin && context.question().seconds() == 0;
-    NetSource nets = unsearched || hurried ? context.cachedNets(cut) : context.nets(cut);
+    // A new place that the net lacked would cost two more audits.
+    NetSource nets =
+        unsearched
+            ? context.coarselyUpdatedNets(cut)
+            : hurried ? context.cachedNets(cut) : context.nets(cut);
     NetSource.Coreset net = nets.fetch(0, NetSizes.coarse(problem.k()));
     context.timer().charge("summarise");
     DraftPlan first =

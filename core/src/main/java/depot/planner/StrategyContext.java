@@ -46,6 +46,11 @@ record StrategyContext(
     return new NetFetcher(cut, planner.cache(), planner.maxCells());
   }
 
+  /// Nets that hold every new place, but whose fine levels may lack the newest drops.
+  NetFetcher coarselyUpdatedNets(Cut cut) {
+    return NetFetcher.updatingCoarseLevels(cut, planner.cache(), planner.maxCells());
+  }
+
   /// Nets that may lack the newest drops, and are quicker to get.
   NetFetcher cachedNets(Cut cut) {
     return NetFetcher.fromCache(cut, planner.cache(), planner.maxCells());

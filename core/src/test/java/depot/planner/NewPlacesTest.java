@@ -11,6 +11,7 @@ import depot.index.Segment;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Siting;
+import depot.query.AuditQuery;
 import depot.query.NetQuery;
 import depot.search.Deadline;
 import depot.solver.greedy.FarthestFirst;
@@ -108,6 +109,7 @@ class NewPlacesTest {
         .filteredOn(NetQuery.class::isInstance)
         .singleElement()
         .matches(query -> !query.isBulk(), "asks only for the new cells");
+    assertThat(drops.queries).filteredOn(AuditQuery.class::isInstance).hasSize(1);
   }
 
   @Test
