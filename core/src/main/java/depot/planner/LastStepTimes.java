@@ -67,11 +67,11 @@ public final class LastStepTimes {
             .mapToDouble(TimedPlan::neededSeconds)
             .sorted()
             .toArray();
-    // Among three plans or more, the slowest is passed over.
+    // The lower median: cold plans, and those that met a failure, come several in a row.
     double overrun =
         needed.length == 0
             ? FIRST_PLAN_SHARE * askedSeconds
-            : needed[needed.length - (needed.length < 3 ? 1 : 2)] - trips;
+            : needed[(needed.length - 1) / 2] - trips;
     return trips
         + Math.clamp(overrun, 0, Math.min(MAX_OVERRUN_SECONDS, MAX_OVERRUN_SHARE * askedSeconds));
   }
