@@ -223,6 +223,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A given site at a removed drop got a question refused](bugs/given-site-at-a-removed-drop.md) |  |
 | [Given sites lost their ids, or were swapped](bugs/given-sites-misread.md) | TC8 |
 | [A half-retracted load could not be closed, and a restore forgot it](bugs/half-retracted-load.md) | ST8, PC4 |
+| [Handshakes after a failure](bugs/handshakes-after-a-failure.md) | Short calls that timed out closed their half-made connections, so a partition stayed out of reach for seconds after its election |
 | [Strangers' handshakes took the threads of the API](bugs/handshakes-at-the-api.md) | KL27 |
 | [Strangers' handshakes held up replication](bugs/handshakes-on-the-replication-thread.md) | KL27, SE6 |
 | [Refusals named healthy partitions as missing](bugs/healthy-partitions-named-as-missing.md) | PC5, KN5 |

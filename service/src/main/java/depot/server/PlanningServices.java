@@ -364,7 +364,12 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
   }
 
   private void wakeTree(Topology topology) {
-    if (jobServer != null && topology.isFirstPlanner()) {
+    // A planner of another zone would take over on other replicas.
+    if (topology.map().membersWith(NodeRole.PLANNER).stream()
+        .map(Member::id)
+        .filter(topology::isNear)
+        .limit(1)
+        .anyMatch(topology.self().id()::equals)) {
       tree.keepAlive();
     }
   }

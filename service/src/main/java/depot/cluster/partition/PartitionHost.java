@@ -528,6 +528,11 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     }
   }
 
+  /// After a power cut all replicas are, and their calls to each other would only slow that.
+  private boolean isRecovering(int partition) {
+    return find(partition).filter(here -> !here.replica().status().phase().running()).isPresent();
+  }
+
   /// The log is tried first, because a pin there reaches every replica. If the leader may be gone,
   /// the replicas are asked as well, and the first answer counts. A leader that is only slow is
   /// awaited: more calls would slow it further.
@@ -548,7 +553,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
         try {
           return pinned.get(wait.toNanos(), TimeUnit.NANOSECONDS);
         } catch (TimeoutException slow) {
-          if (forwarder.mayLackLeader(partition)) {
+          if (forwarder.mayLackLeader(partition) && !isRecovering(partition)) {
             break;
           }
         }

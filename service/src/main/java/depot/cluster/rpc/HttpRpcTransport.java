@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -307,13 +308,17 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
   }
 
   /// A local handler is left to finish, as a remote one would be: an interrupt would close any file
-  /// channel that it is using. A remote request is cancelled.
+  /// channel that it is using. A remote request is cancelled, which closes its connection. But one
+  /// with a short timeout is left for a while: across zones, a first handshake may outlast every
+  /// such call, and each would begin another. See journal/bugs/handshakes-after-a-failure.md.
   private static <T> T await(String call, Future<T> reply, Duration timeout, Kind ifThrown)
       throws RpcException {
     boolean remote = ifThrown == Kind.NO_REPLY;
+    Duration grace = Duration.ZERO;
     try {
       return reply.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
     } catch (TimeoutException e) {
+      grace = Timeouts.SLOW_CALL.minus(timeout);
       throw new RpcException(
           Kind.NO_REPLY, "%s: no reply in %s ms".formatted(call, timeout.toMillis()));
     } catch (InterruptedException e) {
@@ -327,7 +332,12 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
                   || cause instanceof HttpConnectTimeoutException);
       throw new RpcException(neverSent ? Kind.UNREACHABLE : ifThrown, call + ": " + cause);
     } finally {
-      reply.cancel(remote);
+      if (remote && grace.isPositive()) {
+        CompletableFuture.delayedExecutor(grace.toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
+            .execute(() -> reply.cancel(true));
+      } else {
+        reply.cancel(remote);
+      }
     }
   }
 

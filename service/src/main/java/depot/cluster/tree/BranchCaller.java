@@ -69,8 +69,11 @@ record BranchCaller(
     var future = new FutureTask<>(() -> complete(operation, branch, work, onEnd), branch);
     Thread.startVirtualThread(future);
     // An interrupt closes a call's connection, which tells the other node to stop. It would close
-    // any file that its thread is using too, so a local pin is left to finish.
-    return new Handle(() -> future.cancel(!local), () -> false);
+    // any file that its thread is using too, so a local pin is left to finish. So is a remote one:
+    // it is less work than
+    // the next pin's new connection would be.
+    boolean interrupts = !local && !(operation instanceof TreeOperation.Pin);
+    return new Handle(() -> future.cancel(interrupts), () -> false);
   }
 
   boolean isSelf(String node) {

@@ -16,9 +16,13 @@ import depot.server.http.Credentials;
 import depot.server.http.HttpServer;
 import depot.server.http.Router;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
@@ -27,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
@@ -130,6 +135,39 @@ class HttpRpcTransportTest {
           .isEqualTo(Kind.NO_REPLY);
       assertThat(failure(transport, endpoint, "unknown", TIMEOUT).kind())
           .isEqualTo(Kind.UNREACHABLE);
+    }
+  }
+
+  /// A new one may take longer than the next short call has, too.
+  @Test
+  void aShortCallThatTimesOutLeavesItsConnectionToLaterOnes() throws IOException {
+    try (var listener = new ServerSocket(0, 1_000, InetAddress.getLoopbackAddress());
+        var plain = new HttpRpcTransport("cluster", "caller", Optional.empty(), Optional.empty())) {
+      var slow = new RpcEndpoint("callee", endpoint.host(), listener.getLocalPort());
+      var first =
+          CompletableFuture.supplyAsync(
+              () -> failure(plain, slow, "first", Duration.ofMillis(500)),
+              Thread::startVirtualThread);
+      listener.setSoTimeout(60_000);
+      try (Socket connection = listener.accept()) {
+        assertThat(first.join().kind()).isEqualTo(Kind.NO_REPLY);
+        connection
+            .getOutputStream()
+            .write("HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+        var requests =
+            new BufferedReader(
+                new InputStreamReader(connection.getInputStream(), StandardCharsets.UTF_8));
+        var reused =
+            CompletableFuture.supplyAsync(
+                () -> requests.lines().anyMatch(line -> line.contains("/later ")),
+                Thread::startVirtualThread);
+
+        while (!reused.isDone()) {
+          var _ = failure(plain, slow, "later", Duration.ofMillis(100));
+        }
+
+        assertThat(reused.join()).isTrue();
+      }
     }
   }
 
