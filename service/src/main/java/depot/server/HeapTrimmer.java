@@ -22,6 +22,9 @@ final class HeapTrimmer implements AutoCloseable {
   private static final Duration MAX_CHECK_INTERVAL = Duration.ofSeconds(2);
   private static final long ALLOWED_GARBAGE_BYTES = 80 << 20;
 
+  /// The difference lasts for over a minute of plans, so a single one meets no such collection.
+  private static final long ALLOWED_GARBAGE_BYTES_DURING_PLANS = 160 << 20;
+
   private final Runtime runtime = Runtime.getRuntime();
   private final IdleCollectionPolicy policy = new IdleCollectionPolicy();
   private final Thread thread;
@@ -29,6 +32,7 @@ final class HeapTrimmer implements AutoCloseable {
   private long idleHeapBytes;
   private long liveBytes;
   private long planActivityBefore;
+  private boolean plannedLately;
 
   /// @param whileBusy whether to trim a busy node too; a planner is better left to its collector
   HeapTrimmer(boolean whileBusy) {
@@ -72,9 +76,9 @@ final class HeapTrimmer implements AutoCloseable {
     boolean grown =
         runtime.totalMemory() > idleHeapBytes + Math.max(MIN_GROWTH_BYTES, idleHeapBytes / 4);
     long planActivity = PlanActivity.count();
-    boolean planned = planActivity != planActivityBefore;
+    plannedLately = planActivity != planActivityBefore;
     planActivityBefore = planActivity;
-    if (policy.collectsAfter(grown, idle, planned)) {
+    if (policy.collectsAfter(grown, idle, plannedLately)) {
       collect();
       idleHeapBytes = runtime.totalMemory();
     }
@@ -82,7 +86,9 @@ final class HeapTrimmer implements AutoCloseable {
 
   /// A collection costs in proportion to what is live, so the garbage allowed grows with that.
   private void trimIfBloated() {
-    if (usedBytes() - liveBytes > Math.max(ALLOWED_GARBAGE_BYTES, liveBytes)) {
+    boolean planning = plannedLately || PlanActivity.count() != planActivityBefore;
+    long allowed = planning ? ALLOWED_GARBAGE_BYTES_DURING_PLANS : ALLOWED_GARBAGE_BYTES;
+    if (usedBytes() - liveBytes > Math.max(allowed, liveBytes)) {
       collect();
     }
   }

@@ -66,7 +66,10 @@ public final class BackgroundPlanner {
   private static final double BRIEF_REHEARSAL_SHARE = 0.1;
   private static final int TYPICAL_SITES = 2_000;
   private static final int MAX_THREADS = 8;
-  private static final double MAX_SURVEY_AGE_SECONDS = 30;
+
+  /// Surveys also keep the connections to the leaders open.
+  private static final double MAX_SURVEY_AGE_SECONDS = 15;
+
   private static final double PIN_TIMEOUT_SECONDS = 2;
   private static final double QUERY_TIMEOUT_SECONDS = 5;
   private static final double REFRESH_TIMEOUT_SECONDS = 300;
@@ -342,8 +345,10 @@ public final class BackgroundPlanner {
     try {
       var _ = planFor.apply(0);
       outcome = planFor.apply(1);
-      var _ = planFor.apply(BRIEF_REHEARSAL_SHARE);
-      var _ = planFor.apply(0);
+      // The first seldom gets as far as the finest summaries, and those matter most.
+      if (rehearsals > 0) {
+        var _ = planFor.apply(BRIEF_REHEARSAL_SHARE);
+      }
     } finally {
       rehearsals += stop.getAsBoolean() ? full.fraction() : 1;
       settled = rehearsals >= MAX_REHEARSALS;

@@ -431,13 +431,14 @@ public final class AggregationTree {
       TreeResponse<R> response =
           new ScatterGather<>(caller, fanIn, request, retryUntil, deadline, onStall).run();
       log.debug(
-          "{} of {} partitions took {} ms and {} bytes",
+          "{} of {} partitions took {} ms and {} bytes; the slowest node was {}",
           operation instanceof TreeOperation.Query<R> asked
               ? asked.query().type()
               : operation.kind(),
           tasks.size(),
           (nanoClock.getAsLong() - startNanos) / 1_000_000,
-          response.bytesMoved());
+          response.bytesMoved(),
+          response.slowest().map(NodeTime::node).orElse("none"));
       bytesMoved.addAndGet(response.bytesMoved());
       slowest.accumulateAndGet(response.slowest(), NodeTime::longer);
       if (operation instanceof TreeOperation.Query<R> asked && asked.query().returnsSummary()) {

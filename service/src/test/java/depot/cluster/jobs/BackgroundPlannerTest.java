@@ -88,7 +88,7 @@ class BackgroundPlannerTest {
     cluster.save(DROPS);
     cluster.questionOpen = true;
     assertThat(piecesOfWorkIn(60)).isZero();
-    assertThat(cluster.surveys).isLessThan(5);
+    assertThat(cluster.surveys).isLessThanOrEqualTo(5);
 
     cluster.questionOpen = false;
     assertThat(piecesOfWorkIn(2)).isPositive();

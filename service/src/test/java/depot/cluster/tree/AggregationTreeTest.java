@@ -262,6 +262,29 @@ class AggregationTreeTest {
   }
 
   @Test
+  void aSlowQueryInTheBackgroundIsNotHedged() {
+    var flat = new FakeNetwork(FAN_IN + 1, FAN_IN + 1);
+    List<AggregationTree> nodes =
+        flat.members().stream().map(member -> treeOn(flat, member)).toList();
+    var cut = new Coverage(CUT.entries().subList(0, FAN_IN + 1));
+    stuck.add("n1");
+    var nanos = new AtomicLong();
+    var clock = new CountedClock(nanos::get);
+    var answer =
+        CompletableFuture.supplyAsync(
+            () -> nodes.getFirst().backgroundDrops(0).ask(cut, QUERY, Deadline.after(600, clock)),
+            Thread::startVirtualThread);
+    await().until(() -> flat.sent.size() >= FAN_IN && flat.underWay.get() <= 1);
+
+    nanos.set(Duration.ofSeconds(60).toNanos());
+    clock.awaitLooks(answer);
+
+    assertThat(answer).isNotDone();
+    finished.complete(false);
+    assertThat(answer.join().coverage()).isEqualTo(cut);
+  }
+
+  @Test
   void aQueryThatIsSlowEverywhereIsNotAbandoned() {
     network.members().forEach(member -> stuck.add(member.id()));
     var clock = new CountedClock(System::nanoTime);
