@@ -148,12 +148,14 @@ class SurroundingsIT {
                     ? "{\"space\": \"geo\", \"partitions\": 1}"
                     : tries.incrementAndGet() < 10
                         ? "{\"status\": 503, \"detail\": \"the disk is full\"}"
-                        : "{\"partition\": 0, \"version\": 2, \"removed\": 1}");
+                        : tries.get() == 10
+                            ? "{\"partition\": 0, \"version\": 2, \"removed\": 1}"
+                            : "{\"done\": true, \"activity\": \"\"}");
     assertThat(said).containsOnlyOnce("the disk is full").contains("Erased 1 drop", "exit 0");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"status", "status --json"})
+  @ValueSource(strings = {"status", "status --json", "backups take"})
   void aStatusThatIsNotANodesIsRefused(String command) throws Exception {
     assertThat(askStandIn(command, _ -> "{}")).contains("not a node's answer", "exit 1");
   }

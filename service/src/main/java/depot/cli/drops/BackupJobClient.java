@@ -20,7 +20,7 @@ record BackupJobClient(ClusterConnection connection, Terminal terminal) {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
 
   Backups.Listing list() throws IOException {
-    return send(ApiRequest.get("/v1/admin/backups"), Backups.Listing.class);
+    return send(ApiRequest.get("/v1/admin/backups"), Backups.Listing.class, "backups");
   }
 
   /// Waits for its end, and returns the backup that it took or restored.
@@ -31,10 +31,10 @@ record BackupJobClient(ClusterConnection connection, Terminal terminal) {
             "/v1/admin/backup-jobs/" + UUID.randomUUID(),
             "application/json",
             JsonMapper.shared().writeValueAsBytes(job));
-    Backups.JobStatus status = send(request, Backups.JobStatus.class);
+    Backups.JobStatus status = send(request, Backups.JobStatus.class, "done");
     while (!status.done()) {
       terminal.progress(activity + ": " + status.activity());
-      status = send(request, Backups.JobStatus.class);
+      status = send(request, Backups.JobStatus.class, "done");
     }
     return status.backup();
   }
@@ -66,8 +66,10 @@ record BackupJobClient(ClusterConnection connection, Terminal terminal) {
         "%s, so run this again once that is mended: %s".formatted(consequence, reason));
   }
 
-  private <T> T send(ApiRequest request, Class<T> reply) throws IOException {
+  private <T> T send(ApiRequest request, Class<T> reply, String member) throws IOException {
     return JsonMapper.shared()
-        .readValue(connection.send(request.withTimeout(CALL_TIMEOUT)).body(), reply);
+        .treeToValue(
+            ClusterConnection.json(connection.send(request.withTimeout(CALL_TIMEOUT)), member),
+            reply);
   }
 }
