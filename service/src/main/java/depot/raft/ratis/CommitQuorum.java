@@ -1,5 +1,6 @@
 package depot.raft.ratis;
 
+import depot.raft.transport.ReplicationClient;
 import depot.raft.storage.GroupMembers;
 import depot.raft.transport.StartTable;
 import java.util.Comparator;
@@ -58,12 +59,12 @@ final class CommitQuorum {
   /// The member that the witness has let this leader omit.
   private Optional<String> permit = Optional.empty();
 
-  CommitQuorum(RatisStateMachineAdapter adapter, StartTable starts, long term) {
+  CommitQuorum(RatisStateMachineAdapter adapter, ReplicationClient peerClient, long term) {
     this.division = adapter.division().orElseThrow();
     this.threeDisks = adapter.threeDisks();
     this.term = term;
     this.self = division.getId().toString();
-    this.marks = new MarkSender(this, adapter, starts);
+    this.marks = new MarkSender(this, adapter, peerClient);
   }
 
   long term() {

@@ -1,5 +1,7 @@
 package depot.raft.ratis;
 
+import depot.raft.AdaptiveTimeout;
+import depot.raft.transport.ReplicationClient;
 import depot.raft.FenceCommand;
 import depot.raft.WitnessRecord;
 import depot.raft.storage.GroupMembers;
@@ -30,6 +32,7 @@ final class MarkSender {
   private final RatisStateMachineAdapter adapter;
   private final RaftServer.Division division;
   private final StartTable starts;
+  private final AdaptiveTimeout adaptiveTimeout;
   private final AtomicBoolean running = new AtomicBoolean();
   private volatile boolean memberIsLate;
   private volatile boolean witnessIsSilent;
@@ -41,11 +44,12 @@ final class MarkSender {
   /// Only the sending thread uses it.
   private long serial;
 
-  MarkSender(CommitQuorum quorum, RatisStateMachineAdapter adapter, StartTable starts) {
+  MarkSender(CommitQuorum quorum, RatisStateMachineAdapter adapter, ReplicationClient peerClient) {
     this.quorum = quorum;
     this.adapter = adapter;
     this.division = adapter.division().orElseThrow();
-    this.starts = starts;
+    this.starts = peerClient.starts();
+    this.adaptiveTimeout = peerClient.adaptiveTimeout();
     this.memberIsLate = adapter.voteGate().hasWitnessVote(quorum.term());
   }
 
@@ -123,7 +127,8 @@ final class MarkSender {
         if (memberIsLate || isRecordOutdated(tally)) {
           sendMark();
         } else {
-          Thread.sleep(Timing.Raft.WITNESS_AFTER);
+          // On starved machines some member is always late, and marks would add to the overload.
+          Thread.sleep(adaptiveTimeout.stretchForFailover(Timing.Raft.WITNESS_AFTER));
         }
         memberIsLate = quorum.release(-1).unanimousIndex() < awaited;
       }
