@@ -128,7 +128,6 @@ class LayersTest {
         "purge",
         "jobs",
         "roads",
-        "workers",
         "archive",
         "tree",
         "partition",

@@ -69,6 +69,9 @@ final class LateDropRepair {
   /// cluster to itself, no search could close such a gap.
   private static final double MAX_GAP_OF_SPARE_RADII = 1.5;
 
+  /// The same in greedy bounds, of which every pick is at least two from the others.
+  private static final double MAX_GAP_OF_LAST_PICK_BOUNDS = 2.1;
+
   /// The error of the net of the drops that arrived during the search.
   private static final double ARRIVAL_ERROR_RADII = 0.125;
 
@@ -154,11 +157,7 @@ final class LateDropRepair {
     boolean warm = !limit.origin().isEmpty() || drafts.preparedRadius().isPresent();
     unchangedSites = warm ? start.sites() : limit.origin();
     int k = problem.k();
-    int wanted =
-        cut.drops().acceptsWrites() && !limit.binds()
-            ? Math.min(
-                k / MIN_SITES_PER_SPARE, Math.max(USUAL_SPARE_SITES, k / MAX_SITES_PER_SPARE))
-            : 0;
+    int wanted = wantedSpareSites(cut);
     if (wanted == 0 && !warm) {
       return start;
     }
@@ -177,6 +176,24 @@ final class LateDropRepair {
     spareSites = Math.min(wanted, k - sites.size());
     context.timer().charge("solve");
     return start.withSites(sites);
+  }
+
+  /// Sets the last picks of farthest-first aside, which are missed least.
+  DraftPlan withoutLastPicks(DraftPlan greedy, Cut cut) {
+    Points sites = DraftPlan.firstOf(greedy.sites(), problem.k() - wantedSpareSites(cut));
+    if (exchange.radius(sites, greedy.sites())
+        > MAX_GAP_OF_LAST_PICK_BOUNDS * greedy.certificate().lowerBound()) {
+      return greedy;
+    }
+    spareSites = wantedSpareSites(cut);
+    return greedy.withSites(sites);
+  }
+
+  private int wantedSpareSites(Cut cut) {
+    int k = problem.k();
+    return cut.drops().acceptsWrites() && !limit.binds()
+        ? Math.min(k / MIN_SITES_PER_SPARE, Math.max(USUAL_SPARE_SITES, k / MAX_SITES_PER_SPARE))
+        : 0;
   }
 
   /// Time for the repair that late drops may need. See journal/decisions/ending-on-time.md.

@@ -23,7 +23,6 @@ import depot.cluster.roads.ClusterRoads;
 import depot.cluster.roads.RoadMapTable;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcEndpoint;
-import depot.cluster.workers.WorkerHost;
 import depot.raft.Replica;
 import depot.raft.StateMachine;
 import depot.runtime.PeriodicTask;
@@ -78,8 +77,6 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   private final PeriodicTask opening;
   private final Backups backups;
   private final JitWarmUp warmUp;
-  private final WorkerHost worker;
-  private final PeriodicTask workerUpkeep;
   private final String allowedAreaDigest;
 
   NodeServices(
@@ -150,10 +147,6 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             policy.backups(),
             InstantSource.system());
     warmUp = new JitWarmUp(topology, partitions, planning);
-    worker = new WorkerHost(topology, peers);
-    workerUpkeep =
-        new PeriodicTask(
-            "worker-lease", WorkerHost.IDLE_LEASE, () -> worker.maintain(partitions::dropsHeld));
   }
 
   /// Stores only measure intervals, and delete old versions by them, so their clock must not jump.
@@ -242,8 +235,6 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     backups.close();
     warmUp.close();
     opening.close();
-    workerUpkeep.close();
-    worker.close();
     planning.close();
     roads.close();
     partitions.close();

@@ -20,6 +20,9 @@ public final class RasterLpSchedule {
   /// A map of holes that has just been fetched has computed nothing yet, and the code may be cold.
   private static final double MIN_WORK_TO_SWITCH = 0.9;
 
+  /// With less, a search does without a map that it would have to fetch.
+  private static final double MIN_WORK_TO_WAIT = 1.2;
+
   /// A search with less work cannot wait for a fine net to be fetched.
   public static final double MIN_FULL_WORK = 0.95;
 
@@ -32,9 +35,6 @@ public final class RasterLpSchedule {
 
   /// With this much work in all, a safeguard costs the last stage next to nothing.
   private static final double MIN_WORK_FOR_TWO_STAGES = 3.5;
-
-  /// With this much, the raster matches the sweep on drops alone, even on cores half as fast.
-  private static final double MIN_WORK_OF_LONG_SEARCH = 6.5;
 
   /// The last stage has at least this many times the work of the one before.
   private static final double STAGE_RATIO = 8;
@@ -69,14 +69,11 @@ public final class RasterLpSchedule {
 
   private static final double FIRST_PROOF_OVERTIME_SHARE = 0.2;
 
+  /// A first stage that begins late still has this long. A few rounds gain it a tenth of the bound.
+  private static final double MIN_FIRST_STAGE_SECONDS = 0.07;
+
   /// Any other proof may be at least this late.
   private static final double MIN_OVERTIME_SECONDS = 0.1;
-
-  /// Workers cannot take this share of a stage's work: pricing, and their messages.
-  private static final double UNSHARED_WORK_SHARE = 0.35;
-
-  /// A smaller shard would spend most of a round on messages.
-  private static final int MIN_SITES_PER_SHARD = 25;
 
   private final Scheduler scheduler;
   private final Overtime overtime;
@@ -99,16 +96,7 @@ public final class RasterLpSchedule {
     this.laterOvertimeSeconds =
         Math.max(MIN_OVERTIME_SECONDS, BoundSchedule.MAX_OVERTIME_SHARE * seconds);
     this.stage = scheduler;
-    this.minStageSeconds =
-        MIN_STAGE_SECONDS_PER_SITE
-            * k
-            * (UNSHARED_WORK_SHARE / scheduler.threads()
-                + (1 - UNSHARED_WORK_SHARE) / WorkerGroup.expectedThreads(scheduler, maxShards(k)));
-  }
-
-  /// The most parts into which a round is divided among threads and workers.
-  public static int maxShards(int k) {
-    return k / MIN_SITES_PER_SHARD;
+    this.minStageSeconds = MIN_STAGE_SECONDS_PER_SITE * k / scheduler.threads();
   }
 
   /// The whole span.
@@ -138,12 +126,13 @@ public final class RasterLpSchedule {
     return workLeft() >= MIN_WORK_TO_SWITCH;
   }
 
-  public boolean hasTimeForTwoStages() {
-    return workLeft() >= MIN_WORK_FOR_TWO_STAGES;
+  /// Whether a map of holes that is slow to arrive could still be of use.
+  public boolean hasTimeToWaitForHoles() {
+    return workLeft() >= MIN_WORK_TO_WAIT;
   }
 
-  public boolean isLong() {
-    return workLeft() >= MIN_WORK_OF_LONG_SEARCH;
+  public boolean hasTimeForTwoStages() {
+    return workLeft() >= MIN_WORK_FOR_TWO_STAGES;
   }
 
   public boolean hasTimeForFullStage() {
@@ -155,6 +144,11 @@ public final class RasterLpSchedule {
     return workLeft() >= MIN_WORK_FOR_FINEST && scheduler().secondsLeft() >= MIN_SECONDS_FOR_FINEST
         ? Optional.of(scheduler().share(FINEST_WAIT_SHARE))
         : Optional.empty();
+  }
+
+  /// On a busy machine, even a cached net may come after the end of a short span.
+  public Scheduler waitForFirstNet() {
+    return scheduler.forSeconds(Math.max(scheduler.secondsLeft(), MIN_OVERTIME_SECONDS));
   }
 
   /// How long to wait for a map of holes before doing something else.
@@ -178,6 +172,7 @@ public final class RasterLpSchedule {
     converging = false;
     safeguarded = weighted;
     stageSeconds = Math.min(work * minStageSeconds, scheduler.secondsLeft());
+    stageSeconds = weighted ? stageSeconds : Math.max(stageSeconds, MIN_FIRST_STAGE_SECONDS);
     stage = scheduler.forSeconds(stageSeconds);
     overtime.grant(!safeguarded);
     return work;
@@ -201,12 +196,6 @@ public final class RasterLpSchedule {
             Math.max(CONVERGENCE_SHARE * stageSeconds, MIN_CONVERGENCE_ROUNDS * roundSeconds),
             MIN_CONVERGENCE_PROOFS * proofSeconds);
     return (stage.secondsLeft() - convergence - RESERVED_PROOFS * proofSeconds) / roundSeconds;
-  }
-
-  /// The first round that prices rows gains about 4% of the bound. So it may take a round's time
-  /// from convergence, and one that is too short to matter to the plan is never left out.
-  public boolean hasTimeForFirstPricing() {
-    return generationRoundsLeft() >= -1 || roundSeconds < MIN_OVERTIME_SECONDS;
   }
 
   /// From here on, any stage may run into overtime.

@@ -75,12 +75,14 @@ public final class SiteSchedule {
 
   /// Takes the time of an earlier audit as its own, and says so, if audits are too slow to run one
   /// just to time it.
-  public boolean adoptIfSlow(double earlierAuditSeconds) {
-    boolean slow = earlierAuditSeconds >= SLOW_AUDIT_SECONDS;
-    if (slow) {
+  ///
+  /// @param optional whether the search could do without audits, so that a rough time is enough
+  public boolean adoptIfSlow(double earlierAuditSeconds, boolean optional) {
+    boolean adopted = optional || earlierAuditSeconds >= SLOW_AUDIT_SECONDS;
+    if (adopted) {
       recordAudit(earlierAuditSeconds);
     }
-    return slow;
+    return adopted;
   }
 
   /// The size of the finest net that the time left can make use of.
