@@ -136,7 +136,7 @@ public enum FaultSchedule {
 
   /// With fewer nodes it still runs, but misses what it is for.
   public int minNodes() {
-    if (EnumSet.range(BLACKOUT_ONE_GONE, REBOOT_DURING_REPAIR).contains(this)) {
+    if (EnumSet.range(BLACKOUT_ONE_GONE, REBOOT_DURING_REPAIR_OLD_DISK).contains(this)) {
       return FencingSchedules.MIN_MACHINES;
     }
     if (this == BLACKOUT_TWO_GONE) {
