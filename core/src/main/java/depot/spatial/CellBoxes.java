@@ -57,6 +57,20 @@ public record CellBoxes(Space space, double[] corners, long[] weights, int[] par
         && point[offset + 1] <= corners[at + HIGH + 1];
   }
 
+  /// The first of the boxes `[from, to)` that does not end before a point in Z-order, or `to`.
+  public static int firstEndingAtOrAfter(
+      double[] boxes, double[] point, int offset, int from, int to) {
+    while (from < to) {
+      int middle = (from + to) >>> 1;
+      if (NestedGrid.compare(boxes, STRIDE * middle + HIGH, point, offset, 2) < 0) {
+        from = middle + 1;
+      } else {
+        to = middle;
+      }
+    }
+    return from;
+  }
+
   public int size() {
     return weights.length;
   }
@@ -79,6 +93,15 @@ public record CellBoxes(Space space, double[] corners, long[] weights, int[] par
     var some = new Builder(space);
     IntStream.range(0, size()).filter(kept).forEach(box -> some.add(this, box, box));
     return some.build();
+  }
+
+  /// The same boxes, claiming no more than a weight each.
+  public CellBoxes weighingAtMost(long limit) {
+    return new CellBoxes(
+        space,
+        corners,
+        Arrays.stream(weights).map(weight -> Math.min(weight, limit)).toArray(),
+        parents);
   }
 
   /// Collects boxes in Z-order.

@@ -9,7 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -43,10 +43,11 @@ class WaitingForARewriteTest {
               }
               return Instant.ofEpochSecond(seconds.incrementAndGet());
             })) {
-      Points drops = Points.of(SPACE, 1, 1, 5, 5);
+      Points drops = RemovalsInStoreTest.largeBatch();
       var _ = store.save(new BatchPart(StoreFixture.key("a", drops), 0, 1), drops);
       var _ =
-          store.erase(StoreFixture.digest("e"), List.of(RemovalsInStoreTest.box(0, 0, 2)), false);
+          store.retract(
+              new BatchPart(StoreFixture.key("a", drops), 0, 1), Optional.empty(), drops, false);
       var query =
           new FutureTask<>(() -> {
             store.applyRemovals(

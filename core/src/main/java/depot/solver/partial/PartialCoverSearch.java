@@ -5,8 +5,10 @@ import depot.search.IntList;
 import depot.search.Problem;
 import depot.search.Solution;
 import depot.search.cells.Allowance;
+import depot.search.cells.AllowedPlaces;
 import depot.search.cells.CellBalls;
 import depot.search.cells.CellRefiner;
+import depot.search.schedule.GrowingRuns;
 import depot.search.schedule.ParallelLoop;
 import depot.search.schedule.Scheduler;
 import depot.spatial.KdTree;
@@ -18,7 +20,6 @@ import java.util.Comparator;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
-import java.util.function.DoubleConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -151,7 +152,7 @@ public final class PartialCoverSearch {
                 loop);
         best.refineTo(finer, finer.chordsTo(problem.fixed(), loop));
         int done = stage;
-        repeat(
+        GrowingRuns.repeat(
             (1 - COOLING_SHARE) * rounds / REFINEMENTS,
             scheduler.share(1.0 / (REFINEMENTS - stage)),
             progress -> best.freeze((done + progress) / REFINEMENTS, loop));
@@ -188,7 +189,7 @@ public final class PartialCoverSearch {
         (own, loop) -> {
           CoverAnnealer annealer =
               fresh.apply(new SplittableRandom(loop.random().nextLong() + runs));
-          repeat(
+          GrowingRuns.repeat(
               rounds,
               own,
               progress -> {
@@ -198,13 +199,6 @@ public final class PartialCoverSearch {
           cooled.add(annealer);
         });
     return Collections.min(cooled, Comparator.comparingDouble(CoverAnnealer::area));
-  }
-
-  private static void repeat(double rounds, Scheduler scheduler, DoubleConsumer round) {
-    int done = 0;
-    for (; done < rounds && !scheduler.isOver(); done++) {
-      round.accept(Math.max(done / rounds, scheduler.progress()));
-    }
   }
 
   private Points busiest(Points sites, int count) {

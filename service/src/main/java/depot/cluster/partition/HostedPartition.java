@@ -235,8 +235,10 @@ record HostedPartition(
     return use(
         version,
         store -> {
+          Optional<SnapshotHandle> snapshot;
           try {
             store.applyRemovals(version, freeBytes, yieldPoint);
+            snapshot = store.read(version, yieldPoint);
           } catch (CancellationException _) {
             return Optional.empty();
           } catch (IOException | UncheckedIOException failure) {
@@ -246,8 +248,9 @@ record HostedPartition(
                   "A removal is not applied, so other replicas must answer: {}",
                   failure.toString());
             }
+            return Optional.empty();
           }
-          return store.read(version).map(handle -> readAndClose(handle, reader));
+          return snapshot.map(handle -> readAndClose(handle, reader));
         });
   }
 
