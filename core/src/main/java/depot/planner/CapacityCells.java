@@ -1,7 +1,5 @@
 package depot.planner;
 
-import depot.plan.Capacity;
-
 import depot.bound.boxes.BoxBoundSearch;
 import depot.bound.boxes.BoxWeights;
 import depot.cut.BoxFetcher;

@@ -1,7 +1,5 @@
 package depot.files;
 
-import depot.formats.DropCsv;
-
 import depot.formats.BadInputException;
 import depot.formats.ColumnMapping;
 import depot.formats.CsvBlockReader;

@@ -1,8 +1,7 @@
 package depot.raft.ratis;
 
-import depot.raft.transport.ReplicationClient;
 import depot.raft.storage.GroupMembers;
-import depot.raft.transport.StartTable;
+import depot.raft.transport.ReplicationClient;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,11 +1,11 @@
 package depot.raft.ratis;
 
 import depot.raft.AdaptiveTimeout;
-import depot.raft.transport.ReplicationClient;
 import depot.raft.FenceCommand;
 import depot.raft.WitnessRecord;
 import depot.raft.storage.GroupMembers;
 import depot.raft.storage.LogPosition;
+import depot.raft.transport.ReplicationClient;
 import depot.raft.transport.StartTable;
 import depot.runtime.Timing;
 import java.time.Duration;

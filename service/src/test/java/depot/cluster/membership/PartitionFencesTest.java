@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.CatalogClient;
+import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.CatalogState;
 import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.FenceClient;
+import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.geometry.Space;
@@ -23,6 +25,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PartitionFencesTest {
   private static final Duration REPAIR_DELAY = Duration.ofSeconds(10);
@@ -68,6 +72,17 @@ class PartitionFencesTest {
     assertThat(fences.confirmsUnfounded(REPAIR_DELAY)).isFalse();
     assertThat(fencesOf(stale, node.catalog).isFounded()).isFalse();
     assertThat(fencesOf(stale, node.catalog).confirmsUnfounded(REPAIR_DELAY)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, false", "5, true"})
+  void noGroupSwitchesInAClusterOfFewerThanFive(int nodes, boolean due) {
+    var config = new ClusterConfig(Space.GEO, 1, 3, nodes);
+    CatalogMap map =
+        new MapChange.Found("identity", config, new FakeNetwork(nodes, 1).members()).firstMap();
+
+    assertThat(PartitionFences.switchIsDue(map, GroupAssignment.CATALOG)).isEqualTo(due);
+    assertThat(PartitionFences.switchIsDue(map, 0)).isEqualTo(due);
   }
 
   private static PartitionFences fencesOf(MapCache cache, CatalogClient catalog) {
