@@ -121,6 +121,27 @@ class WitnessTest {
     group.assertNothingLost(List.of(a, b, c));
   }
 
+  @Test
+  void aMemberThatReturnsBesideADeadOneIsNoLongerOmitted() throws Exception {
+    c.stop();
+    omit(c);
+    Node leader = group.leader();
+    var done = new CompletableFuture<Void>();
+    Stalls.keepLeading(running(leader), done);
+    Node dead = leader.equals(a) ? b : a;
+    dead.stop();
+    // A start that gets no further voids its last acknowledgment.
+    dead.listen();
+    var reachable = new RaftMember(leader.id(), group.link(dead, leader).address());
+    eventually(() -> dead.replication().answers(reachable, List.of()));
+
+    c.start();
+
+    eventually(() -> !witness().omits("c"));
+    done.complete(null);
+    group.assertNothingLost(List.of(leader, c));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void oneSurvivorReadsAllThatWasAcknowledged(boolean leads) throws Exception {

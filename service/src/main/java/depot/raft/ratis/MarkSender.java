@@ -88,7 +88,7 @@ final class MarkSender {
             .toList();
     toOmit =
         toOmit
-            .filter(members::includes)
+            .filter(it -> members.includes(it) && !hasCaughtUp(it, silent))
             .or(() ->
                 silent.stream()
                     .filter(it -> it.timeSinceRaftReply().compareTo(Timing.Raft.OMIT_AFTER) > 0)
@@ -100,6 +100,13 @@ final class MarkSender {
         && tally.unanimousIndex() == division.getRaftLog().getNextIndex() - 1
         && members.majority(
             member -> silent.stream().noneMatch(it -> it.peer().equals(member.id())));
+  }
+
+  private boolean hasCaughtUp(String member, List<LogSender> silent) {
+    LogSender sender = adapter.senders().get(member);
+    return sender != null
+        && !silent.contains(sender)
+        && sender.acknowledgedIndex() >= division.getRaftLog().getLastCommittedIndex();
   }
 
   private boolean hasWork(CommitQuorum.Tally tally) {
