@@ -76,7 +76,10 @@ Each schedule has run once or twice, on six cores with no AOT cache. None lost a
 | `blackout-one-gone-old-disk`, 1; `blackout-two-gone`, 1 | Passed | |
 | `zone-then-restart`, 1; on a faulty disk | 11 s; 14 s, after the two failures above | 30 s |
 | `machine-then-zone`, 1; on a faulty disk, 2 | Passed, after the failure above; passed | 20 s, and no plan refused |
-| `reboot-during-repair`, 1 | 10 s | 30 s |
+| `reboot-during-repair`, 1; on a faulty disk, 2 | 10 s; 13 s, and then **failed** | 30 s |
+| `zone-away`, 1 | No plan refused and no replica copied, and then **failed** | Under 5% copied |
+
+Both failed the 60 s rule after the faults, beside a build on their cores. The status was `healthy`, but the catalog's followers were more than four entries apart. That is not mended.
 
 A rolling upgrade from 0.1.0 kept two fences standing into format level 5, where a holder restarted on its disk of 0.1.0. Nothing was lost.
 
