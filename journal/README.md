@@ -148,6 +148,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A cancelled request ran on, and filled the disks (RQ3)](bugs/cancelled-request-runs-on.md) | RQ3 |
 | [A catalog that never had five members kept two of four in one zone](bugs/catalog-of-four-in-zones.md) | KL3, the cost of its fix |
 | [A catalog that had shrunk committed on two disks](bugs/catalog-of-four.md) | KL3 |
+| [The catalog stayed on one-core machines](bugs/catalog-on-a-small-machine.md) |  |
 | [Nothing guarded the hop from a client (KL6)](bugs/client-hop.md) | KL6 |
 | [A limit on moves did not keep depots open](bugs/closed-under-a-limit.md) |  |
 | [The verifier all but hung on rows in tiny clumps](bugs/clumped-rows.md) | XF5 |

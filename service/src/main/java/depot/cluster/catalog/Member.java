@@ -81,6 +81,12 @@ public record Member(
     return roles.contains(role);
   }
 
+  /// Whether it offers to hold the catalog, and no partitions. Every partition may need the catalog
+  /// at once, so that returns to such nodes, and is led by one.
+  public boolean reservedForCatalog() {
+    return has(NodeRole.CATALOG) && !has(NodeRole.DATA);
+  }
+
   /// A hash of the name. Each salt puts the nodes in another order, unrelated to their names.
   long saltedHash(int salt) {
     long mixed = (((long) salt << 32) + id.hashCode()) * 0x9E3779B97F4A7C15L;

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /// One round of repair and rebalancing. A group changes one replica at a time, and a node takes
@@ -98,6 +99,7 @@ final class ReplicaMovePlanner {
     forEach(
         stationary.stream().filter(group -> unusableReplica(group).isEmpty()).toList(),
         this::spreadOverZones);
+    forEach(stationary, this::moveCatalogToReservedNode);
     forEach(healthy, this::moveToHomeNode);
     if (weights.complete()) {
       forEach(healthy, this::rebalance);
@@ -316,13 +318,30 @@ final class ReplicaMovePlanner {
         .id();
   }
 
+  private Optional<List<String>> moveCatalogToReservedNode(GroupAssignment group) {
+    if (group.group() != GroupAssignment.CATALOG || unusableReplica(group).isPresent()) {
+      return Optional.empty();
+    }
+    return moveToOneOf(
+        counts.candidates(group.group()).stream()
+            .filter(node -> node.reservedForCatalog() && !flapping.contains(node.id()))
+            .toList(),
+        group,
+        () -> group.replicas().stream().filter(it -> !member(it).reservedForCatalog()).toList());
+  }
+
   private Optional<List<String>> moveToHomeNode(GroupAssignment group) {
-    for (Member home : counts.homes(group.group())) {
+    return moveToOneOf(counts.homes(group.group()), group, () -> replicasAwayFromHome(group));
+  }
+
+  private Optional<List<String>> moveToOneOf(
+      List<Member> homes, GroupAssignment group, Supplier<List<String>> mayLeave) {
+    for (Member home : homes) {
       if (!group.replicas().contains(home.id())
           && canCopy(home.id(), MAX_REBALANCES_PER_NODE)
           && counts.candidates(group.group()).contains(home)) {
         Optional<String> leaving =
-            replicasAwayFromHome(group).stream()
+            mayLeave.get().stream()
                 .filter(node -> !counts.machinesOf(without(group, node)).contains(home.machine()))
                 .filter(
                     node -> addedCrowding(group.replicas(), replace(group, node, home.id())) <= 0)

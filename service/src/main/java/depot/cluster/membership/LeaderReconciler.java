@@ -150,6 +150,12 @@ final class LeaderReconciler {
         inBackground(one, () -> move(map, one));
       } else if (partition && !isFull(map, preferred) && mayTransfer(one, preferred)) {
         inBackground(one, () -> transferLeadership(map, one, preferred));
+      } else if (!partition && !cache.self().reservedForCatalog()) {
+        one.group().replicas().stream()
+            .filter(node -> map.requireNode(node).member().reservedForCatalog())
+            .filter(node -> map.requireNode(node).usable() && mayTransfer(one, node))
+            .findFirst()
+            .ifPresent(node -> inBackground(one, () -> transferLeadership(map, one, node)));
       }
     }
     List<Integer> unfounded =

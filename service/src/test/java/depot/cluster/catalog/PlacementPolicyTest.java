@@ -217,6 +217,16 @@ class PlacementPolicyTest {
     assertThat(catalogOf(settled(map)).replicas()).hasSize(5).doesNotContainAnyElementsOf(dead);
   }
 
+  @Test
+  void theCatalogReturnsToANodeThatIsReservedForIt() {
+    var reserved = new Member("own", "host", 99, 2, "big", List.of(NodeRole.CATALOG), List.of());
+    CatalogMap map = settled(new MapChange.Join(reserved).applyTo(formed(nodes(8), 1)));
+    map = settled(away(map, "own"));
+    assertThat(catalogOf(map).replicas()).hasSize(5).doesNotContain("own");
+
+    assertThat(catalogOf(settled(rejoined(map, "own"))).replicas()).hasSize(5).contains("own");
+  }
+
   /// The draining member cannot leave while too few would remain, so its move would never end.
   @Test
   void theCatalogReplacesAMemberThatIsAwayBeforeOneThatIsDraining() {

@@ -14,6 +14,7 @@ import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
+import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.NodeState;
 import depot.cluster.catalog.PlacementPolicy;
 import depot.geometry.Space;
@@ -44,6 +45,8 @@ class LeaderReconcilerTest {
   private final FakeNetwork network = new FakeNetwork(6, 1);
   private final List<List<RaftMember>> askedFor = new CopyOnWriteArrayList<>();
   private final Map<String, Phase> phases = new ConcurrentHashMap<>();
+  private final List<String> handedTo = new CopyOnWriteArrayList<>();
+  private List<ReplicaStatus.Follower> followers = List.of();
   private @TempDir Path directory;
   private MapCache cache;
   private CatalogState state;
@@ -71,6 +74,24 @@ class LeaderReconcilerTest {
         new CatalogClient(
             network.peersOf("n0"), cache, Member::endpoint, state, () -> Optional.of(leader));
     change(new MapChange.Join(network.members().getLast()));
+  }
+
+  @Test
+  void theCatalogIsHandedOnlyToAMemberThatIsReservedForIt() {
+    nodes("1234").forEach(node -> phases.put(node, Phase.FOLLOWING));
+    followers =
+        peers("1234").stream()
+            .map(peer -> new ReplicaStatus.Follower(peer, 0, Duration.ZERO, false))
+            .toList();
+    reconcile(GroupAssignment.CATALOG, "01234");
+    assertThat(handedTo).isEmpty();
+
+    change(
+        new MapChange.Join(
+            new Member("n2", "nowhere", 1, 2, "m2", List.of(NodeRole.CATALOG), List.of())));
+    reconcile(GroupAssignment.CATALOG, "01234");
+
+    assertThat(handedTo).containsExactly("n2");
   }
 
   /// Until the map has the new members, it sees no majority and repairs nothing.
@@ -296,12 +317,16 @@ class LeaderReconcilerTest {
                 askedFor.add((List<RaftMember>) arguments[0]);
                 yield completedFuture(new RaftReply.Done(new byte[0]));
               }
+              case "transferLeadership" -> {
+                handedTo.add((String) arguments[0]);
+                yield completedFuture(new RaftReply.Done(new byte[0]));
+              }
               default -> status(Phase.LEADING, members);
             });
   }
 
   private ReplicaStatus status(Phase phase, String members) {
-    return new ReplicaStatus(phase, "", Optional.empty(), peers(members), 1, 1, List.of());
+    return new ReplicaStatus(phase, "", Optional.empty(), peers(members), 1, 1, followers);
   }
 
   private MapCache cacheOf(Member node) {
