@@ -28,6 +28,10 @@ public interface FenceRegistry {
   /// Whether an operator has declared a node lost. That is never answered from a cache.
   boolean confirmsLost(String node);
 
+  /// The nodes that hold the group or are joining it, never from a cache. Empty if there is no
+  /// answer.
+  Optional<List<RaftMember>> confirmedHosts();
+
   /// This replica is its group's only survivor. Returns the three members to rebuild the group
   /// with, this node among them, once the others have been silent for long enough and their
   /// replacements have been told to host it. May block for a few seconds.

@@ -32,7 +32,12 @@ public record WitnessRecord(
 
   /// Whether a running member whose log ends there has every committed entry.
   public boolean vouchesFor(String member, long lastTerm, long lastIndex) {
-    return adopted && !omits(member) && isReachedBy(lastTerm, lastIndex);
+    return adopted && !hasLeftBehind(member, lastTerm, lastIndex);
+  }
+
+  /// Whether it may have stood in for that member at an entry which such a log lacks.
+  public boolean hasLeftBehind(String member, long lastTerm, long lastIndex) {
+    return omits(member) || !isReachedBy(lastTerm, lastIndex);
   }
 
   WitnessRecord inTerm(long other) {

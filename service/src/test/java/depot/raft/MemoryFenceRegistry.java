@@ -5,13 +5,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
 /// A registry for a [TestGroup], which can be switched off and can delay commands.
 final class MemoryFenceRegistry implements FenceRegistry {
+  final AtomicInteger lossChecks = new AtomicInteger();
   volatile boolean down;
   volatile Set<String> lost = Set.of();
+  volatile List<RaftMember> hosts = List.of();
   volatile boolean founded = true;
   volatile boolean mayFence = true;
   volatile Predicate<FenceCommand> delays = _ -> false;
@@ -44,7 +47,13 @@ final class MemoryFenceRegistry implements FenceRegistry {
 
   @Override
   public boolean confirmsLost(String node) {
+    lossChecks.incrementAndGet();
     return !down && lost.contains(node);
+  }
+
+  @Override
+  public Optional<List<RaftMember>> confirmedHosts() {
+    return down ? Optional.empty() : Optional.of(hosts);
   }
 
   @Override

@@ -103,6 +103,31 @@ class TwoProcessesTest {
     assertOnlyTheSecondCommits(group, second);
   }
 
+  /// All three names acknowledge, so no mark shows that the first process is behind.
+  @Test
+  void theWitnessDoesNotVouchForTheEarlierProcess() throws Exception {
+    registry.mayFence = false;
+    TestGroup group = open(new TestGroup(root, 3, 3, Optional.of(registry)));
+    Node a = group.node("a");
+    Node b = group.node("b");
+    Node c = group.node("c");
+    group.switchToThreeDisks();
+    eventually(() -> registry.record().adopted());
+    registry.delays = it -> it instanceof FenceCommand.Mark || it instanceof FenceCommand.Read;
+    group.assertNothingLost();
+    group.isolate(a, true);
+
+    var second = new Namesake(a, Optional.of(registry));
+    second.connect(b);
+    second.connect(c);
+    second.start();
+    eventually(() -> commits(b.replica()) || commits(c.replica()) || commits(second.replica()));
+
+    Thread reader = Thread.currentThread();
+    registry.delays = _ -> !Thread.currentThread().equals(reader);
+    assertThat(a.replica().readLocally(() -> Optional.of(a.machine.lines()))).isEmpty();
+  }
+
   /// The second process starts after d has caught up, and before it is listed, so neither asks the
   /// other.
   @Test

@@ -10,6 +10,7 @@ import depot.raft.TestGroup.Node;
 import depot.runtime.Timing;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -219,6 +220,56 @@ class WitnessTest {
     }
 
     group.assertNothingLost(List.of(c, d, e));
+  }
+
+  /// c still runs, and its log lists only the two that are lost.
+  @Test
+  void aFormerMemberGivesUpNothingThatItsSuccessorsHave() throws Exception {
+    Node d = group.node("d"), e = group.node("e");
+    group.isolate(c, true);
+    d.start();
+    e.start();
+    group.changeMembers(a, b, d);
+    group.changeMembers(a, d, e);
+    group.assertNothingLost(List.of(a, d, e));
+    group.makeLeader(d);
+    a.stop();
+    b.stop();
+    omit(a);
+    WitnessRecord before = witness();
+
+    registry.hosts = TestGroup.peers(List.of(a, d, e));
+    registry.lost = Set.of("a", "b");
+    registry.lossChecks.set(0);
+    eventually(() -> registry.lossChecks.get() > 4 || witness().markIndex() < before.markIndex());
+    assertThat(read(c).map(Replica.Reading::value)).isEmpty();
+    assertThat(witness().markIndex()).isGreaterThanOrEqualTo(before.markIndex());
+
+    c.replica().updateKnownMembers(registry.hosts);
+    group.isolate(c, false);
+    eventually(() -> c.phase() == ReplicaStatus.Phase.OUTSIDE);
+    group.assertNothingLost(List.of(d, e));
+  }
+
+  /// Each time would raise the witness's term, faster than elections can follow.
+  @Test
+  void twoThatAreLevelGiveUpNothingThoughTheThirdIsLostBeforeTheAdoption() throws Exception {
+    var gaveUp = new AtomicBoolean();
+    registry.delays =
+        command -> {
+          gaveUp.compareAndSet(false, command instanceof FenceCommand.GiveUp);
+          return command instanceof FenceCommand.Mark || command instanceof FenceCommand.Vote;
+        };
+    registry.mayFence = false;
+    Node leader = group.leader();
+    leader.stop();
+    Stalls.write(registry, "record", registry.record().with(WitnessRecord.FIRST));
+    registry.lost = Set.of(leader.id());
+
+    Stalls.happensWithin(Duration.ofSeconds(6), gaveUp::get);
+    assertThat(gaveUp).isFalse();
+    registry.delays = _ -> false;
+    group.assertNothingLost(Stream.of(a, b, c).filter(it -> !it.equals(leader)).toList());
   }
 
   private WitnessRecord witness() {

@@ -144,7 +144,7 @@ public final class BackupCommand implements Callable<Integer> {
       long unchecked = copies.stream().filter(Copy::unchecked).count();
       if (unchecked > 0) {
         terminal.warn(
-            "the catalog did not answer, so %s of %s partitions may lack changes that they have lost. The backup can be restored, but keep the one before it, and take another once the catalog has a leader"
+            "the catalog did not answer, so %s of %s partitions may lack changes that they have lost, or their latest batches. The backup can be restored, but keep the one before it, and take another once the catalog has a leader"
                 .formatted(unchecked, copies.size()));
       }
       terminal.result("Backed up %,d drops to %s".formatted(backup.drops(), directory));

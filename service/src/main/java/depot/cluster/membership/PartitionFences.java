@@ -88,6 +88,14 @@ record PartitionFences(
         && change(new MapChange.ConfirmLost(node));
   }
 
+  @Override
+  public Optional<List<RaftMember>> confirmedHosts() {
+    CatalogMap map = cache.map();
+    return map.assignment(partition)
+        .filter(group -> change(new MapChange.Confirm(partition, group.epoch())))
+        .map(group -> LocalReplicas.peers(map, group.hosts()));
+  }
+
   /// Each call takes one step: it assigns the replacements, or it returns them. It also reports the
   /// silent nodes, which no leader is left to do, but no sooner than a leader would.
   @Override

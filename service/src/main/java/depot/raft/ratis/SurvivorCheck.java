@@ -27,9 +27,12 @@ record SurvivorCheck(
   private static final int MAX_APPLY_POLLS = 40;
 
   boolean passes() {
-    Optional<WitnessRecord> record = witness.submit(markOfTail().orElseGet(FenceCommand.Read::new));
+    ProcessStart own = starts.own();
+    Optional<WitnessRecord> record = witness.submit(markOfTail(own).orElseGet(FenceCommand.Read::new));
     Optional<LogPosition> last = replica.lastEntryIfSettled();
+    // The record may have named a later process, which has acknowledged in this one's place.
     if (record.isEmpty()
+        || !starts.isOwn(own)
         || last.isEmpty()
         || !record.get().vouchesFor(self(), last.get().term(), last.get().index())) {
       return false;
@@ -56,8 +59,7 @@ record SurvivorCheck(
 
   /// A leader that has started again may have lost the entries, and has not asked for them if they
   /// arrived here late.
-  private Optional<FenceCommand> markOfTail() {
-    ProcessStart own = starts.own();
+  private Optional<FenceCommand> markOfTail(ProcessStart own) {
     return replica
         .adapter()
         .threeDisks()

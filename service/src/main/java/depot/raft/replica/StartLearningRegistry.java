@@ -43,4 +43,9 @@ record StartLearningRegistry(FenceRegistry registry, StartTable starts) implemen
   public boolean confirmsLost(String node) {
     return registry.confirmsLost(node);
   }
+
+  @Override
+  public Optional<List<RaftMember>> confirmedHosts() {
+    return registry.confirmedHosts();
+  }
 }

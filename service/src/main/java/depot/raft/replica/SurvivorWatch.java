@@ -9,6 +9,7 @@ import depot.raft.ratis.RunningReplica;
 import depot.raft.ratis.SharedRatisServer;
 import depot.raft.storage.GroupMembers;
 import depot.raft.storage.LogPosition;
+import depot.raft.storage.PeerState;
 import depot.raft.transport.ReplicationMethod;
 import depot.runtime.Timing;
 import java.io.IOException;
@@ -156,22 +157,52 @@ final class SurvivorWatch {
   private void giveUpIfLost(
       FenceRecord record, LogPosition last, List<String> silent, List<String> alive)
       throws IOException {
-    if (record.witness().isPresent()
+    WitnessRecord witness = record.witness().orElse(WitnessRecord.FIRST);
+    if (isLeftBehind(witness, self, last)
         && silent.stream().allMatch(registry::confirmsLost)
         && alive.stream()
             .allMatch(peer ->
                 keeper
                     .ask(peer)
-                    .filter(it -> !last.precedes(it.last()) && !vouches(record, peer, it.last()))
-                    .isPresent())) {
+                    .filter(it -> !last.precedes(it.last()) && isLeftBehind(witness, peer, it.last()))
+                    .isPresent())
+        && isLevelWithUnlistedHosts(last)) {
       LOG.warn(
           "{}: giving up any entries after {}, which only {} may have had",
           group,
           last.index(),
           silent);
       var _ =
-          keeper.submit(new FenceCommand.GiveUp(record.witness().get(), last.term(), last.index()));
+          keeper.submit(new FenceCommand.GiveUp(witness, last.term(), last.index()));
     }
+  }
+
+  private static boolean isLeftBehind(WitnessRecord witness, String member, LogPosition last) {
+    return witness.hasLeftBehind(member, last.term(), last.index());
+  }
+
+  /// The entries that this replica lacks may have added other members. If one of those is ahead,
+  /// this replica starts again, to copy its log or to learn that it has left.
+  private boolean isLevelWithUnlistedHosts(LogPosition last) {
+    Optional<List<RaftMember>> hosts = registry.confirmedHosts();
+    if (hosts.isEmpty()) {
+      return false;
+    }
+    ratisServer.peerClient.suggest(hosts.get());
+    for (String host : keeper.others(GroupMembers.of(hosts.get()))) {
+      if (replica.members().includes(host) || registry.confirmsLost(host)) {
+        continue;
+      }
+      Optional<PeerState> answer = keeper.ask(host);
+      if (answer.isEmpty()) {
+        return false;
+      }
+      if (last.precedes(answer.get().last())) {
+        restart.run();
+        return false;
+      }
+    }
+    return true;
   }
 
   private void prepareRebuild(List<String> silent, LogPosition last) throws IOException {
