@@ -413,6 +413,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A short pause of the catalog renumbered every site (RQ10)](bugs/warm-start-pause.md) | RQ10 |
 | [A plan after one with no new site was not searched for](bugs/warm-start-without-sites.md) |  |
 | [Parquet with dictionary indices of 32 bits (IN1)](bugs/wide-dictionary-indices.md) | IN1 |
+| [The witness vouched for a replica that was behind](bugs/witness-vouches-wrongly.md) | A former member lowered the mark of a group that ran on, and a replaced process passed for its successor |
 | [Some questions took time in k²](bugs/work-in-k-squared.md) | PL2, PL3 |
 | [The wrong columns were read (IN13)](bugs/wrong-columns.md) | IN13 |
 | [Zero bytes in place of rows were read as text or space](bugs/zeros-for-rows.md) | KL5 |

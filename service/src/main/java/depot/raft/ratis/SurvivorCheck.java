@@ -28,7 +28,8 @@ record SurvivorCheck(
 
   boolean passes() {
     ProcessStart own = starts.own();
-    Optional<WitnessRecord> record = witness.submit(markOfTail(own).orElseGet(FenceCommand.Read::new));
+    Optional<WitnessRecord> record =
+        witness.submit(markOfTail(own).orElseGet(FenceCommand.Read::new));
     Optional<LogPosition> last = replica.lastEntryIfSettled();
     // The record may have named a later process, which has acknowledged in this one's place.
     if (record.isEmpty()

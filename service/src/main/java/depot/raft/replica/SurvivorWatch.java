@@ -164,7 +164,8 @@ final class SurvivorWatch {
             .allMatch(peer ->
                 keeper
                     .ask(peer)
-                    .filter(it -> !last.precedes(it.last()) && isLeftBehind(witness, peer, it.last()))
+                    .filter(
+                        it -> !last.precedes(it.last()) && isLeftBehind(witness, peer, it.last()))
                     .isPresent())
         && isLevelWithUnlistedHosts(last)) {
       LOG.warn(
@@ -172,8 +173,7 @@ final class SurvivorWatch {
           group,
           last.index(),
           silent);
-      var _ =
-          keeper.submit(new FenceCommand.GiveUp(witness, last.term(), last.index()));
+      var _ = keeper.submit(new FenceCommand.GiveUp(witness, last.term(), last.index()));
     }
   }
 
