@@ -59,7 +59,7 @@ public final class TestGroup implements AutoCloseable {
     public List<RaftMember> knownMembers = List.of();
     String machineLabel;
     UUID cluster = new UUID(0, 0);
-    Optional<String> secret = Optional.of("shared");
+    Optional<String> secret;
     volatile InetSocketAddress bind = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     private volatile @Nullable Replication replication;
     private volatile @Nullable Replica replica;
@@ -67,6 +67,8 @@ public final class TestGroup implements AutoCloseable {
     Node(String id, Path root) {
       peer = new RaftMember(id, "127.0.0.1:1");
       machineLabel = id;
+      // A node of another test's group may take the port of a stopped one, and has the same name.
+      secret = Optional.of(root.toString());
       directory = root.resolve(id);
       machine = new LineListMachine(root.resolve(id + "-diary"));
     }
