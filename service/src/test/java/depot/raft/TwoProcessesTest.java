@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
@@ -243,6 +244,10 @@ class TwoProcessesTest {
       group.makeLeader(a);
       return a.replica().status().detail().contains("b is fenced");
     });
+    // Once it had stepped down, it would read the record, which would end its promise.
+    var done = new CompletableFuture<Void>();
+    opened.push(() -> done.complete(null));
+    Stalls.keepLeading(Stalls.running(a), done);
     registry.mayFence = false;
     group.isolate(a, true);
     group.link(b, c).cut(false);
