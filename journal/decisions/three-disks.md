@@ -49,8 +49,8 @@ The factors vary too much to show whether a frozen node costs under 0.005. The c
 
 ## The model
 
-`lab/run restart-model THREE_DISKS` found no violation in 40,000 random schedules. Each of 31 weakened variants fails on a recorded schedule that the real rules survive.
-The search found 21 of them within 30,000 schedules each, and **missed ten,** which were written out. So it could also miss a deep fault of the real rules.
+`lab/run restart-model THREE_DISKS` found no violation in 40,000 random schedules. Each of 32 weakened variants fails on a recorded schedule that the real rules survive.
+The search found 21 of them within 30,000 schedules each, and **missed eleven,** which were written out. One of those was [a fault of the real rules](../bugs/mark-under-a-newcomer.md), so it could miss another.
 It omits time, trimmed logs, founding, declared losses, deleted replicas and the fences of format level 4.
 
 ## On real processes

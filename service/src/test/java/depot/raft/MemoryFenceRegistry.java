@@ -10,7 +10,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 
 /// A registry for a [TestGroup], which can be switched off and can delay commands.
-final class MemoryFenceRegistry implements FenceRegistry {
+class MemoryFenceRegistry implements FenceRegistry {
   final AtomicInteger lossChecks = new AtomicInteger();
   volatile boolean down;
   volatile Set<String> lost = Set.of();

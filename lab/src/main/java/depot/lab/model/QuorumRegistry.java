@@ -107,6 +107,7 @@ final class QuorumRegistry {
         || !x.switched
         || leader == null
         || !isSettled(x)
+        || !(isInEveryList(leader, x) || model.is(Weakening.FOLLOWER_TRUSTS_A_NEWCOMER))
         || (x.starts.of(leader) > x.syncedAs
             && !model.is(Weakening.FOLLOWER_TRUSTS_A_RESTARTED_LEADER))) {
       return false;
@@ -125,9 +126,13 @@ final class QuorumRegistry {
   }
 
   private boolean isSettled(QuorumNode x) {
+    return isInEveryList(x.name, x)
+        || (x.log.members.contains(x.name) && model.is(Weakening.NEWCOMER_VOUCHES));
+  }
+
+  private static boolean isInEveryList(NodeName member, QuorumNode x) {
     Set<NodeName> former = x.log.formerList(x.commit);
-    return x.log.members.contains(x.name)
-        && (former.isEmpty() || former.contains(x.name) || model.is(Weakening.NEWCOMER_VOUCHES));
+    return x.log.members.contains(member) && (former.isEmpty() || former.contains(member));
   }
 
   /// Whether it has every committed entry beyond the mark.

@@ -59,13 +59,15 @@ record SurvivorCheck(
   }
 
   /// A leader that has started again may have lost the entries, and has not asked for them if they
-  /// arrived here late.
+  /// arrived here late. One that is still joining is no second copy, since a start that finds only
+  /// the old list does not ask it.
   private Optional<FenceCommand> markOfTail(ProcessStart own) {
     return replica
         .adapter()
         .threeDisks()
         .syncedByLeader()
         .filter(it -> replica.lastEntryIfSettled().equals(Optional.of(it.entry())))
+        .filter(it -> replica.isSettled(it.leader()))
         .filter(it -> applied().precedes(it.entry()) && isSynced(it.entry()))
         .flatMap(tail ->
             starts
