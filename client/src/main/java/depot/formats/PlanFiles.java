@@ -177,12 +177,7 @@ public final class PlanFiles {
     requireRoomFor(plan.question(), directory);
     SequencedMap<String, byte[]> files = siteFiles(plan);
     files.putAll(companions);
-    files.putAll(CertificateCsv.files(plan.certificate()));
-    AssignmentCsv.write(plan).ifPresent(csv -> files.put(ASSIGNMENT, csv));
-    if (plan.question().siting() instanceof Siting.Among among) {
-      files.put(CANDIDATES, DropCsv.write(among.candidates()));
-    }
-    files.put(PLAN, PlanJson.write(plan));
+    files.putAll(contentsOf(plan));
     Files.createDirectories(directory);
     try {
       for (Map.Entry<String, byte[]> file : files.entrySet()) {
@@ -211,6 +206,17 @@ public final class PlanFiles {
         draft(directory, name).close();
       }
     }
+  }
+
+  /// All the files from which a plan is [#read], by name. `plan.json` is the last.
+  public static SequencedMap<String, byte[]> contentsOf(Plan plan) {
+    SequencedMap<String, byte[]> files = CertificateCsv.files(plan.certificate());
+    AssignmentCsv.write(plan).ifPresent(csv -> files.put(ASSIGNMENT, csv));
+    if (plan.question().siting() instanceof Siting.Among among) {
+      files.put(CANDIDATES, DropCsv.write(among.candidates()));
+    }
+    files.put(PLAN, PlanJson.write(plan));
+    return files;
   }
 
   /// @throws IOException if `plan.json` cannot be read

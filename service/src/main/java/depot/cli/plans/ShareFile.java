@@ -4,13 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import depot.formats.BadInputException;
-import depot.formats.CertificateCsv;
 import depot.formats.DraftFile;
-import depot.formats.DropCsv;
-import depot.formats.PlanJson;
+import depot.formats.PlanFiles;
 import depot.formats.RequestIntegrity;
 import depot.plan.Plan;
-import depot.plan.Siting;
 import depot.runtime.Release;
 import depot.verify.Verifier;
 import java.io.BufferedInputStream;
@@ -21,10 +18,8 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
@@ -120,18 +115,14 @@ public record ShareFile(Path path, Label label) {
     }
   }
 
-  /// A hash of all that a plan states, its certificate and its candidate sites included.
+  /// A hash of all that a plan states, in any of its files.
   static String fingerprint(Plan plan) {
-    var parts = new ArrayList<byte[]>();
-    for (Plan one : plan.forEachK()) {
-      parts.add(PlanJson.write(one));
-      parts.addAll(new TreeMap<>(CertificateCsv.files(one.certificate())).values());
-      if (one.question().siting() instanceof Siting.Among among) {
-        parts.add(DropCsv.write(among.candidates()));
-      }
-    }
-    return RequestIntegrity.digest(
-        parts.stream().map(RequestIntegrity::digest).toList().toString().getBytes(UTF_8));
+    List<String> digests =
+        plan.forEachK().stream()
+            .flatMap(one -> PlanFiles.contentsOf(one).values().stream())
+            .map(RequestIntegrity::digest)
+            .toList();
+    return RequestIntegrity.digest(digests.toString().getBytes(UTF_8));
   }
 
   private static ZipInputStream unzip(Path path) throws IOException {

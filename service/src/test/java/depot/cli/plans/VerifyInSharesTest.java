@@ -51,6 +51,7 @@ class VerifyInSharesTest {
       strings = {
         "-k 4 --sites drops",
         "-k 4 --cover 90%",
+        "-k 4 --capacity 1.5x",
         "--radius 150km --only 1,2,3",
         "-k 4 --date-column day --date-format yyyy-MM-dd --since 2026-03-01"
       })
@@ -104,6 +105,18 @@ class VerifyInSharesTest {
     assertThat(join().exits(1).out()).contains("is one of 3 shares");
 
     plan("-k 3");
+    assertThat(join().exits(1).out()).contains("a share of another plan");
+  }
+
+  @Test
+  void sharesDoNotVouchForAnotherAssignment() throws IOException {
+    plan("-k 4 --capacity 1.5x");
+    shares(2);
+    Path assignment = plan.resolve("assignment.csv");
+    String farSouth = Files.readString(assignment).replaceAll("(?<=[\n,])4(?=\\d\\.)", "1");
+    Files.writeString(assignment, farSouth);
+
+    assertThat(depot("verify", plan, drops).exits(1).out()).contains("gives no depot");
     assertThat(join().exits(1).out()).contains("a share of another plan");
   }
 
