@@ -356,6 +356,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A stranger on a stopped node's port was sent the secret](bugs/secret-to-a-stranger.md) | KL27 |
 | [A merge took places that were out of order](bugs/segment-out-of-order.md) | KL9 |
 | [A stranger's bytes began another caller's request](bugs/shared-buffers.md) | no id |
+| [Shares of another assignment](bugs/shares-of-another-assignment.md) | A share's fingerprint covers every file from which a plan is read |
 | [Files that were misread with exit code 0, and ordinary ones that were refused](bugs/silent-misreads.md) | Degrees on a plane, stale columns, unlimited rejects, counts in thousands, titles, WKT |
 | [`depot erase` seemed to hang on full disks (OP19)](bugs/silent-retries.md) | OP19 |
 | [Slow audits of several values of k were never in time](bugs/slow-audits-of-a-curve.md) | KL18 |
