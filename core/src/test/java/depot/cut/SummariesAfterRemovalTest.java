@@ -9,7 +9,9 @@ import depot.query.NetQuery;
 import depot.search.HoleMap;
 import depot.spatial.CellHulls;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,6 +96,25 @@ class SummariesAfterRemovalTest {
     erase(purged);
 
     assertThat(hulls(cache).size()).isEqualTo(hulls(new NetCache()).size()).isLessThan(before);
+  }
+
+  @Test
+  void aShortSearchGetsNoSummaryFromBeforeARemovalAtAnyScale() {
+    var _ = hulls(cache);
+    var _ = holes(cache);
+    Points guide = ChangingDrops.strip(500, 0.5, 1);
+    Supplier<List<Optional<?>>> remembered =
+        () ->
+            List.of(
+                NetFetcher.fromCache(drops.cut(), cache, FINE_CELLS).hulls().remembered(0.1, 0),
+                new HoleFetcher(drops.cut(), cache, HEAP_BYTES)
+                    .hurried()
+                    .remembered(guide, BITMAP_DIAGONAL / 3));
+    assertThat(remembered.get()).allMatch(Optional::isPresent);
+
+    erase(false);
+
+    assertThat(remembered.get()).allMatch(Optional::isEmpty);
   }
 
   @Test
