@@ -53,6 +53,9 @@ public final class BoundSearch {
   /// And one in which no disc fits, this share.
   private static final double QUICK_AIM_WITHOUT_DISCS = 0.92;
 
+  /// With fewer discs, a stage that is short of time proves only 3% more than a packing.
+  private static final double MIN_SOLID_SHARE_TO_BE_LATE = 0.4;
+
   /// The first radius, as a multiple of the bound that is known. Weights beat a greedy packing by
   /// about this much, and the [RadiusController] corrects the guess.
   private static final double FIRST_GAIN_ON_SURFACE = 1.08;
@@ -135,7 +138,7 @@ public final class BoundSearch {
     Scheduler scheduler = schedule.scheduler();
     NetRefiner<Points> nets =
         NetRefiner.forBound(workingSet, problem.k(), best.minRadius(), scheduler, (net, _) -> net);
-    if (!nets.refine(schedule.waitForFirstNet())) {
+    if (!nets.refine(schedule.firstSteps())) {
       return false;
     }
     Points net = nets.current();
@@ -155,11 +158,19 @@ public final class BoundSearch {
     if (map.isPresent()) {
       RasterSummaries.requestNet(nets, problem.k(), rough, schedule);
     }
-    // A packing gives an early bound and a better guess, but takes as long as a round.
-    boolean hurried = !best.isWeighted() && map.isPresent();
+    // A packing gives an early bound and a better guess, but takes as long as a round. Only discs
+    // gain enough over it to be worth a late plan.
+    boolean atOnce = !best.isWeighted() && map.isPresent();
+    double solid = atOnce ? BoundMethod.solidShare(map.orElseThrow(), net, rough) : 0;
+    boolean hurried = solid >= MIN_SOLID_SHARE_TO_BE_LATE;
+    if (atOnce && !hurried) {
+      schedule.forgoFirstOvertime();
+    }
     if (!best.isWeighted() && !hurried) {
       double chord = problem.space().toChord(best.minRadius());
-      scheduler.runAbortably(loop -> pack(problem, PricingPool.of(net, chord), best, loop));
+      schedule
+          .firstSteps()
+          .runAbortably(loop -> pack(problem, PricingPool.of(net, chord), best, loop));
     }
     HoleMap holes =
         map.or(() -> weighDropsUntil(fetched, suits, weighDrops, schedule)).orElse(null);
@@ -167,18 +178,14 @@ public final class BoundSearch {
       return false;
     }
     double before = best.minRadius();
-    double bound = hurried ? quickAim(holes, net, rough) : firstBoundWithDiscs(best);
+    double aim = solid * QUICK_AIM + (1 - solid) * QUICK_AIM_WITHOUT_DISCS;
+    double bound = atOnce ? Math.max(before, aim * rough) : firstBoundWithDiscs(best);
     var summaries = new RasterSummaries(problem.k(), workingSet, nets, holes, fetched, schedule);
     schedule
         .withOvertime()
         .runAbortably(
             loop -> new RasterSearch(problem, summaries, best, schedule, loop).run(bound));
     return best.minRadius() > before;
-  }
-
-  private static double quickAim(HoleMap holes, Points net, double rough) {
-    double solid = BoundMethod.solidShare(holes, net, rough);
-    return rough * (solid * QUICK_AIM + (1 - solid) * QUICK_AIM_WITHOUT_DISCS);
   }
 
   /// Returns the map if it suits, and has arrived with time to spare for a stage.

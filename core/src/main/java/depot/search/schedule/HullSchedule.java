@@ -45,13 +45,16 @@ public final class HullSchedule {
   private static final double GRACE_SHARE = 0.03;
 
   /// A search that is stopped before its first sites are whole leaves the greedy ones, which reach
-  /// a third farther. So it may overrun its span by this much.
-  private static final double MAX_OVERTIME_SECONDS = 1;
+  /// a third farther. So it may overrun its span by this much, or by so many spans if that is less.
+  private static final double MAX_OVERTIME_SECONDS = 0.5;
 
-  /// Cooling, and then polishing, may end this late if they have had too few rounds.
-  private static final double COOLING_OVERTIME_SECONDS = 0.25;
+  private static final double MAX_OVERTIME_SPANS = 2;
 
-  private static final double POLISHING_OVERTIME_SECONDS = 0.5;
+  /// Cooling, and then polishing, may end these shares of that late if they have had too few
+  /// rounds.
+  private static final double COOLING_OVERTIME_SHARE = 0.2;
+
+  private static final double POLISHING_OVERTIME_SHARE = 0.45;
 
   /// With this much processor time for each site, a quarter of it is enough.
   private static final double AMPLE_SECONDS_PER_SITE = 0.012;
@@ -77,7 +80,7 @@ public final class HullSchedule {
     this.span = span;
     this.sites = sites;
     this.warm = warm;
-    this.overtime = new Overtime(span, MAX_OVERTIME_SECONDS);
+    this.overtime = new Overtime(span, overtimeSeconds(span));
     this.sitesOwed = !warm;
     overtime.grant(sitesOwed);
     this.firstStages = span.secondsLeft() * span.threads() / sites / FIRST_STAGE_SECONDS_PER_SITE;
@@ -95,7 +98,12 @@ public final class HullSchedule {
 
   /// The longest that a fresh search may last.
   public static Scheduler withAllOvertime(Scheduler span) {
-    return span.with(span.deadline().extendedBy(MAX_OVERTIME_SECONDS));
+    return span.with(span.deadline().extendedBy(overtimeSeconds(span)));
+  }
+
+  private static double overtimeSeconds(Scheduler span) {
+    double length = (span.deadline().endNanos() - span.deadline().startNanos()) / 1e9;
+    return Math.min(MAX_OVERTIME_SECONDS, MAX_OVERTIME_SPANS * length);
   }
 
   /// Whether a quarter of a span's threads would do about as well as more.
@@ -173,16 +181,16 @@ public final class HullSchedule {
 
   /// The span from now until which cooling may overrun its share of a stage.
   public Scheduler coolingLimit(Scheduler stage) {
-    return sitesOwed ? lateBy(COOLING_OVERTIME_SECONDS) : stage.share(1);
+    return sitesOwed ? lateBy(COOLING_OVERTIME_SHARE) : stage.share(1);
   }
 
-  private Scheduler lateBy(double seconds) {
-    return span.forSeconds(span.deadline().extendedBy(seconds).secondsLeft());
+  private Scheduler lateBy(double share) {
+    return span.forSeconds(span.deadline().extendedBy(share * overtimeSeconds(span)).secondsLeft());
   }
 
   /// The span from now until which polishing may overrun its stage.
   public Scheduler polishingLimit() {
-    return sitesOwed ? lateBy(POLISHING_OVERTIME_SECONDS) : beforeLastAudit().share(REPAIR_SHARE);
+    return sitesOwed ? lateBy(POLISHING_OVERTIME_SHARE) : beforeLastAudit().share(REPAIR_SHARE);
   }
 
   /// The span from now after which there is just time for one audit.

@@ -146,9 +146,15 @@ public final class RasterLpSchedule {
         : Optional.empty();
   }
 
-  /// On a busy machine, even a cached net may come after the end of a short span.
-  public Scheduler waitForFirstNet() {
+  /// The span for the first net, or for a packing. On a busy machine a short one may be over by
+  /// then.
+  public Scheduler firstSteps() {
     return scheduler.forSeconds(Math.max(scheduler.secondsLeft(), MIN_OVERTIME_SECONDS));
+  }
+
+  /// The first stage then ends on time, as later ones do.
+  public void forgoFirstOvertime() {
+    safeguarded = true;
   }
 
   /// How long to wait for a map of holes before doing something else.
@@ -170,9 +176,9 @@ public final class RasterLpSchedule {
       work = left;
     }
     converging = false;
-    safeguarded = weighted;
+    safeguarded |= weighted;
     stageSeconds = Math.min(work * minStageSeconds, scheduler.secondsLeft());
-    stageSeconds = weighted ? stageSeconds : Math.max(stageSeconds, MIN_FIRST_STAGE_SECONDS);
+    stageSeconds = safeguarded ? stageSeconds : Math.max(stageSeconds, MIN_FIRST_STAGE_SECONDS);
     stage = scheduler.forSeconds(stageSeconds);
     overtime.grant(!safeguarded);
     return work;
