@@ -99,6 +99,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [How sites are searched for](decisions/search-method.md) | A cover search, after annealing in volumes; a penalty search lost |
 | [The search on other nodes](decisions/search-on-workers.md) | Built for both searches, and removed: even with no network it gained at most 0.0015 |
 | [One scheduler and one working set](decisions/search-structure.md) | Algorithms never read the clock; both searches share nets, a sweep and a loop |
+| [Searches without queries](decisions/searches-without-queries.md) | A short search starts from remembered summaries, and leaves its only audit to the final cut |
 | [One structure for storage, index and net](decisions/segments.md) | Drops in Z-order under the grid's own tree |
 | [Serving only from format level 4](decisions/serving-from-level-4.md) |  |
 | [Plans on distributions that the searches were not tuned to](decisions/shapes.md) | Twenty-one terrains; audits look sites up where they outnumber the drops |
