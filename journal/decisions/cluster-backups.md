@@ -65,4 +65,4 @@ The restore waited for the one disk. It wrote about 50 GB at 400 to 1,000 MB/s, 
 measured apart. The run's time limit ended the check of the restored drops, so at this size only their number is known to be right.
 
 The first trial of the guide's steps for a total loss ended with other batch ids than the lost cluster's. An erasure had taken nothing from one partition, so that was not replaced, and lacked
-the erasure's receipt. The trial had sent only batches again; with the erasure too, drops and ids were equal. Replacing every partition would make each erasure a whole backup, so the guide says this instead.
+the erasure's receipt. The trial had sent only batches again; with the erasure too, drops and ids were equal. That hid [a loss](../bugs/removals-that-backups-lacked.md), so the newest backup now gets every partition.

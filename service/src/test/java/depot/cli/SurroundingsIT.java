@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -137,21 +138,27 @@ class SurroundingsIT {
   @Test
   void aCommandThatKeepsBeingRefusedSaysWhyWhileItRetries() throws Exception {
     var tries = new AtomicInteger();
-    Files.writeString(
-        directory.resolve("area.geojson"),
-        "{\"type\": \"Polygon\", \"coordinates\": [[[0, 0], [1, 0], [1, 1], [0, 0]]]}");
     String said =
-        askStandIn(
-            "erase --within area.geojson",
-            method ->
-                method.equals("GET")
-                    ? "{\"space\": \"geo\", \"partitions\": 1}"
-                    : tries.incrementAndGet() < 10
-                        ? "{\"status\": 503, \"detail\": \"the disk is full\"}"
-                        : tries.get() == 10
-                            ? "{\"partition\": 0, \"version\": 2, \"removed\": 1}"
-                            : "{\"done\": true, \"activity\": \"\"}");
+        eraseInStandIn(() ->
+            tries.incrementAndGet() < 10
+                ? "{\"status\": 503, \"detail\": \"the disk is full\"}"
+                : tries.get() == 10
+                    ? "{\"partition\": 0, \"version\": 2, \"removed\": 1}"
+                    : "{\"done\": true, \"activity\": \"\"}");
     assertThat(said).containsOnlyOnce("the disk is full").contains("Erased 1 drop", "exit 0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"no such location, exit 1", "there is nothing at /v1/admin/backup-jobs/a, exit 0"})
+  void onlyANodesOwn404MeansThatNoBackupHasTheErasedDrops(String detail, String exit)
+      throws Exception {
+    var puts = new AtomicInteger();
+    String said =
+        eraseInStandIn(() ->
+            puts.incrementAndGet() == 1
+                ? "{\"partition\": 0, \"version\": 2, \"removed\": 1}"
+                : "{\"status\": 404, \"detail\": \"%s\"}".formatted(detail));
+    assertThat(said).contains(exit);
   }
 
   @ParameterizedTest
@@ -167,6 +174,17 @@ class SurroundingsIT {
     assertThat(directory.resolve("cluster/cluster.json")).doesNotExist();
   }
 
+  private String eraseInStandIn(Supplier<String> replyToPut)
+      throws IOException, InterruptedException {
+    Files.writeString(
+        directory.resolve("area.geojson"),
+        "{\"type\": \"Polygon\", \"coordinates\": [[[0, 0], [1, 0], [1, 1], [0, 0]]]}");
+    return askStandIn(
+        "erase --within area.geojson",
+        method ->
+            method.equals("GET") ? "{\"space\": \"geo\", \"partitions\": 1}" : replyToPut.get());
+  }
+
   private String askStandIn(String arguments, UnaryOperator<String> replyByMethod)
       throws IOException, InterruptedException {
     var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -177,11 +195,12 @@ class SurroundingsIT {
             var _ = exchange.getRequestBody().readAllBytes();
             exchange.getResponseHeaders().set("Depot-Identity", new UUID(1, 1).toString());
             String json = replyByMethod.apply(exchange.getRequestMethod());
-            boolean refusal = json.contains("503");
+            int status = json.contains("503") ? 503 : json.contains("404") ? 404 : 200;
+            boolean refusal = status != 200;
             exchange
                 .getResponseHeaders()
                 .set("Content-Type", refusal ? "application/problem+json" : "application/json");
-            exchange.sendResponseHeaders(refusal ? 503 : 200, 0);
+            exchange.sendResponseHeaders(status, 0);
             exchange.getResponseBody().write(json.getBytes(UTF_8));
           }
         });

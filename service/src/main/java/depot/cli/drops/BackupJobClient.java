@@ -57,13 +57,21 @@ record BackupJobClient(ClusterConnection connection, Terminal terminal) {
     try {
       return run(job, activity);
     } catch (IOException failure) {
-      if (failure instanceof ClusterException refusal && refusal.status() == 404) {
+      if (failure instanceof ClusterException refusal && saysNoStore(refusal)) {
         return Optional.empty();
       }
       reason = failure.getMessage();
     }
     throw new IOException(
         "%s, so run this again once that is mended: %s".formatted(consequence, reason));
+  }
+
+  /// A proxy may answer 404 too. A node of release 0.1 has no such route.
+  private static boolean saysNoStore(ClusterException refusal) {
+    String detail = refusal.problem().path("detail").asString("");
+    return refusal.status() == 404
+        && (detail.startsWith("this cluster keeps no backups")
+            || detail.startsWith("there is nothing at "));
   }
 
   private <T> T send(ApiRequest request, Class<T> reply, String member) throws IOException {

@@ -5,6 +5,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /// All the files of one backup.
@@ -39,15 +41,33 @@ record BackupContents(
         sentBytes);
   }
 
-  /// With each of these later images in place of its own, if that lacks one of its removals.
+  /// With each of these later images that has a removal which it lacks. That goes for partitions
+  /// added since, too: their batches would otherwise count when they are sent again.
   BackupContents withRemovalsOf(Map<Integer, StoredPartition> later, int level) {
+    var needed = new TreeMap<>(later);
+    needed.entrySet().removeIf(it -> it.getValue().lastRemoval() <= lastRemovalIn(it.getKey()));
+    for (int added = partitions.size(); needed.higherKey(added) != null; added++) {
+      needed.put(added, Objects.requireNonNull(later.get(added)));
+    }
+    return with(needed, level);
+  }
+
+  /// 0 if it has none, or lacks that partition.
+  long lastRemovalIn(int partition) {
+    return partition < partitions.size() ? partitions.get(partition).lastRemoval() : 0;
+  }
+
+  /// @param later in place of its own, or straight after them
+  BackupContents with(Map<Integer, StoredPartition> later, int level) {
     var replaced = new ArrayList<>(partitions);
-    later.forEach((partition, image) -> {
-      if (partition < replaced.size()
-          && replaced.get(partition).lastRemoval() < image.lastRemoval()) {
-        replaced.set(partition, image);
-      }
-    });
+    new TreeMap<>(later)
+        .forEach((partition, image) -> {
+          if (partition < replaced.size()) {
+            replaced.set(partition, image);
+          } else {
+            replaced.add(partition, image);
+          }
+        });
     return replaced.equals(partitions)
         ? this
         : new BackupContents(Math.max(level, formatLevel), replaced, plans, ids, roadMaps);

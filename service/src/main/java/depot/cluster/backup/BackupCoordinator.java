@@ -144,16 +144,18 @@ final class BackupCoordinator {
                 >= 0)) {
       return Optional.of(new BackupJob.Take(false));
     }
-    List<StoredPartition> stored =
-        newest.isEmpty() ? List.of() : newest.get().read(cluster.store()).partitions();
+    if (newest.isEmpty()) {
+      return Optional.empty();
+    }
+    BackupContents stored = newest.get().read(cluster.store());
     var behind = new ConcurrentSkipListSet<Integer>();
     InParallel.forEachBelow(
-        Math.min(stored.size(), cluster.topology().map().partitions()),
+        cluster.topology().map().partitions(),
         partition ->
             cluster
                 .transfers()
                 .lastRemoval(new Marks.Mark(partition, 0, 0))
-                .filter(last -> last > stored.get(partition).lastRemoval())
+                .filter(last -> last > stored.lastRemovalIn(partition))
                 .ifPresent(_ -> behind.add(partition)));
     return behind.isEmpty()
         ? Optional.empty()

@@ -3,6 +3,7 @@ package depot.cluster.backup;
 import depot.cluster.objectstore.ObjectStore;
 import depot.cluster.rpc.JsonCodec;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 
@@ -17,6 +18,20 @@ record BackupIndex(String owner, List<Entry> backups) {
   record Entry(BackupSummary summary, StoredFile contents) {
     BackupContents read(ObjectStore store) throws IOException {
       return JsonCodec.decodeStored(contents.read(store), BackupContents.class);
+    }
+
+    Entry withTime(Instant takenAt) {
+      return new Entry(
+          new BackupSummary(
+              summary.id(),
+              takenAt,
+              summary.space(),
+              summary.partitions(),
+              summary.drops(),
+              summary.plans(),
+              summary.bytes(),
+              summary.sentBytes()),
+          contents);
     }
   }
 

@@ -16,8 +16,10 @@ import depot.runtime.PeriodicTask;
 import depot.runtime.Threads;
 import java.io.IOException;
 import java.time.InstantSource;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /// The cluster's backups, from any node. The first member of the catalog that answers, and has a
 /// store, *coordinates*. If nodes disagree on which that is, a [Claim] stops all but one of them.
@@ -112,7 +114,7 @@ public final class Backups implements AutoCloseable {
     if (rank >= 0
         && isAtFormatLevel()
         && members.subList(0, rank).stream()
-            .noneMatch(node -> ask(node, SCHEDULE, new RpcMethod.Empty()).isPresent())) {
+            .noneMatch(node -> ask(node, SCHEDULE, new RpcMethod.Empty(), _ -> {}).isPresent())) {
       own.runIfDue();
     } else {
       own.standBy();
@@ -131,7 +133,7 @@ public final class Backups implements AutoCloseable {
     }
     BackupIndex index = Claim.readIndex(store.get());
     Optional<String> problem =
-        askCoordinator(SCHEDULE, new RpcMethod.Empty())
+        askCoordinator(SCHEDULE, new RpcMethod.Empty(), _ -> {})
             .map(TaskState::detail)
             .or(() -> Optional.of(noCoordinator()))
             .filter(it -> !it.isEmpty());
@@ -146,11 +148,18 @@ public final class Backups implements AutoCloseable {
   /// Starts a job unless it has been started under this id, and waits briefly for its end. Empty if
   /// the cluster keeps no backups.
   ///
-  /// @throws IOException if no coordinator answers
+  /// @throws IOException if no coordinator answers, though there may be one
   public Optional<JobStatus> poll(String id, BackupJob job) throws IOException, JobFailedException {
-    // Asked at any level, since only this node's map may be behind.
-    TaskState state = askCoordinator(JOB, new Request(id, job)).orElse(null);
-    if (state == null && store.isPresent() && isAtFormatLevel()) {
+    if (!isAtFormatLevel()) {
+      // Only this node's map may be behind.
+      topology.refreshPartitions();
+      if (!isAtFormatLevel()) {
+        return Optional.empty();
+      }
+    }
+    var withoutStore = new HashSet<String>();
+    TaskState state = askCoordinator(JOB, new Request(id, job), withoutStore::add).orElse(null);
+    if (state == null && (store.isPresent() || 2 * withoutStore.size() < candidates().size())) {
       throw new IOException(noCoordinator());
     } else if (state == null) {
       return Optional.empty();
@@ -170,16 +179,21 @@ public final class Backups implements AutoCloseable {
     return topology.map().formatLevel() >= FormatLevels.RELEASE_0_2;
   }
 
-  private <Q> Optional<TaskState> askCoordinator(RpcMethod<Q, TaskState> method, Q request) {
+  private <Q> Optional<TaskState> askCoordinator(
+      RpcMethod<Q, TaskState> method, Q request, Consumer<String> onNoStore) {
     return isAtFormatLevel()
-        ? peers.select(this::candidates).firstAnswer(node -> ask(node, method, request))
+        ? peers.select(this::candidates).firstAnswer(node -> ask(node, method, request, onNoStore))
         : Optional.empty();
   }
 
-  private <Q> Optional<TaskState> ask(String node, RpcMethod<Q, TaskState> method, Q request) {
-    return peers
-        .tryCall(node, method, request, BackupTiming.POLL_TIMEOUT)
-        .filter(state -> state.phase() != TaskState.Phase.NO_STORE);
+  private <Q> Optional<TaskState> ask(
+      String node, RpcMethod<Q, TaskState> method, Q request, Consumer<String> onNoStore) {
+    Optional<TaskState> state = peers.tryCall(node, method, request, BackupTiming.POLL_TIMEOUT);
+    if (state.isPresent() && state.get().phase() == TaskState.Phase.NO_STORE) {
+      onNoStore.accept(node);
+      return Optional.empty();
+    }
+    return state;
   }
 
   private List<String> candidates() {

@@ -10,6 +10,7 @@ import depot.runtime.Timing;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +73,7 @@ final class StoreUpdate {
     }
     BackupSummary summary =
         contents.summary(
-            index.newest().map(it -> it.summary().id()).orElse(0L) + 1,
+            index.backups().stream().mapToLong(it -> it.summary().id()).max().orElse(0) + 1,
             takenAt,
             cluster.topology().map().space().toString(),
             contents
@@ -134,38 +135,34 @@ final class StoreUpdate {
         throw new BackupRefusedException("there is no partition " + partition);
       }
     }
-    List<Integer> asked =
-        IntStream.range(
-                0,
-                backups.stream().mapToInt(it -> it.contents().partitions().size()).max().orElse(0))
-            .boxed()
-            .filter(it -> partitions.isEmpty() || partitions.contains(it))
-            .toList();
+    List<Integer> asked = backups.isEmpty() ? List.of() : partitionsToStore(partitions);
     var images = new ConcurrentSkipListMap<Integer, StoredPartition>();
     Runnable counter = task.counter(asked.size(), "partitions");
     InParallel.forEach(
         asked,
         partition -> {
-          // A restore of an older backup may have made a smaller cluster.
-          if (cluster.hasPartition(partition)) {
-            Coverage pinned = pin(partition);
-            long last =
-                cluster
-                    .transfers()
-                    .lastRemoval(markOf(pinned))
-                    .orElseThrow(() -> unavailable(partition));
-            if (backups.stream()
-                .flatMap(it -> it.contents().partitions().stream().skip(partition).limit(1))
-                .anyMatch(it -> it.lastRemoval() < last)) {
-              images.put(partition, storeImage(requireSound(pinned), newest()));
-            }
-          }
+          images.put(partition, storeImage(requireSound(pin(partition)), newest()));
           counter.run();
         });
     commitWith(images);
   }
 
-  /// Makes this cluster the owner, unless the backup that it has restored has changed since.
+  /// A backup can gain a partition only together with all the earlier ones that it lacks.
+  ///
+  /// @param asked none for all
+  private List<Integer> partitionsToStore(Set<Integer> asked) throws IOException {
+    int inEveryBackup =
+        backups.stream().mapToInt(it -> it.contents().partitions().size()).min().orElseThrow();
+    return IntStream.range(
+            0, asked.isEmpty() ? cluster.partitionCount() : Collections.max(asked) + 1)
+        .filter(it -> asked.isEmpty() || asked.contains(it) || it >= inEveryBackup)
+        .boxed()
+        .toList();
+  }
+
+  /// Makes this cluster the owner, unless the backup that it has restored has changed since. That
+  /// one becomes the newest. Later ones get its time, since a removal may replace any of their
+  /// partitions with this cluster's, which has only the batches up to then.
   void takeOver(BackupIndex.Entry restored) throws IOException {
     if (!index.backups().contains(restored)) {
       throw new BackupRefusedException(
@@ -174,9 +171,14 @@ final class StoreUpdate {
     }
     // An older backup may have been restored because a newer one is damaged.
     backups.removeIf(other -> !other.entry().equals(restored) && !isWhole(other));
-    if (backups.stream().noneMatch(it -> it.entry().equals(restored))) {
+    int at = backups.stream().map(Backup::entry).toList().indexOf(restored);
+    if (at < 0) {
       throw restored.contents().damaged(store);
     }
+    List<Backup> fromThen = backups.subList(at, backups.size());
+    fromThen.replaceAll(
+        it -> new Backup(it.entry().withTime(restored.summary().takenAt()), it.contents()));
+    Collections.rotate(fromThen, -1);
     commitWith(Map.of());
   }
 
@@ -265,7 +267,8 @@ final class StoreUpdate {
     return cluster.topology().map().formatLevel();
   }
 
-  /// Commits the backups, each with the removals of these images.
+  /// Commits the backups, each with the removals of these images. The newest gets every image, and
+  /// so the ids of removals that took nothing: sent again, those would take later drops.
   private void commitWith(Map<Integer, StoredPartition> images) throws IOException {
     if (!images.isEmpty()) {
       // A later loss of these versions is then noticed, and none of their numbers is used again.
@@ -274,7 +277,10 @@ final class StoreUpdate {
     var entries = new ArrayList<BackupIndex.Entry>();
     var files = new ArrayList<StoredFile>();
     for (Backup old : backups) {
-      BackupContents contents = old.contents().withRemovalsOf(images, formatLevel());
+      BackupContents contents =
+          old.equals(backups.getLast())
+              ? old.contents().with(images, formatLevel())
+              : old.contents().withRemovalsOf(images, formatLevel());
       BackupSummary was = old.entry().summary();
       Backup backup =
           contents.equals(old.contents())

@@ -1,6 +1,7 @@
 package depot.cli.drops;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -183,6 +185,58 @@ class ClusterBackupsIT {
       assertThat(plan(cluster, "restored").coverage().drops()).isEqualTo(3);
       assertThat(cluster.send("node-00", "GET", "/v1/plans/1", "").statusCode()).isEqualTo(410);
       assertThat(depot(cluster, "ingest", mistake).exits(1).err()).contains("retracted");
+    }
+  }
+
+  @Test
+  void anErasureAfterAnOlderBackupWasRestoredHappensOnceThroughAnotherLoss() throws IOException {
+    Path store = Files.createDirectory(directory.resolve("store"));
+    try (var cluster =
+        TestCluster.up(
+            directory.resolve("cluster"),
+            1,
+            1,
+            "--single-copy",
+            "--",
+            "--backup-store=" + store,
+            "--backup-every-hours=0")) {
+      save(cluster, 0, "stays", MANY.select(0, 1, 2));
+      depot(cluster, "backups", "take").exits(0);
+      Instant first = list(cluster).backups().getFirst().takenAt();
+      await().until(() -> Instant.now().isAfter(first.plusSeconds(1)));
+      save(cluster, 0, "between", MANY.select(3));
+      depot(cluster, "backups", "take").exits(0);
+
+      loseEverything(cluster);
+      depot(cluster, "backups", "restore", "--id=1", "--take-over").exits(0);
+      assertThat(list(cluster).backups())
+          .extracting(BackupSummary::id, BackupSummary::takenAt)
+          .containsExactly(tuple(2L, first), tuple(1L, first));
+      depot(cluster, "admin", "add-partitions", 2).exits(0);
+      save(cluster, 2, "private", PRIVATE);
+      depot(cluster, "erase", "--id=once", "--within", area()).exits(0);
+      assertThat(list(cluster).backups()).allMatch(backup -> backup.partitions() == 3);
+
+      loseEverything(cluster);
+      depot(cluster, "admin", "add-partitions", 2).exits(0);
+      depot(cluster, "backups", "restore", "--take-over").exits(0);
+      save(cluster, 2, "private", PRIVATE);
+      save(cluster, 0, "later", PRIVATE.select(0));
+      depot(cluster, "erase", "--id=once", "--within", area()).exits(0);
+      assertThat(depot(cluster, "backups", "take").exits(0).out()).contains("Backup 3 has 4 drops");
+    }
+  }
+
+  @Test
+  void aNodeWithoutAStoreDoesNotSpeakForASilentCatalog() throws IOException {
+    String job = "{\"kind\": \"removals\", \"partitions\": []}";
+    try (var cluster = TestCluster.up(directory.resolve("cluster"), 3, 1)) {
+      cluster.kill("node-00");
+      assertThat(cluster.send("node-02", "PUT", "/v1/admin/backup-jobs/a", job).statusCode())
+          .isEqualTo(404);
+      cluster.kill("node-01");
+      assertThat(cluster.send("node-02", "PUT", "/v1/admin/backup-jobs/b", job).statusCode())
+          .isEqualTo(503);
     }
   }
 
