@@ -1,7 +1,7 @@
 package depot.raft.ratis;
 
 import depot.raft.storage.GroupMembers;
-import depot.raft.transport.StartTable;
+import depot.raft.transport.ReplicationClient;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -58,12 +58,12 @@ final class CommitQuorum {
   /// The member that the witness has let this leader omit.
   private Optional<String> permit = Optional.empty();
 
-  CommitQuorum(RatisStateMachineAdapter adapter, StartTable starts, long term) {
+  CommitQuorum(RatisStateMachineAdapter adapter, ReplicationClient peerClient, long term) {
     this.division = adapter.division().orElseThrow();
     this.threeDisks = adapter.threeDisks();
     this.term = term;
     this.self = division.getId().toString();
-    this.marks = new MarkSender(this, adapter, starts);
+    this.marks = new MarkSender(this, adapter, peerClient);
   }
 
   long term() {
