@@ -332,6 +332,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A request was refused although it had a plan](bugs/refused-with-a-plan.md) |  |
 | [Reinstalled seeds took over the whole cluster](bugs/reinstalled-seeds.md) | RA7 |
 | [`up` from another directory read other files (TL5)](bugs/relative-node-options.md) | TL5 |
+| [Removals that the backups lacked](bugs/removals-that-backups-lacked.md) |  |
 | [A repair went on though its node had returned](bugs/repair-of-returned-node.md) | KN1 |
 | [The verifier did not end on repeated rows](bugs/repeated-rows.md) | IN16 |
 | [A plan listed one place as several depots](bugs/repeated-sites.md) | PL4 |
