@@ -80,6 +80,8 @@ class StoredPartitionTest {
               assertThat(weights(restored))
                   .as("history %s, step %s", history, step)
                   .isEqualTo(weights(reference));
+              restored.compact(() -> Long.MAX_VALUE, () -> {});
+              assertThat(weights(restored)).as("merged").isEqualTo(weights(reference));
             }
           }
         }
@@ -114,6 +116,7 @@ class StoredPartitionTest {
       try (var _ = store.image()) {
         store.erase(
             new Digest(1, 1), List.of(Polygon.rectangle(0, 0, 9, 9)), false, EntryRules.STRICT);
+        assertThat(store.compact(() -> Long.MAX_VALUE, () -> {})).isTrue();
         assertThat(weights(store)).isEmpty();
         assertThat(store.purge(2)).isFalse();
       }
