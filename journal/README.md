@@ -148,6 +148,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A cancelled request ran on, and filled the disks (RQ3)](bugs/cancelled-request-runs-on.md) | RQ3 |
 | [A catalog that never had five members kept two of four in one zone](bugs/catalog-of-four-in-zones.md) | KL3, the cost of its fix |
 | [A catalog that had shrunk committed on two disks](bugs/catalog-of-four.md) | KL3 |
+| [The catalog stayed on one-core machines](bugs/catalog-on-a-small-machine.md) |  |
 | [Nothing guarded the hop from a client (KL6)](bugs/client-hop.md) | KL6 |
 | [A limit on moves did not keep depots open](bugs/closed-under-a-limit.md) |  |
 | [The verifier all but hung on rows in tiny clumps](bugs/clumped-rows.md) | XF5 |
@@ -357,6 +358,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A stranger on a stopped node's port was sent the secret](bugs/secret-to-a-stranger.md) | KL27 |
 | [A merge took places that were out of order](bugs/segment-out-of-order.md) | KL9 |
 | [A stranger's bytes began another caller's request](bugs/shared-buffers.md) | no id |
+| [Shares of another assignment](bugs/shares-of-another-assignment.md) | A share's fingerprint covers every file from which a plan is read |
 | [Files that were misread with exit code 0, and ordinary ones that were refused](bugs/silent-misreads.md) | Degrees on a plane, stale columns, unlimited rejects, counts in thousands, titles, WKT |
 | [`depot erase` seemed to hang on full disks (OP19)](bugs/silent-retries.md) | OP19 |
 | [Slow audits of several values of k were never in time](bugs/slow-audits-of-a-curve.md) | KL18 |
@@ -415,6 +417,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A short pause of the catalog renumbered every site (RQ10)](bugs/warm-start-pause.md) | RQ10 |
 | [A plan after one with no new site was not searched for](bugs/warm-start-without-sites.md) |  |
 | [Parquet with dictionary indices of 32 bits (IN1)](bugs/wide-dictionary-indices.md) | IN1 |
+| [The witness vouched for a replica that was behind](bugs/witness-vouches-wrongly.md) | A former member lowered the mark of a group that ran on, and a replaced process passed for its successor |
 | [Some questions took time in k²](bugs/work-in-k-squared.md) | PL2, PL3 |
 | [The wrong columns were read (IN13)](bugs/wrong-columns.md) | IN13 |
 | [Zero bytes in place of rows were read as text or space](bugs/zeros-for-rows.md) | KL5 |
