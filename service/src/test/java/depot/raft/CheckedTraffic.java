@@ -21,12 +21,14 @@ import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.server.DivisionInfo;
 
 /// Writes to and reads from every replica of a group that has a witness, until it is closed. It
-/// checks that all replies and readings fit one history, that a reading has all that came before it,
-/// that a term has one leader, and that a faulty disk catches up before it runs.
+/// checks that all replies and readings fit one history, that a reading has all that came before
+/// it, that a term has one leader, and that a faulty disk catches up before it runs.
 final class CheckedTraffic implements AutoCloseable {
-  /// Leaders take this node's silence for long enough to omit it. Writes pause meanwhile, so that
-  /// it may still reach the mark.
+  /// Leaders take this node's silence for long enough to omit it.
   volatile Optional<Node> longSilent = Optional.empty();
+
+  /// A follower's reading moves the mark, which hides the faults of an omission.
+  volatile Optional<Node> onlyReader = Optional.empty();
 
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final Map<Integer, String> history = new ConcurrentHashMap<>();
@@ -72,9 +74,6 @@ final class CheckedTraffic implements AutoCloseable {
   }
 
   private void write(Node node) {
-    if (longSilent.isPresent()) {
-      return;
-    }
     String line = node.id() + serial.incrementAndGet();
     var _ =
         node.hosted()
@@ -88,6 +87,9 @@ final class CheckedTraffic implements AutoCloseable {
   }
 
   private void read(Node node) {
+    if (!onlyReader.orElse(node).equals(node)) {
+      return;
+    }
     int needed = length();
     node.hosted()
         .orElseThrow()
@@ -123,7 +125,8 @@ final class CheckedTraffic implements AutoCloseable {
 
   private void check(Node node, List<String> lines, int needed) {
     require(
-        lines.size() >= needed, "%s read %d of %d lines".formatted(node.id(), lines.size(), needed));
+        lines.size() >= needed,
+        "%s read %d of %d lines".formatted(node.id(), lines.size(), needed));
     for (int i = 0; i < lines.size(); i++) {
       note(i + 1, lines.get(i));
     }

@@ -18,9 +18,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/// In a group with a witness, the leader a adds d, which succeeds it. b forgets that entry before it
-/// is committed, and so has recovered without it. If a's disk is then put back, the whole old list
-/// agrees, and none of it knows of d.
+/// In a group with a witness, the leader a adds d, which succeeds it. b forgets that entry before
+/// it is committed, and so has recovered without it. If a's disk is then put back, the whole old
+/// list agrees, and none of it knows of d.
 @Execution(ExecutionMode.CONCURRENT)
 class NewcomersTailTest {
   @Test

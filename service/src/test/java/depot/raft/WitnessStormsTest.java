@@ -97,13 +97,17 @@ class WitnessStormsTest {
         pick(members).requestCheckpoint();
       }
 
-      links.of(first).forEach(Link::hold);
       if (omits) {
+        // It still gets entries, and so may reach the mark.
+        links.of(first).forEach(it -> it.replies().hold());
+        traffic.onlyReader = Optional.of(first);
         traffic.longSilent = Optional.of(first);
         Stalls.happensWithin(
             PATIENCE, () -> registry.record().witness().orElseThrow().omits(first.id()));
       }
-      Callable<Path> faultyDisk = random.nextInt(3) == 0 || !restarts ? third::wipe : third.backUp();
+      links.of(first).forEach(Link::hold);
+      Callable<Path> faultyDisk =
+          random.nextInt(3) == 0 || !restarts ? third::wipe : third.backUp();
       int before = traffic.length();
       Stalls.happensWithin(PATIENCE, () -> traffic.length() > before + 5);
       traffic.longSilent = Optional.empty();
@@ -123,6 +127,7 @@ class WitnessStormsTest {
         third.start();
         links.attach(third);
       }
+      traffic.onlyReader = Optional.empty();
       if (restarts || random.nextBoolean()) {
         release(links.all().stream().filter(it -> !links.of(second).contains(it)).toList());
       }
