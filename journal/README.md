@@ -262,6 +262,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Thousands of strangers, each within its slice, delayed everybody](bugs/many-small-requests.md) | KL27 |
 | [The verifier was very slow when many sites tied](bugs/many-tied-sites.md) | PL10 |
 | [The maps that former members go by (no id)](bugs/maps-of-former-members.md) | no id |
+| [A follower committed what only a newcomer shared](bugs/mark-under-a-newcomer.md) | A pin could cover a batch that two old disks in turn then lost. A follower now marks its tail only under a leader that is in every list |
 | [A removal that waited for disk space stopped all merges](bugs/merges-behind-a-removal.md) |  |
 | [A misspelt dry run erased for good](bugs/misspelt-dry-run.md) | ST12 |
 | [`up` kept a mistaken option (OP20)](bugs/mistaken-option-kept.md) | OP20 |
