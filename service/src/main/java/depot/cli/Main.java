@@ -35,6 +35,7 @@ import java.io.PrintWriter;
 import java.util.Locale;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 
 /// The `depot` command.
 @Command(
@@ -91,7 +92,15 @@ public final class Main {
 
   /// Runs a command, and returns its [ExitCode] code.
   static int run(PrintWriter out, PrintWriter err, String... arguments) {
-    CommandLine command = commandLine(out, err);
+    // Describing every other command would delay a question by a few tenths of a second.
+    CommandLine command =
+        arguments.length > 0 && arguments[0].equals("plan")
+            ? configured(
+                new CommandLine(CommandSpec.create().name("depot"))
+                    .addSubcommand(PlanCommand.class),
+                out,
+                err)
+            : commandLine(out, err);
     if (arguments.length == 0) {
       command.usage(err);
       return ExitCode.BAD_INPUT;
@@ -126,7 +135,11 @@ public final class Main {
   }
 
   static CommandLine commandLine(PrintWriter out, PrintWriter err) {
-    return new CommandLine(new Main())
+    return configured(new CommandLine(new Main()), out, err);
+  }
+
+  private static CommandLine configured(CommandLine command, PrintWriter out, PrintWriter err) {
+    return command
         .setOut(out)
         .setErr(err)
         .setExpandAtFiles(false)
