@@ -15,6 +15,8 @@ import depot.solver.capacity.CapacitySearch;
 import depot.spatial.Slack;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// Finds the fewest new sites that serve enough within a radius and their capacities, and proves a
@@ -32,13 +34,17 @@ final class CapacitySitesStrategy implements PlanStrategy {
   private static final int MAX_SITES_FOR_SEVERAL_RUNS = 250;
 
   /// Good sites are about this share of greedy ones.
-  private static final double GREEDY_SHARE = 0.7;
+  private static final double GREEDY_SHARE = 0.6;
 
   /// Annealing leaves the rest of its time to the exact assignment.
   private static final double ANNEALING_SHARE = 0.8;
 
-  /// Annealing aims at this share of the radius, since it counts cells on a rim in part.
-  private static final double AIM = 0.985;
+  /// Cooling aims at this share of the radius, since freezing lengthens it and every hole that is
+  /// left costs a site.
+  private static final double AIM = 0.92;
+
+  /// The same where most cells are single places, so that most holes are empty.
+  private static final double AIM_AMONG_PLACES = 0.985;
 
   /// Of the question's seconds, for the final cut and publishing.
   private static final double FINAL_SHARE = 0.08;
@@ -130,21 +136,27 @@ final class CapacitySitesStrategy implements PlanStrategy {
     CapacitySearch search = on.siteSearch();
     var random = new SplittableRandom(context.planner().seed());
     int likely = likelySites();
+    var failed = new AtomicInteger();
+    long places =
+        IntStream.range(0, on.cells().size()).filter(cell -> on.cells().reach(cell) == 0).count();
+    double aim = 2 * places > on.cells().size() ? AIM_AMONG_PLACES : AIM;
     GrowingRuns.run(
         sites().size() > MAX_SITES_FOR_SEVERAL_RUNS ? GrowingRuns.UNLIMITED : FIRST_SITE_ROUNDS,
         scheduler.share(ANNEALING_SHARE * ANNEALING_SHARE).until(() -> sites().size() <= 1),
         rounds -> {
           Scheduler run = scheduler.share(ANNEALING_SHARE);
           int fewer = sites().size() - 1;
+          // Few sites are tried halfway to the greatest count that has failed.
+          int tried = Math.clamp((Math.max(failed.get(), leastSites) + fewer + 1) / 2, 1, fewer);
           CapacitySearch.Result found =
               fewer > MAX_SITES_FOR_FIXED_COUNTS
                   ? search.annealForRadius(
                       CapacitySearch.someOf(sites(), Math.min(fewer, likely), random),
-                      AIM * chord,
+                      aim * chord,
                       rounds,
                       run)
                   : search.anneal(
-                      CapacitySearch.someOf(sites(), fewer, random), chord, false, rounds, run);
+                      CapacitySearch.someOf(sites(), tried, random), chord, false, rounds, run);
           run.compute(loop ->
                   on.assignment(
                           found.cells(),
@@ -163,6 +175,9 @@ final class CapacitySitesStrategy implements PlanStrategy {
                 best = new AssignedCut(on, assigned);
                 report();
               });
+          if (sites().size() > tried) {
+            failed.set(tried);
+          }
         });
   }
 
