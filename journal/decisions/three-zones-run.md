@@ -13,7 +13,8 @@ The targets are stated for about 100 machines, and a zone must have about 33 for
 
 ## The answers
 
-One run, near a623b218, with seed 80201. [The manual](../../docs/performance.md#three-zones) has its table.
+One run, near a623b218, with seed 80201. Two-second plans proved 1.49 to 1.63 in 2.0 to 3.6 s, and those of no seconds took 1.3 to 2.2 s.
+With a machine killed a plan took 10.8 s, and with the planner killed it proved 1.087. [A later trace](one-core-machines.md) explains most of this.
 
 1. **The first plan is nearly warm,** at 1.069, and later ones are on time at 1.058 to 1.061. The last step took 0.5 to 2.1 s, where 0.4 s is the aim, so short plans still hardly search.
 2. **Workers do not gain, and stay off.** After all nodes were killed and started with them, seven plans proved 1.071, 1.127, 1.071, 1.063, 1.063, 1.063 and 1.070, in 9.2 to 10.5 s. The fourth and fifth were verified. A plan sent about 3,000 steps in 150 to 220 MB. The two series were not interleaved, and the second had more late drops.
