@@ -61,7 +61,7 @@ In run 3, partitions of 38 to 86 million drops took 143 to 419 s, and at most 1.
 ## What failed
 
 - **A machine was destroyed, and a zone cut off ten seconds later.** Two plans were refused, writes waited up to 38 s, and the next plan proved 1.58. Two seeds had been down for under a minute earlier, and data nodes had kept their seats in the catalog.
-  One of those led after the cut, when every partition needed the catalog. In run 4 the same faults refused no plan, though a write waited 14 s.
+  One of those led after the cut, when every partition needed the catalog. In run 4 the same faults refused no plan, though a write waited 14 s. The catalog now returns to its seeds, which no such run has tried.
 - **After a power cut with five machines away, no plan came in 170 s,** when we stopped. Nor did one in run 4, in 210 s. Every replica waits for the catalog, which needs four of its five members to start.
   A member on one core had accepted 31,000 connections, and other machines 2,000 to 4,400: every node calls and pings it, times out, and connects again at once. New connections to a silent peer need a back-off.
 - **`--capacity 2x` was refused after 70 s,** on a planner that had just restarted. It had fetched boxes for 35 s.
