@@ -65,7 +65,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [A nightly plan that runs once](decisions/nightly-schedule.md) | Every planner asks, under one id |
 | [No plan is cold](decisions/no-cold-plans.md) | Planners rehearse on the real drops, data nodes keep their summaries on disk, and a removal costs only what it touched |
 | [A node's footprint](decisions/node-footprint.md) | The serial collector, one Netty arena, and a trimmed heap |
-| [Where a plan's time goes on one-core machines](decisions/one-core-machines.md) | A trace on 24 real machines in three zones |
+| [Where a plan's time goes on one-core machines](decisions/one-core-machines.md) | The last step waited for other nodes' full collections, and not for its round trips |
 | [One deadline for a question](decisions/one-deadline.md) | The node that is asked keeps it on its own timer; planners and the catalog derive theirs from it |
 | [One loop tries a question again](decisions/one-loop-of-attempts.md) | A planner's `AttemptLoop` makes every attempt; the asker only chooses the planner. |
 | [When every partition spans the whole space](decisions/overlapping-partitions.md) | Audits among neighbours, summaries from a sample of partitions, and a queue of their own for bulk queries |
