@@ -60,9 +60,7 @@ public final class BoxShrinker extends BoxTraversal {
     if (node.weight() < wanted[box]) {
       return;
     }
-    if (reader.hasTightBox(node)) {
-      offer(box, node.box(), node.weight());
-    }
+    offer(box, node.box(), node.weight());
     if (node.isLeaf()) {
       SegmentLeaf leaf = reader.places(node);
       places(box, leaf, 0, leaf.size());

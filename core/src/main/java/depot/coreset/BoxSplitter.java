@@ -70,9 +70,8 @@ public final class BoxSplitter extends BoxTraversal {
     if (node.drops() == 0) {
       return;
     }
-    if (reader.hasTightBox(node)
-        && NestedGrid.splitLevel(node.box(), 0, node.box(), CellBoxes.HIGH, 2)
-            > levels.applyAsInt(box)) {
+    if (NestedGrid.splitLevel(node.box(), 0, node.box(), CellBoxes.HIGH, 2)
+        > levels.applyAsInt(box)) {
       cells.unite(node.box(), 0, CellBoxes.HIGH, node.weight(), box, levels.applyAsInt(box));
     } else if (node.isLeaf()) {
       SegmentLeaf leaf = reader.places(node);

@@ -45,8 +45,7 @@ public final class PivotCells {
       return;
     }
     int level = levelAt(node.box(), 0);
-    if (reader.hasTightBox(node)
-        && NestedGrid.splitLevel(node.box(), 0, node.box(), CellBoxes.HIGH, 2) > level) {
+    if (NestedGrid.splitLevel(node.box(), 0, node.box(), CellBoxes.HIGH, 2) > level) {
       cells.unite(node.box(), 0, CellBoxes.HIGH, node.weight(), 0, level);
     } else if (node.isLeaf()) {
       addPlaces(reader.places(node));

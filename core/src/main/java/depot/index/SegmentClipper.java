@@ -3,6 +3,7 @@ package depot.index;
 import depot.spatial.NestedGrid;
 import depot.spatial.Region;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.Optional;
@@ -10,7 +11,8 @@ import java.util.Optional;
 /// A segment's tree with the places outside a region cut away.
 ///
 /// Only the nodes that the region's edge passes through are visited and replaced. A subtree wholly
-/// inside stays as it is, so every walk skips and counts whole boxes as it does without a region.
+/// inside stays as it is, so every walk skips and counts whole boxes as it does without a region. A
+/// replaced node gets the tight box of what it keeps, so no walk can tell a hidden place from it.
 final class SegmentClipper {
   private record Branch(SegmentNode left, SegmentNode right) {}
 
@@ -56,10 +58,13 @@ final class SegmentClipper {
     } else if (left.get().drops() + right.get().drops() == node.drops()) {
       return Optional.of(node);
     }
+    double[] box = left.get().box().clone();
+    include(box, right.get().box(), 0);
+    include(box, right.get().box(), node.axes());
     SegmentNode branch =
         replace(
             node,
-            node.splitLevel(),
+            box,
             0,
             left.get().drops() + right.get().drops(),
             left.get().weight() + right.get().weight());
@@ -89,17 +94,29 @@ final class SegmentClipper {
       return Optional.of(node);
     }
     int first = kept.nextSetBit(0) * axes;
-    int splitLevel = NestedGrid.splitLevel(places, first, places, (kept.length() - 1) * axes, axes);
-    SegmentNode clipped = replace(node, splitLevel, kept.cardinality(), drops, weight);
+    var box = new double[2 * axes];
+    Arrays.setAll(box, edge -> places[first + edge % axes]);
+    for (int place = kept.nextSetBit(0); place >= 0; place = kept.nextSetBit(place + 1)) {
+      include(box, places, place * axes);
+    }
+    SegmentNode clipped = replace(node, box, kept.cardinality(), drops, weight);
     clippedLeaves.put(clipped, new ClippedLeaf(node, kept));
     return Optional.of(clipped);
   }
 
-  /// The box stays as it was, which costs an audit a little time and nothing else.
+  private static void include(double[] box, double[] point, int offset) {
+    int axes = box.length / 2;
+    for (int axis = 0; axis < axes; axis++) {
+      box[axis] = Math.min(box[axis], point[offset + axis]);
+      box[axes + axis] = Math.max(box[axes + axis], point[offset + axis]);
+    }
+  }
+
   private static SegmentNode replace(
-      SegmentNode node, int splitLevel, int places, long drops, long weight) {
+      SegmentNode node, double[] box, int places, long drops, long weight) {
+    int splitLevel = NestedGrid.splitLevel(box, 0, box, node.axes(), node.axes());
     return new SegmentNode(
-        node.start(), node.offset(), splitLevel, places, 0, drops, weight, 0, 0, node.box());
+        node.start(), node.offset(), splitLevel, places, 0, drops, weight, 0, 0, box);
   }
 
   private final class Reader extends SegmentReader {
@@ -110,11 +127,6 @@ final class SegmentClipper {
     @Override
     public Optional<SegmentNode> root() {
       return root;
-    }
-
-    @Override
-    public boolean hasTightBox(SegmentNode node) {
-      return !branches.containsKey(node) && !clippedLeaves.containsKey(node);
     }
 
     @Override

@@ -34,12 +34,6 @@ public class SegmentReader {
     return end == 0 ? Optional.empty() : Optional.of(read(0, end, 0));
   }
 
-  /// Whether each side of a node's box touches one of its places. In a view that hides places, a
-  /// box may be larger.
-  public boolean hasTightBox(SegmentNode node) {
-    return true;
-  }
-
   /// The child that comes first in Z-order.
   public SegmentNode left(SegmentNode parent) {
     SegmentNode child = read(parent.start(), parent.link() + record.length, parent.splitLevel());
