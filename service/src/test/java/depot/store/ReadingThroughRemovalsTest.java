@@ -47,6 +47,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -210,7 +211,7 @@ class ReadingThroughRemovalsTest {
     }
 
     private void check(long version) {
-      List<Row> rows = pinned.get(version);
+      List<Row> rows = Objects.requireNonNull(pinned.get(version));
       try (SnapshotHandle handle = fixture.store.read(version).orElseThrow()) {
         PartitionSnapshot seen = handle.snapshot();
         compareWhatIsKept(seen, plain(version, rows));
