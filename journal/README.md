@@ -255,6 +255,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A log was reported without its latest members (no id)](bugs/log-without-its-members.md) | no id |
 | [A log's writer that outlived its run (no id)](bugs/log-writer-outlives-its-run.md) | no id |
 | [A long append to a hung disk (no id)](bugs/long-append-to-a-hung-disk.md) | no id |
+| [Clipped trees kept their old boxes](bugs/loose-boxes-of-clipped-trees.md) |  |
 | [A node that was declared lost ran again and voted](bugs/lost-node-votes.md) | KL4 |
 | [A lost ping made a healthy partition missing (KL17)](bugs/lost-ping.md) | KL17 |
 | [Thousands of strangers, each within its slice, delayed everybody](bugs/many-small-requests.md) | KL27 |
