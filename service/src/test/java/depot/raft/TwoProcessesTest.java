@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
@@ -101,6 +102,31 @@ class TwoProcessesTest {
     second.start();
 
     assertOnlyTheSecondCommits(group, second);
+  }
+
+  /// All three names acknowledge, so no mark shows that the first process is behind.
+  @Test
+  void theWitnessDoesNotVouchForTheEarlierProcess() throws Exception {
+    registry.mayFence = false;
+    TestGroup group = open(new TestGroup(root, 3, 3, Optional.of(registry)));
+    Node a = group.node("a");
+    Node b = group.node("b");
+    Node c = group.node("c");
+    group.switchToThreeDisks();
+    eventually(() -> registry.record().adopted());
+    registry.delays = it -> it instanceof FenceCommand.Mark || it instanceof FenceCommand.Read;
+    group.assertNothingLost();
+    group.isolate(a, true);
+
+    var second = new Namesake(a, Optional.of(registry));
+    second.connect(b);
+    second.connect(c);
+    second.start();
+    eventually(() -> commits(b.replica()) || commits(c.replica()) || commits(second.replica()));
+
+    Thread reader = Thread.currentThread();
+    registry.delays = _ -> !Thread.currentThread().equals(reader);
+    assertThat(a.replica().readLocally(() -> Optional.of(a.machine.lines()))).isEmpty();
   }
 
   /// The second process starts after d has caught up, and before it is listed, so neither asks the
@@ -218,6 +244,10 @@ class TwoProcessesTest {
       group.makeLeader(a);
       return a.replica().status().detail().contains("b is fenced");
     });
+    // Once it had stepped down, it would read the record, which would end its promise.
+    var done = new CompletableFuture<Void>();
+    opened.push(() -> done.complete(null));
+    Stalls.keepLeading(Stalls.running(a), done);
     registry.mayFence = false;
     group.isolate(a, true);
     group.link(b, c).cut(false);
