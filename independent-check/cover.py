@@ -9,7 +9,7 @@ import sys
 from dataclasses import dataclass
 from fractions import Fraction
 from pathlib import Path
-from typing import Any, Iterator
+from typing import Any, Callable, Iterator
 
 import numpy as np
 from scipy.spatial import cKDTree
@@ -74,22 +74,26 @@ class CoverCase:
             yield "there is no box, or one lacks its demand"
             return
         kept = math.ceil(sum(weights) - most_left_out(weights, demands, self.allowed))
+        middles, ranges = self.surroundings(lows, highs, bound)
+
+        def heaviest(centres: Any) -> int:
+            return max((np.dot(weights, np.linalg.norm(middles - centre, axis=1) < ranges) for centre in self.vectors(centres)), default=0)
+
+        candidates, by_box = self.question.get("sites"), np.array(weights)
+        if kept <= 0 or heaviest(self.question.get("fixed", [])) > 0:
+            yield "every box may be left out, or a fixed depot touches one"
+        elif k > 0 and (heaviest(candidates) > (kept - 1) // k if isinstance(candidates, list)
+                        else self.some_ball_exceeds((kept - 1) // k, middles, ranges, lambda boxes: by_box[boxes].sum())):
+            yield f"a ball touches at least {kept} / {k}"
+
+    def surroundings(self, lows: np.ndarray, highs: np.ndarray, bound: float) -> tuple[np.ndarray, np.ndarray]:
+        """Each box's middle, and the chord from it within which a centre's ball touches the box."""
         middles = self.vectors((lows + highs) / 2)
         corners = [self.vectors(zip(a[:, 0], b[:, 1])) for a in (lows, highs) for b in (lows, highs)]
         ranges = self.geometry.chord(bound) + np.max([np.linalg.norm(corner - middles, axis=1) for corner in corners], axis=0)
         if self.space == "geo":
             ranges[highs[:, 1] - lows[:, 1] > 180] = 3
-        ranges = ranges * (1 - 1e-14) - self.geometry.chord_noise
-
-        def heaviest(centres: Any) -> int:
-            return max((np.dot(weights, np.linalg.norm(middles - centre, axis=1) < ranges) for centre in self.vectors(centres)), default=0)
-
-        candidates = self.question.get("sites")
-        if kept <= 0 or heaviest(self.question.get("fixed", [])) > 0:
-            yield "every box may be left out, or a fixed depot touches one"
-        elif k > 0 and (heaviest(candidates) > (kept - 1) // k if isinstance(candidates, list)
-                        else self.some_ball_exceeds((kept - 1) // k, middles, ranges, np.array(weights))):
-            yield f"a ball touches at least {kept} / {k}"
+        return middles, ranges * (1 - 1e-14) - self.geometry.chord_noise
 
     def holds(self, lows: np.ndarray, highs: np.ndarray, demands: list[int]) -> bool:
         order = np.argsort(self.places[:, 0])
@@ -102,11 +106,11 @@ class CoverCase:
             unused[strip][inside] = 0
         return True
 
-    def some_ball_exceeds(self, limit: int, middles: np.ndarray, ranges: np.ndarray, weights: np.ndarray) -> bool:
+    def some_ball_exceeds(self, limit: float, middles: np.ndarray, ranges: np.ndarray, worth: Callable[[np.ndarray], float]) -> bool:
         """Halves rectangles of centres. One that stays in doubt until it is tiny counts against the plan."""
         geo = self.space == "geo"
         whole = (np.array([-90.0, -180]), np.array([90.0, 180])) if geo else (middles.min(0), middles.max(0))
-        pending = [(*whole, np.arange(len(weights)))]
+        pending = [(*whole, np.arange(len(ranges)))]
         while pending:
             low, high, boxes = pending.pop()
             middle, half = (low + high) / 2, (high - low) / 2
@@ -115,10 +119,10 @@ class CoverCase:
             spread = math.hypot(*half)
             gaps = np.linalg.norm(middles[boxes] - self.geometry.vector(middle), axis=1) - ranges[boxes]
             near = boxes[gaps < spread]
-            if weights[near].sum() <= limit:
+            if worth(near) <= limit:
                 continue
             longer = np.arange(2) == half.argmax()
-            if weights[boxes[gaps < 0]].sum() > limit or spread < 1e-11 * ranges[near[0]] or not low[longer] < middle[longer] < high[longer]:
+            if worth(boxes[gaps < 0]) > limit or spread < 1e-11 * ranges[near[0]] or not low[longer] < middle[longer] < high[longer]:
                 return True
             pending += [(low, np.where(longer, middle, high), near), (np.where(longer, middle, low), high, near)]
         return False
@@ -146,8 +150,9 @@ def most_left_out(weights: list[int], demands: list[int], allowed: int) -> Fract
     return lost
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+def from_command_line(description: str) -> tuple[Path, CoverCase, dict[str, Any], str]:
+    """The plan's directory, its case, the plan and its certificate."""
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("directory", type=Path)
     parser.add_argument("files", type=Path, nargs="+", help="plain CSV, with only the drops in the question's scope")
     parser.add_argument("--weight-column")
@@ -159,7 +164,12 @@ def main() -> None:
     rows = [row for file in options.files for row in rows_of(file.read_text())]
     weights = np.array([thousandths(row[options.weight_column] if options.weight_column else 1) for row in rows])
     certificate = "" if plan["kind"] == "score" else (options.directory / "certificate.csv").read_text()
-    sys.exit("\n".join(CoverCase(space, question, places_in(rows, space), weights).breaches(plan, certificate)) or 0)
+    return options.directory, CoverCase(space, question, places_in(rows, space), weights), plan, certificate
+
+
+def main() -> None:
+    _, case, plan, certificate = from_command_line(__doc__)
+    sys.exit("\n".join(case.breaches(plan, certificate)) or 0)
 
 
 if __name__ == "__main__":
