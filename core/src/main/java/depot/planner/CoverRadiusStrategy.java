@@ -45,6 +45,9 @@ final class CoverRadiusStrategy implements PlanStrategy {
   /// Late drops that raise the radius by this factor are worth a short search on the final cut.
   private static final double GROWTH_TO_REPAIR = 1.03;
 
+  /// So is a removal that raises the factor by this much: the sites may suit drops that are gone.
+  private static final double FACTOR_GROWTH_TO_REPAIR = 1.1;
+
   private static final double REPAIR_SECONDS = 0.7;
   private static final int MAX_REPAIRS = 2;
   private static final int MAX_FINENESS = 64;
@@ -82,15 +85,8 @@ final class CoverRadiusStrategy implements PlanStrategy {
         AUDITS_RESERVED * context.timer().charge("audit")
             + Math.min(pinSeconds, 0.1)
             + PUBLISHING_SHARE * Math.min(context.question().seconds(), Question.DEFAULT_SECONDS);
-    double target = Math.max(OPTIMAL_FACTOR, context.question().factor() * (1 - Slack.CHECKABLE));
     try {
-      context
-          .scheduler(context.deadline().secondsLeft() - reserve)
-          .until(() -> best.radius() <= target * bound.radius())
-          .runSideBySide(
-              BOUND_THREAD_SHARE,
-              sites -> shrinkRadius(on, sites),
-              proof -> raiseBound(on.withRoomForArrivals(audit.rule()), proof));
+      improve(on, context.deadline().secondsLeft() - reserve);
       requireBound(on);
     } finally {
       context.timer().charge("search");
@@ -116,11 +112,17 @@ final class CoverRadiusStrategy implements PlanStrategy {
 
   private SiteEvaluation evaluate(Cut cut, boolean mayRepair) {
     if (cells == null || !cut.descendsFrom(cells.cut().coverage())) {
+      double factorBefore = factor();
       CoverCells on = startOn(cut);
       if (!warm) {
         anneal(on, on.siteSearch(), FIRST_SITE_ROUNDS, context.untimedScheduler());
       }
       requireBound(on);
+      if (mayRepair && factor() > FACTOR_GROWTH_TO_REPAIR * factorBefore) {
+        repairs++;
+        warm = false;
+        improve(on, REPAIR_SECONDS / context.valuesOfK());
+      }
     }
     CoverAudit.Result found = audit.exact(cut, best.sites(), best.radius());
     if (mayRepair && found.evaluation().radius() > GROWTH_TO_REPAIR * best.radius()) {
@@ -182,6 +184,17 @@ final class CoverRadiusStrategy implements PlanStrategy {
       return CoverCells.surviving(best.sites(), cells.cut().coverage(), cut);
     }
     return CoverCells.givenSites(context, cut);
+  }
+
+  private void improve(CoverCells on, double seconds) {
+    double target = Math.max(OPTIMAL_FACTOR, context.question().factor() * (1 - Slack.CHECKABLE));
+    context
+        .scheduler(seconds)
+        .until(() -> best.radius() <= target * bound.radius())
+        .runSideBySide(
+            BOUND_THREAD_SHARE,
+            sites -> shrinkRadius(on, sites),
+            proof -> raiseBound(on.withRoomForArrivals(audit.rule()), proof));
   }
 
   private void shrinkRadius(CoverCells on, Scheduler scheduler) {
@@ -260,6 +273,11 @@ final class CoverRadiusStrategy implements PlanStrategy {
         search.proveAnyRadius(best.radius(), loop);
       }
     });
+  }
+
+  /// Infinite before the first search.
+  private double factor() {
+    return best.radius() == 0 ? 1 : best.radius() / bound.radius();
   }
 
   private boolean lacksBound() {

@@ -206,6 +206,21 @@ class PartialCoverTest {
   }
 
   @Test
+  void sitesThatSuitedRemovedDropsAreSearchedAgain() {
+    var country = new Points(PLANE, new SplittableRandom(2).doubles(2_000, 10, 14).toArray());
+    Question anywhere = Question.sites(16).withCover(0.99);
+    Points candidates =
+        new Points(PLANE, new SplittableRandom(3).doubles(400).toArray())
+            .concat(new Points(PLANE, new SplittableRandom(4).doubles(400, 10, 14).toArray()));
+    for (Question question : List.of(anywhere, anywhere.withCandidates(candidates))) {
+      Plan plan = ask(new Removal(country, 1), question, new WorkClock(), null);
+
+      assertThat(KCenter.verify(plan, SQUARE)).isEmpty();
+      assertThat(plan.factor()).isLessThan(1.4);
+    }
+  }
+
+  @Test
   void forgedCertificatesAreRejected() {
     Plan plan =
         solve(Question.of(5, 0.3).withFixed(Points.of(PLANE, 0, 0)).withLeaveOut(100), SQUARE);
