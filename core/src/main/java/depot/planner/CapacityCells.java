@@ -161,17 +161,20 @@ record CapacityCells(
   /// @param radius about the one to be proved
   BoxBoundSearch boundSearch(int k, double radius, Consumer<BoxWeights> found, ParallelLoop loop) {
     int sites = k + context.fixed().size();
+    double chord = context.space().toChord(radius);
+    CellBalls start = refiner().fewEnoughFor(cells, sites, chord, allowance.stake());
+    int budgeted = (int) ((long) sites * start.size() / cells.size());
     return new BoxBoundSearch(
             Problem.of(context.question(), context.space(), k),
             new Allowance(uncoveredLater(), allowance.total()),
             refiner(),
-            refiner().evenly(cells, allowance.stake(), sites, budget(sites, ROWS_PER_SITE)),
+            refiner().evenly(start, allowance.stake(), sites, budget(budgeted, ROWS_PER_SITE)),
             MAX_CELLS,
             found)
-        .withPrices(limits.capacities(), pricedCells(sites, context.space().toChord(radius), loop));
+        .withPrices(limits.capacities(), pricedCells(start, budgeted, chord, loop));
   }
 
-  private CellBalls pricedCells(int sites, double chord, ParallelLoop loop) {
+  private CellBalls pricedCells(CellBalls cells, int sites, double chord, ParallelLoop loop) {
     SiteCapacities capacities = limits.capacities();
     double enough =
         MIN_CAPACITIES_IN_REACH

@@ -3,6 +3,7 @@ package depot.search.cells;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.search.BoxSource;
+import depot.search.IntList;
 import depot.search.schedule.ParallelLoop;
 import depot.spatial.CellBoxes;
 import java.util.Arrays;
@@ -29,6 +30,12 @@ public record CellRefiner(BoxSource source) {
 
   /// A cell is heavy if this many such cells weigh one site's share of the stake.
   private static final double HEAVY_CELLS_PER_SITE = 1.5;
+
+  /// The most cells that the balls of all sites may hold together, with some for each site on top.
+  private static final long MAX_CELLS_IN_BALLS = 1_500_000;
+
+  private static final long CELLS_PER_BALL = 30;
+  private static final int BALLS_SAMPLED = 32;
 
   /// A few cells with all the drops. None spans the equator or the prime meridian.
   public CellBalls coarsest(Space space) {
@@ -98,6 +105,34 @@ public record CellRefiner(BoxSource source) {
                 ? cells.reach(cell)
                 : 0,
         budget);
+  }
+
+  /// The same cells, or coarser ones with all the drops if the sites' balls would hold too many.
+  /// Under a capacity thousands of balls may overlap, and a search lists the cells of each.
+  public CellBalls fewEnoughFor(CellBalls fine, int sites, double chord, double stake) {
+    long limit = MAX_CELLS_IN_BALLS / sites + CELLS_PER_BALL;
+    CellBalls cells = fine;
+    for (int budget = fine.size() / 2;
+        budget > 0 && cells.size() > limit && cellsInABall(cells, chord) > limit;
+        budget /= 2) {
+      cells = evenly(coarsest(fine.boxes().space()), stake, sites, budget);
+    }
+    return cells;
+  }
+
+  /// The mean over some balls that are spread as the weight is.
+  private static long cellsInABall(CellBalls cells, double chord) {
+    double step = (double) cells.boxes().totalWeight() / BALLS_SAMPLED;
+    var near = new IntList();
+    long found = 0;
+    double weight = step / 2;
+    for (int cell = 0; cell < cells.size(); cell++) {
+      for (weight += (double) cells.weight(cell); weight >= step; weight -= step) {
+        cells.near(cells.centre(cell), chord, 0, near);
+        found += near.size();
+      }
+    }
+    return found / BALLS_SAMPLED;
   }
 
   private interface Priority {

@@ -47,6 +47,13 @@ final class SupplyAnnealer {
   /// Depots are filled to this much less than their capacity, if that leaves enough.
   private static final double CAPACITY_MARGIN = 0.004;
 
+  /// Depots are overfilled until they hold this many times the weight, or the radius would grow
+  /// without end. The spare sites and the exact assignment make up for it.
+  private static final double MIN_ROOM = 1.005;
+
+  /// A run that lacks more room than this adds sites as it goes.
+  private static final double MAX_OVERFILL = 1.015;
+
   /// A site that earns more steers the radius no harder.
   static final double MAX_EARNINGS = 15;
 
@@ -125,8 +132,8 @@ final class SupplyAnnealer {
     double room =
         Arrays.stream(capacities.fixed()).asDoubleStream().sum()
             + (double) capacities.greatest() * start.size();
-    massPerCapacity =
-        (1 - Math.clamp((1 - allowance.needed() / room) / 4, 0, CAPACITY_MARGIN)) / unit;
+    double fill = MIN_ROOM * allowance.needed() / room;
+    massPerCapacity = (fill > MAX_OVERFILL ? 1 : Math.max(fill, 1 - CAPACITY_MARGIN)) / unit;
     demand = new SoftSupply(cells, unit);
     rimDrops = new RimDrops(problem);
     watchesOutermost =
@@ -183,7 +190,24 @@ final class SupplyAnnealer {
                                             * demand.masses[cell])
                                     * cells.reach(cell)),
                     (int) Math.min(problem.maxCells() / 2.0, growth * cells.size() + 1)));
-    demand = new SoftSupply(parts, unit).continuing(demand);
+    replaceDemand(new SoftSupply(parts, unit).continuing(demand));
+  }
+
+  /// Keeps the depots' lists of cells short as the radius grows.
+  private void coarsen(double chord) {
+    CellBalls cells =
+        problem
+            .refiner()
+            .fewEnoughFor(
+                demand.cells, fixed.size() + sites.size(), chord, problem.allowance().stake());
+    if (cells.size() != demand.cells.size()) {
+      replaceDemand(new SoftSupply(cells, unit));
+      balancedFor = 0;
+    }
+  }
+
+  private void replaceDemand(SoftSupply other) {
+    demand = other;
     all().forEach(depot -> depot.demand = new Catchment(demand));
     settled = false;
   }
@@ -203,7 +227,9 @@ final class SupplyAnnealer {
         (Math.clamp((progress - lastProgress) * USUAL_COOLING_ROUNDS, MIN_PACE, MAX_PACE) - pace)
             * PACE_GAIN;
     lastProgress = progress;
-    if (progress < 1 && Math.abs(radius - balancedFor) > balancedFor / 4) {
+    // Coarser cells forget their prices, so freezing puts up with longer lists.
+    coarsen(progress < 1 ? radius : radius / 2);
+    if (balancedFor == 0 || (progress < 1 && Math.abs(radius - balancedFor) > balancedFor / 4)) {
       demand.balance(radius * BALANCED_RADII, loop);
       balancedFor = radius;
     }
