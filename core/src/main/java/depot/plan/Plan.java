@@ -82,7 +82,8 @@ public record Plan(
   }
 
   /// What the final pass over all the drops found. Under a [Capacity], a site's drops are those of
-  /// the [Assignment], and not those nearest to it.
+  /// the [Assignment], and not those nearest to it; but a new site that could stand anywhere has 0
+  /// for its nearest if it stands on any drop.
   ///
   /// @param farthestDrop the coordinates of the drop that is farthest from its nearest site
   /// @param farthestPartition the partition that holds it

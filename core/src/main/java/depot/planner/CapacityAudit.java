@@ -9,6 +9,7 @@ import depot.plan.Assignment;
 import depot.plan.Certificate;
 import depot.plan.PartialCover;
 import depot.plan.Plan;
+import depot.query.NearestDropsQuery;
 import depot.query.TripQuery;
 import depot.search.cells.CellBalls;
 import depot.search.cells.SiteCapacities;
@@ -17,13 +18,47 @@ import depot.spatial.CellBoxes;
 import depot.spatial.Rounding;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /// Turns an assignment of a cut's cells into the figures that a plan publishes, and checks on that
 /// cut that it has every drop and that no depot is over its capacity.
 record CapacityAudit(CapacityCells on, CellAssignment assigned) {
+  /// A query looks strictly within its distance, whose square must be positive.
+  private static final double MIN_WITHIN = 1e-150;
+
   /// With no certificate yet.
   SiteEvaluation run() {
+    Points sites = assigned.sites();
+    double[] exact = sites.coordinates().clone();
+    Map<Integer, double[]> under = dropsUnderSites();
+    under.forEach(
+        (site, drop) -> System.arraycopy(drop, 0, exact, sites.offset(site), drop.length));
+    var moved =
+        new CellAssignment(
+            assigned.cells(), new Points(sites.space(), exact), assigned.chord(), assigned.rows());
+    return new CapacityAudit(on, moved).evaluation(under.keySet());
+  }
+
+  /// The drop on which the search has put a site, give or take rounding. Another depot may serve
+  /// it, but the site shows it, and the plan must say so for a purge and for later plans.
+  private Map<Integer, double[]> dropsUnderSites() {
+    var under = new HashMap<Integer, double[]>();
+    if (on.places().isAnywhere()) {
+      double rounding = Math.max(MIN_WITHIN, on.context().space().embeddingError());
+      on.cut().ask(new NearestDropsQuery(assigned.sites(), rounding)).findings().stream()
+          .filter(found -> found.site() >= on.context().fixed().size())
+          // The nearest drop has the greatest figure, and so comes last.
+          .sorted(Comparator.comparingDouble(AuditResult.Finding::distance))
+          .forEachOrdered(found -> under.put(found.site(), found.drop()));
+    }
+    return under;
+  }
+
+  private SiteEvaluation evaluation(Set<Integer> onDrops) {
     Cut cut = on.cut();
     Assignment assignment = published();
     CellBoxes cells = assigned.cells();
@@ -50,7 +85,7 @@ record CapacityAudit(CapacityCells on, CellAssignment assigned) {
     require(
         unserved <= on.allowance().uncovered() && (unserved > 0) == (unservedDrops > 0),
         "drops have no depot");
-    Plan.SiteStatistics statistics = statistics(trips.trips(), drops, weights);
+    Plan.SiteStatistics statistics = statistics(trips.trips(), drops, weights, onDrops);
     var evaluation =
         new SiteEvaluation(
             cut.coverage(),
@@ -111,13 +146,15 @@ record CapacityAudit(CapacityCells on, CellAssignment assigned) {
     }
   }
 
-  private static Plan.SiteStatistics statistics(AuditResult trips, long[] drops, long[] weights) {
+  private static Plan.SiteStatistics statistics(
+      AuditResult trips, long[] drops, long[] weights, Set<Integer> onDrops) {
     var radii = new double[drops.length];
     var nearest = new double[drops.length];
     for (AuditResult.Finding finding : trips.findings()) {
       radii[finding.site()] = Rounding.radiusUp(finding.distance());
       nearest[finding.site()] = finding.nearest();
     }
+    onDrops.forEach(site -> nearest[site] = 0);
     require(
         trips.findings().size() == Arrays.stream(weights).filter(weight -> weight > 0).count(),
         "a site's trips were not measured");

@@ -6,12 +6,14 @@ import depot.plan.Assignment;
 import depot.plan.Capacity;
 import depot.plan.PartialCover;
 import depot.plan.Plan;
+import depot.plan.Siting;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.concurrent.atomic.DoubleAccumulator;
 import java.util.concurrent.atomic.LongAdder;
@@ -31,6 +33,7 @@ final class CapacityCheck implements RuleCheck {
   private final BoxDemands weights;
   private final BoxDemands counts;
   private final ClaimedDrops farthestDrop;
+  private final ClaimedDrops dropsUnderSites;
 
   /// For each site, the distances of the farthest and the nearest drop of its boxes.
   private final DoubleAccumulator[] longest;
@@ -57,6 +60,7 @@ final class CapacityCheck implements RuleCheck {
     farthestDrop =
         new ClaimedDrops(
             statistics == null ? none : Points.of(plan.space(), statistics.farthestDrop()));
+    dropsUnderSites = new ClaimedDrops(plan.sites());
     longest = new DoubleAccumulator[plan.sites().size()];
     shortest = new DoubleAccumulator[longest.length];
     Arrays.setAll(longest, _ -> new DoubleAccumulator(Math::max, 0));
@@ -68,6 +72,7 @@ final class CapacityCheck implements RuleCheck {
     totalWeight.add(Arrays.stream(drops.weights()).sum());
     totalDrops.add(Arrays.stream(drops.counts()).sum());
     certificate.accept(drops);
+    dropsUnderSites.markSeen(drops.places());
     var geometry = new ReferenceGeometry(plan.space());
     for (int place = 0; place < drops.places().size(); place++) {
       int box = weights.boxOf(drops.places(), place);
@@ -95,6 +100,7 @@ final class CapacityCheck implements RuleCheck {
     weights.writeShare(out);
     counts.writeShare(out);
     farthestDrop.writeShare(out);
+    dropsUnderSites.writeShare(out);
     out.writeLong(totalWeight.sum());
     out.writeLong(totalDrops.sum());
     for (int site = 0; site < longest.length; site++) {
@@ -109,6 +115,7 @@ final class CapacityCheck implements RuleCheck {
     weights.readShare(in);
     counts.readShare(in);
     farthestDrop.readShare(in);
+    dropsUnderSites.readShare(in);
     totalWeight.add(in.readLong());
     totalDrops.add(in.readLong());
     for (int site = 0; site < longest.length; site++) {
@@ -209,6 +216,10 @@ final class CapacityCheck implements RuleCheck {
     errors.require(
         stated.distances() == null,
         "the plan gives distances, which an assignment of boxes does not determine");
+    var byTheirBoxes = new BitSet();
+    byTheirBoxes.set(
+        0, plan.question().siting() instanceof Siting.Anywhere ? plan.fixedSites() : served.length);
+    dropsUnderSites.unmatched().forEach(byTheirBoxes::set);
     long[] statedWeights = stated.weightsInThousandths();
     for (int site = 0; site < served.length; site++) {
       errors.require(
@@ -219,7 +230,7 @@ final class CapacityCheck implements RuleCheck {
           Weights.decimal(served[site]),
           stated.drops()[site],
           Weights.decimal(statedWeights[site]));
-      double nearest = served[site] == 0 ? 0 : shortest[site].get();
+      double nearest = served[site] == 0 || !byTheirBoxes.get(site) ? 0 : shortest[site].get();
       errors.require(
           isRoundedUp(stated.radii()[site], longest[site].get())
               && Math.abs(stated.nearest()[site] - nearest)

@@ -8,6 +8,7 @@ import depot.plan.Plan;
 import depot.plan.Siting;
 import java.math.BigInteger;
 import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,9 @@ final class ReferenceCapacities {
     if (plan.question().siting() instanceof Siting.Among among && !rule.candidates().isEmpty()) {
       for (int candidate = 0; candidate < among.candidates().size(); candidate++) {
         byCandidate.merge(
-            among.candidates().select(candidate), own(rule.candidates(), candidate), Math::max);
+            withoutSignedZeros(among.candidates().select(candidate)),
+            own(rule.candidates(), candidate),
+            Math::max);
       }
     }
     greatest =
@@ -47,7 +50,7 @@ final class ReferenceCapacities {
   }
 
   long ofNewSite(Points place) {
-    return byCandidate.getOrDefault(place, stated.perDepot());
+    return byCandidate.getOrDefault(withoutSignedZeros(place), stated.perDepot());
   }
 
   /// No new site has more.
@@ -92,6 +95,11 @@ final class ReferenceCapacities {
     return stated.perDepot() % step == 0
         && depots.multiply(BigInteger.valueOf(stated.perDepot())).compareTo(wanted) >= 0
         && depots.multiply(BigInteger.valueOf(stated.perDepot() - step)).compareTo(wanted) < 0;
+  }
+
+  private static Points withoutSignedZeros(Points place) {
+    return new Points(
+        place.space(), Arrays.stream(place.coordinates()).map(it -> it + 0.0).toArray());
   }
 
   private long own(List<Long> listed, int depot) {

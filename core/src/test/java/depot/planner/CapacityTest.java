@@ -17,6 +17,7 @@ import depot.plan.PricedBoxes;
 import depot.plan.Question;
 import depot.plan.RowBoxes;
 import depot.plan.Scope;
+import depot.plan.ServiceRules;
 import depot.plan.SiteColumns;
 import depot.plan.Siting;
 import depot.search.schedule.WorkClock;
@@ -193,6 +194,19 @@ class CapacityTest {
   }
 
   @Test
+  void aSiteLeavesARemovedDropThatAnotherDepotServed() {
+    Points homes = Points.of(PLANE, 7.25, 0, 7.25, 100, 7.25, -100);
+    Question question =
+        withColumn(Question.sites(1).withFixed(Points.of(PLANE, -50, 0)), "2001").withCapacity("2");
+    Plan before = afterRemoval(homes, Integer.MAX_VALUE, question.withFrom(homes.select(0)), null);
+    Plan after = afterRemoval(homes, 0, question, before);
+
+    assertThat(before.newSites()).isEqualTo(homes.select(0));
+    assertThat(KCenter.verify(before, PartialCoverTest.SQUARE.concat(homes))).isEmpty();
+    assertThat(after.sites().coordinates()).doesNotContain(7.25);
+  }
+
+  @Test
   void forgedAssignmentsAreRejected() {
     Points drops = Points.of(PLANE, 1, 0, 2, 0, 3, 0, 4, 0);
     Plan plan = solve(Question.score(Points.of(PLANE, 0, 0, 10, 0)).withCapacity("3"), drops);
@@ -215,6 +229,20 @@ class CapacityTest {
     forgeries.forEach((reason, forged) ->
         assertThat(KCenter.verify(plan.toBuilder().addDetails(List.of(forged)).build(), drops))
             .anyMatch(fault -> fault.contains(reason)));
+  }
+
+  @Test
+  void aCandidateKeepsItsCapacityWhateverTheSignOfAZero() {
+    Points drops = Points.of(PLANE, 1, 0, 2, 0);
+    Question roomy = Question.of(1, 0).withCandidates(Points.of(PLANE, 0, 0)).withCapacity("2");
+    Question tight =
+        roomy
+            .withCandidates(Points.of(PLANE, -0.0, 0))
+            .withRules(
+                ServiceRules.DEFAULT.with(Capacity.parse("2").withOwn(List.of(), List.of("1"))));
+
+    assertThat(KCenter.verify(solve(roomy, drops).toBuilder().question(tight).build(), drops))
+        .anyMatch(fault -> fault.contains("over its capacity of 1"));
   }
 
   @Test
