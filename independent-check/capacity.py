@@ -59,7 +59,8 @@ class CapacityCase(CoverCase):
         at_candidate = dict(zip(map(tuple, self.candidates), self.of_candidates))
         of_new = [at_candidate.get(tuple(site["at"]), -1) if self.candidates else self.usual for site in sites[len(self.fixed):]]
         for stated, capacity in zip(sites, self.of_fixed + of_new):
-            if not thousandths(stated.get("weight", stated["drops"])) == loads[stated["id"]] <= capacity or not self.is_rounded_up(stated["radius"], trips[stated["id"]]):
+            weight = thousandths(stated.get("weight", stated["drops"]))
+            if not weight == loads[stated["id"]] <= capacity or not self.is_rounded_up(stated["radius"], trips[stated["id"]]):
                 yield f"site {stated['id']} is over its capacity, or its figures are wrong"
         if not self.is_rounded_up(plan["radius"], max(trips.values())):
             yield f"the radius is {max(trips.values())}, not {plan['radius']}"

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ForkJoinPool;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class SupplyAnnealerTest {
   private static final Space PLANE = Space.EUCLIDEAN_2;
