@@ -99,6 +99,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [How sites are searched for](decisions/search-method.md) | A cover search, after annealing in volumes; a penalty search lost |
 | [The search on other nodes](decisions/search-on-workers.md) | Built for both searches, and removed: even with no network it gained at most 0.0015 |
 | [One scheduler and one working set](decisions/search-structure.md) | Algorithms never read the clock; both searches share nets, a sweep and a loop |
+| [Searches without queries](decisions/searches-without-queries.md) | A short search starts from remembered summaries, and leaves its only audit to the final cut |
 | [One structure for storage, index and net](decisions/segments.md) | Drops in Z-order under the grid's own tree |
 | [Serving only from format level 4](decisions/serving-from-level-4.md) |  |
 | [Plans on distributions that the searches were not tuned to](decisions/shapes.md) | Twenty-one terrains; audits look sites up where they outnumber the drops |
@@ -333,6 +334,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A request was refused although it had a plan](bugs/refused-with-a-plan.md) |  |
 | [Reinstalled seeds took over the whole cluster](bugs/reinstalled-seeds.md) | RA7 |
 | [`up` from another directory read other files (TL5)](bugs/relative-node-options.md) | TL5 |
+| [Removals that the backups lacked](bugs/removals-that-backups-lacked.md) |  |
 | [A repair went on though its node had returned](bugs/repair-of-returned-node.md) | KN1 |
 | [The verifier did not end on repeated rows](bugs/repeated-rows.md) | IN16 |
 | [A plan listed one place as several depots](bugs/repeated-sites.md) | PL4 |
@@ -357,6 +359,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A stranger on a stopped node's port was sent the secret](bugs/secret-to-a-stranger.md) | KL27 |
 | [A merge took places that were out of order](bugs/segment-out-of-order.md) | KL9 |
 | [A stranger's bytes began another caller's request](bugs/shared-buffers.md) | no id |
+| [Shares of another assignment](bugs/shares-of-another-assignment.md) | A share's fingerprint covers every file from which a plan is read |
 | [Files that were misread with exit code 0, and ordinary ones that were refused](bugs/silent-misreads.md) | Degrees on a plane, stale columns, unlimited rejects, counts in thousands, titles, WKT |
 | [`depot erase` seemed to hang on full disks (OP19)](bugs/silent-retries.md) | OP19 |
 | [Slow audits of several values of k were never in time](bugs/slow-audits-of-a-curve.md) | KL18 |
