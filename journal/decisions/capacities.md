@@ -5,7 +5,7 @@ On the courier's drops the busiest of 2,000 depots gets 119 times the mean deman
 ## The choices
 
 - **Every served drop is in a listed box.** Letting unlisted drops go to their nearest site would save rows, but needs a filter that hides boxes from every audit, and a rule for ties between stacked depots.
-- **The final cut takes two queries.** One corner of each cell is a pivot, and `PivotCellsQuery` returns the largest grid cells with at most one pivot: the old cells, and new ones for late drops.
+- **The final cut takes two queries for the assignment.** One corner of each cell is a pivot, and `PivotCellsQuery` returns the largest grid cells with at most one pivot: the old cells, and new ones for late drops.
   The flow goes on from the old assignment. `TripQuery` then counts each box's drops and finds each site's farthest.
 - **The flow is parametric, with arcs on demand.** A cell has arcs only to the depots that it needed, so one remote drop that sets a long radius does not join every cell to every depot.
 - **Pieces, in place of groups.** Two distant towns of 1.1 capacities need four depots, and a linear programme proves 2.2 at every radius, so no bound at all for k = 3.
@@ -30,6 +30,9 @@ All on `courier`, 100 million drops, `2x`, 600 rounds of annealing; single runs.
 | Annealing alone for 2 to 7 places | A fifth of the cases were over 1.55 times the optimum. With `SwapSearch`, nine in ten are optimal |
 | Counting as left out only the need above the greatest price | Stiffness stops growing at that price, so the count was near 0 and the price never rose: 144 km, where 125 is found now, for 16,474 towns, k = 200 and 99% |
 | For a radius, cooling at 98.5% of it | Freezing lengthened it by 5%, and every small hole then cost a site: 3,594 sites. Cooling at 92% gives 2,349 |
+| Every depot lists every cell in its reach | For 300,000 drops, 3,000 depots with a radius of 20,000 km filled a heap of 1 GB. Cells now become coarser while the lists pass 1.5 million entries; `courier` at `1.25x` has 0.6 million |
+| Keeping spare sites under `1x` | The others could not hold the weight, so the radius grew without end, and with it the lists. They are now overfilled by up to 1.5% while they anneal |
+| `nearestDrop` from a site's own boxes alone | In 5 of 528 small plans a site stood on a drop that another depot served, and a warm plan kept such a site after the drop's removal. A third query on the final cut finds them |
 
 ## Measurements
 

@@ -1,5 +1,6 @@
 package depot.formats;
 
+import java.math.BigDecimal;
 import java.util.List;
 
 /// What the start of a CSV file says about its rows, besides the names of their columns.
@@ -19,6 +20,19 @@ public record CsvLayout(
     List<Integer> ordinateByAxis) {
   static final char UNKNOWN_MARK = '?';
   static final CsvLayout PLAIN = new CsvLayout(',', 1, 0, '.', -1, List.of());
+
+  /// A field that holds a weight, with a decimal point and no groups; empty if it is.
+  ///
+  /// @throws NumberFormatException if it is no number, or could be two
+  public String plainWeight(String field) {
+    double weight = WeightText.parse(field.toCharArray(), 0, field.length(), this);
+    if (!Double.isFinite(weight)) {
+      throw new NumberFormatException(WeightText.error(field, this));
+    }
+    return weight == ColumnHeader.NO_WEIGHT
+        ? ""
+        : BigDecimal.valueOf(weight).stripTrailingZeros().toPlainString();
+  }
 
   boolean readsGeometry() {
     return !ordinateByAxis.isEmpty();

@@ -101,7 +101,8 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     block.requireUtf8(header.source());
     var parser = new CsvRowParser(header, block, rules, -1, _ -> {}, ambiguity);
 
-    parser.values = new PackedRowTexts(header.names(), parser.coordinateNames, block.length());
+    parser.values =
+        new PackedRowTexts(header.names(), parser.coordinateNames, header.layout(), block.length());
     parser.parsed.keepTextsIn(parser.values);
     return parse(parser, block);
   }

@@ -11,6 +11,7 @@ import java.util.Set;
 final class PackedRowTexts extends AbstractList<RowText> {
   private final List<String> names;
   private final Set<String> coordinates;
+  private final CsvLayout layout;
   private final char[] text;
 
   /// Where each field starts, and then where the last ends.
@@ -19,9 +20,10 @@ final class PackedRowTexts extends AbstractList<RowText> {
   private int fields;
   private int rows;
 
-  PackedRowTexts(List<String> names, Set<String> coordinates, int maxChars) {
+  PackedRowTexts(List<String> names, Set<String> coordinates, CsvLayout layout, int maxChars) {
     this.names = names;
     this.coordinates = coordinates;
+    this.layout = layout;
     text = new char[maxChars];
   }
 
@@ -52,7 +54,7 @@ final class PackedRowTexts extends AbstractList<RowText> {
       int start = starts[first + column];
       values[column] = new String(text, start, starts[first + column + 1] - start);
     }
-    return new RowText(names, Arrays.asList(values), coordinates);
+    return new RowText(names, Arrays.asList(values), coordinates, layout);
   }
 
   @Override

@@ -10,7 +10,14 @@ import java.util.Set;
 ///
 /// @param names of the columns, all different. Rows of one table share the list
 /// @param coordinates the names of those that the point was read from
-public record RowText(List<String> names, List<String> values, Set<String> coordinates) {
+/// @param layout how its file writes numbers
+public record RowText(
+    List<String> names, List<String> values, Set<String> coordinates, CsvLayout layout) {
+  /// Of a format whose numbers have decimal points.
+  public RowText(List<String> names, List<String> values, Set<String> coordinates) {
+    this(names, values, coordinates, CsvLayout.PLAIN);
+  }
+
   /// A header's names, with a number added to each that repeats an earlier one.
   public static List<String> distinctNames(List<String> written) {
     var names = new LinkedHashSet<String>();

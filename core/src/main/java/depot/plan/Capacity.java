@@ -24,6 +24,7 @@ public record Capacity(Unit unit, long amount, List<Long> fixed, List<Long> cand
   public static final String COLUMN = "capacity";
 
   private static final String NO_AMOUNT = "column";
+  private static final Pattern LIKE_THE_COLUMN = Pattern.compile("(?is).*capacity.*");
   private static final Pattern NUMBER = Pattern.compile("\\d{1,16}(\\.\\d{1,3}0{0,20})?");
   private static final String FORMS =
       "a weight such as 5000, a multiple of the mean such as 2x, a daily weight such as 300/day"
@@ -175,6 +176,12 @@ public record Capacity(Unit unit, long amount, List<Long> fixed, List<Long> cand
             .filter(name -> name.strip().equalsIgnoreCase(COLUMN))
             .toList();
     Arguments.refuse(names.size() > 1, "the sites have several columns named 'capacity'; keep one");
+    for (String name : table.valuesByName().keySet()) {
+      Arguments.refuse(
+          names.isEmpty() && LIKE_THE_COLUMN.matcher(name).matches(),
+          "the sites' column %s is not read; name it 'capacity' if it has their capacities, and otherwise give it a name without that word"
+              .formatted(Arguments.shown(name)));
+    }
     return names.isEmpty()
         ? List.of()
         : table.valuesByName().getOrDefault(names.getFirst(), List.of());

@@ -46,20 +46,17 @@ final class ExpectedQuestion {
   private Scope ownScope = Scope.EVERYTHING;
   private @Nullable Siting ownSiting;
   private @Nullable Points ownFixed;
-  private SiteColumns.Given ownColumns = SiteColumns.Given.NONE;
+  private Optional<QuestionFiles.SiteTable> candidates = Optional.empty();
+  private Optional<QuestionFiles.SiteTable> depots = Optional.empty();
 
   /// Call it first.
   void readFiles(FileOptions reading) {
     ownScope = service.scope().scope(reading.polygons());
-    Optional<QuestionFiles.SiteTable> candidates =
-        Optional.ofNullable(sites).flatMap(it -> QuestionFiles.candidates(it, reading));
-    Optional<QuestionFiles.SiteTable> depots =
+    candidates = Optional.ofNullable(sites).flatMap(it -> QuestionFiles.candidates(it, reading));
+    depots =
         Optional.ofNullable(fixed).map(it -> QuestionFiles.sites(it, Question.MAX_SITES, reading));
     ownSiting = sites == null ? null : QuestionFiles.siting(sites, candidates);
     ownFixed = depots.map(QuestionFiles.SiteTable::points).orElse(null);
-    ownColumns =
-        new SiteColumns.Given(
-            PlanCommand.columnsOf(depots), PlanCommand.columnsOf(candidates), SiteColumns.NONE);
   }
 
   /// Takes a plan's road map from the cluster, unless its file was given.
@@ -104,8 +101,16 @@ final class ExpectedQuestion {
     return faults;
   }
 
+  private static SiteColumns capacitiesOf(Optional<QuestionFiles.SiteTable> table) {
+    return table.map(QuestionFiles.SiteTable::withPlainCapacities).orElse(SiteColumns.NONE);
+  }
+
   private void compareCapacities(Capacity stated, Question asked, List<String> faults) {
-    Capacity own = Capacity.parse(stated.text()).withColumns(ownColumns);
+    Capacity own =
+        Capacity.parse(stated.text())
+            .withColumns(
+                new SiteColumns.Given(
+                    capacitiesOf(depots), capacitiesOf(candidates), SiteColumns.NONE));
     if (ownFixed != null) {
       compare(
           "capacities",

@@ -184,7 +184,10 @@ public final class PlanCommand implements Callable<Integer> {
             .withFixed(depots.map(SiteTable::points).orElse(null))
             .withFrom(start.map(SiteTable::points).orElse(null))
             .withColumns(
-                new SiteColumns.Given(columnsOf(depots), columnsOf(candidates), columnsOf(start)))
+                new SiteColumns.Given(
+                    service.columnsOf(depots),
+                    service.columnsOf(candidates),
+                    service.columnsOf(start)))
             .withMaxMoved(maxMoved);
     Question question = service.applyTo(general, reading.polygons());
     List<Path> directories =
@@ -218,9 +221,5 @@ public final class PlanCommand implements Callable<Integer> {
 
   private SiteTable readSites(Path file) {
     return QuestionFiles.sites(file, Question.MAX_SITES, reading);
-  }
-
-  static SiteColumns columnsOf(Optional<SiteTable> table) {
-    return table.map(SiteTable::columns).orElse(SiteColumns.NONE);
   }
 }

@@ -3,12 +3,14 @@ package depot.cli.plans;
 import depot.cli.common.FileOptions;
 import depot.cli.common.PlanSummaryText;
 import depot.formats.BadInputException;
+import depot.formats.CsvLayout;
 import depot.formats.PlanFiles;
 import depot.formats.PlanJson;
 import depot.formats.RowText;
 import depot.formats.SiteFormats;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.plan.Capacity;
 import depot.plan.SiteCodes;
 import depot.plan.SiteColumns;
 import depot.plan.Siting;
@@ -29,7 +31,22 @@ final class QuestionFiles {
   private QuestionFiles() {}
 
   /// Some sites in the order of their file, and its other columns.
-  record SiteTable(Points points, SiteColumns columns) {}
+  record SiteTable(Points points, SiteColumns columns, Path file, CsvLayout layout) {
+    /// The columns, with the capacities read as the file's weights would be.
+    SiteColumns withPlainCapacities() {
+      var plain = new LinkedHashMap<>(columns.valuesByName());
+      try {
+        plain.replaceAll((name, values) ->
+            name.strip().equalsIgnoreCase(Capacity.COLUMN)
+                ? values.stream().map(layout::plainWeight).toList()
+                : values);
+      } catch (NumberFormatException e) {
+        throw new IllegalArgumentException(
+            "%s: in the column 'capacity', %s".formatted(file, e.getMessage()), e);
+      }
+      return new SiteColumns(plain);
+    }
+  }
 
   /// The candidates of `--sites`; empty if its value is a keyword.
   static Optional<SiteTable> candidates(String sites, FileOptions reading) {
@@ -76,7 +93,11 @@ final class QuestionFiles {
           "it has %s, but must have from 1 to %s"
               .formatted(PlanSummaryText.count(count.get(), "site"), limit));
     }
-    return new SiteTable(chunks.stream().reduce(Points.of(space), Points::concat), columns(rows));
+    return new SiteTable(
+        chunks.stream().reduce(Points.of(space), Points::concat),
+        columns(rows),
+        file,
+        rows.getFirst().layout());
   }
 
   /// The sites of `--from` with their ids and codes and, from a plan's directory, the next id that
@@ -91,7 +112,7 @@ final class QuestionFiles {
           values.set(0, next.toString());
           columns.put(SiteColumns.NEXT_SITE_ID, values);
         });
-    return new SiteTable(table.points(), new SiteColumns(columns));
+    return new SiteTable(table.points(), new SiteColumns(columns), table.file(), table.layout());
   }
 
   private static Optional<Long> nextSiteId(Path plan) {

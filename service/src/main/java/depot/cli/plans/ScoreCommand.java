@@ -9,6 +9,7 @@ import depot.plan.SiteColumns;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -78,7 +79,8 @@ public final class ScoreCommand implements Callable<Integer> {
     Question general =
         Question.score(depots.points())
             .withColumns(
-                new SiteColumns.Given(depots.columns(), SiteColumns.NONE, SiteColumns.NONE))
+                new SiteColumns.Given(
+                    service.columnsOf(Optional.of(depots)), SiteColumns.NONE, SiteColumns.NONE))
             .withSeconds(seconds)
             .withAllowPartial(allowPartial)
             .withThreads(threads.asked())

@@ -12,9 +12,11 @@ import depot.plan.Question;
 import depot.plan.ServiceRule;
 import depot.plan.ServiceRules;
 import depot.plan.ShorterTrips;
+import depot.plan.SiteColumns;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -130,5 +132,12 @@ final class ServiceOptions {
   /// @throws IllegalArgumentException if a length has a unit and the space has none, or the reverse
   void requireIn(Space space) {
     lengths.forEach(length -> length.in(space));
+  }
+
+  /// Without `--capacity`, a column of that name is text like any other.
+  SiteColumns columnsOf(Optional<QuestionFiles.SiteTable> table) {
+    return table
+        .map(it -> capacity == null ? it.columns() : it.withPlainCapacities())
+        .orElse(SiteColumns.NONE);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.TestCluster;
 import depot.formats.PlanFiles;
+import depot.plan.Capacity;
 import depot.plan.PartialCover;
 import depot.plan.Plan;
 import java.io.IOException;
@@ -169,6 +170,27 @@ class CapacityIT {
     depot("verify", out, drops(), "--capacity=column", "--fixed", depots).exits(0);
     write("depots.csv", "lat,lon,capacity\n40.5,-100.5,700\n40.5,-99.5,600\n");
     depot("verify", out, drops(), "--capacity=column", "--fixed", depots).exits(1);
+  }
+
+  @Test
+  void capacitiesAreReadAsTheirFileWritesNumbers() throws IOException {
+    Path out = directory.resolve("plan");
+    Path depots = directory.resolve("depots.csv");
+    Path drops = drops();
+    for (String text :
+        List.of(
+            "lat;lon;capacity\n40,5;-100,5;1.200\n", "lat,lon,capacity\n40.5,-100.5,\"1,200\"\n")) {
+      write("depots.csv", text);
+      depot("score", depots, drops, "--capacity=column", "--out", out).exits(0);
+      assertThat(PlanFiles.read(out).question().rules().find(Capacity.class).orElseThrow().fixed())
+          .containsExactly(1_200_000L);
+    }
+    depot("verify", out, drops, "--capacity=column", "--fixed", depots).exits(0);
+
+    write("depots.csv", "lat;lon;capacity\n40.5;-100.5;1.200\n");
+    depot("score", depots, drops, "--capacity=5000").complains("thousands separator");
+    write("depots.csv", "lat,lon,Capacity (kg)\n40.5,-100.5,7\n");
+    depot("score", depots, drops, "--capacity=5000").complains("Capacity (kg)");
   }
 
   private Path drops() throws IOException {
