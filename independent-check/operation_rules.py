@@ -1,6 +1,8 @@
 """The promises about replays, loads, backups, the nightly plan and tokens. Each rule yields (promise, complaint)."""
 from collections import defaultdict
 
+from catalog_silence import Event, blames_catalog, was_silent
+from history import History
 from record import digest
 
 
@@ -69,7 +71,8 @@ def plans_name_their_open_loads(history):
 def backups_are_cuts(history):
     for backup in history.kinds["backup"]:
         where, entries = f"the backup that ended at {backup['end']}", backup["partitions"]
-        unchecked = backup["code"] == 1 and "the catalog did not answer" in backup["output"] and any(fault["at"] < backup["end"] for fault in history.kinds["fault"])
+        unchecked = (backup["code"] == 1 and "the catalog did not answer" in backup["output"] and was_silent(history.kinds["latest"], backup)
+                     and any(fault["at"] < backup["end"] for fault in history.kinds["fault"]))
         if (backup["code"] == 0 or unchecked) != (entries is not None):
             yield "K1", f"{where} exited with {backup['code']}, and has {'a' if entries else 'no'} backup.json"
         if entries is None:
@@ -113,10 +116,16 @@ def is_starting(history, attempt):
     return detail == "starting" or emptied and detail.startswith("waiting for [") and ": this disk is empty, and only [" in detail
 
 
+def awaits_catalog(history: History, attempt: Event) -> bool:
+    """Only the catalog knows whether a plan is the schedule's."""
+    reads = (read for read in history.kinds["latest"] if read["url"] == attempt["url"])
+    return bool(attempt.get("needs_catalog")) and blames_catalog(attempt) and was_silent(reads, attempt)
+
+
 def strangers_are_refused(history):
     for attempt in history.kinds["stranger"]:
         status, refusals = attempt["status"], attempt["refusals"]
-        if status == 0 or status == 503 and refusals == [403] and is_starting(history, attempt):
+        if status == 0 or status == 503 and refusals == [403] and (is_starting(history, attempt) or awaits_catalog(history, attempt)):
             continue
         if status not in refusals if refusals else status in (401, 403):
             yield "S1", f"{attempt['method']} {attempt['path']} with {attempt['token']} got {status}"

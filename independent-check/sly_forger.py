@@ -134,6 +134,7 @@ class SlyForger(Forger):
         yield "K1", "a backup with a false checksum", self.added(backup, partitions=[first | {"sha256": ""}, *rest])
         yield "K1", "a backup without a partition", self.added(backup, partitions=rest)
         yield "K1", "a failed backup that looks finished", self.added(backup, code=1)
+        yield "K1", "a backup that blames a catalog which answered", self.added(backup, code=1, output="the catalog did not answer")
         yield "K1", "a backup that lacks an acknowledged batch", self.added(
             self.put, partition=0, body={"partition": 0, "version": first["version"] + 1, "drops": 1},
             end=backup["start"] - 0.001)
@@ -153,5 +154,7 @@ class SlyForger(Forger):
     def of_stranger(self, attempt):
         yield "S1", "a token that opens another duty", self.added(attempt, status=200)
         yield "S1", "a token refused for its own duty", self.added(attempt, status=403, refusals=[])
+        yield "S1", "a 503 that blames a catalog which answered", self.added(
+            attempt, status=503, body={"detail": "the catalog did not answer"}, needs_catalog=True, **self.late())
         empty = {"detail": "waiting for [a]: this disk is empty, and only [b] vouch for cluster c", "missing": []}
         yield "S1", "a 503 for an empty disk from a node that was not emptied", self.added(attempt, status=503, body=empty, **self.late())

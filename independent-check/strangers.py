@@ -57,11 +57,11 @@ class Strangers:
             return
         value = self.access.tokens.get(token, self.access.tokens["admin"][:-1] + "!")
         refusals = [] if token in opens else [401, 403] if not opens else [403] if token in DUTIES else [401]
-        if beside_faults and token == "read" and method == "GET" and path.startswith("/v1/plans"):
-            refusals.append(503)  # Only the catalog knows whether a plan is the schedule's.
+        needs_catalog = beside_faults and token == "read" and method == "GET" and path.startswith("/v1/plans")
         reply = exchange(self.cluster.any_url(), method, path, body, timeout=3, headers={
             "Content-Type": "text/csv", "Authorization": None if token == "no token" else f"Bearer {value}"})
-        self.record.note("stranger", **reply | ({"body": ""} if reply["status"] == 200 else {}), token=token, refusals=refusals)
+        self.record.note("stranger", **reply | ({"body": ""} if reply["status"] == 200 else {}), token=token, refusals=refusals,
+                         needs_catalog=needs_catalog)
 
     def try_certificates(self, directory):
         """Each refusal has its control: the same call with the cluster's own certificate."""

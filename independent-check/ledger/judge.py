@@ -8,6 +8,7 @@ import numpy as np
 from scipy.spatial import cKDTree
 
 import prover
+from catalog_silence import met_silence, was_silent
 from purges import Purges
 from verdict import conclude
 
@@ -212,6 +213,7 @@ class Judge:
         for event in self.of["backup"]:
             unchecked = event["code"] == 1 and event.get("unchecked") and any(fault["start"] < event["end"] for fault in self.of["fault"]) and not any(
                 span["start"] < event["start"] and event["end"] < span["end"] for span in self.of["calm"])  # It is kept, and must be a cut all the same.
+            unchecked = unchecked and was_silent(self.of["latest"] + [read for read in self.of["read"] if read.get("waits")], event)
             self.expect((event["code"] == 0 or bool(unchecked)) == bool(event["cut"]) or event["code"] is None, 23, "backup.json and the exit code disagree", event)
             self.expect(event["cut"] is None or [entry["partition"] for entry in event["cut"]] == list(range(len(self.ledgers))), 23, "a backup lacks a partition", event)
             cuts += [{**event, **entry, "p": entry["partition"], "asked": None, "promise": 23} for entry in event["cut"] or []]
@@ -668,6 +670,8 @@ def forgeries(judge):
     yield "a latest that goes back", 50, last("latest", lambda event: event["status"] == 200 and not event["name"]), lambda event: event["body"].update(id=min(judge.plans)), None
     yield "an export with a lost drop", 22, last("export", lambda event: judge.ledgers[event["p"]].sure(event["version"])), lambda event: event["print"].__setitem__(0, event["print"][0] - 1), None
     yield "a stale backup", 23, last("backup", lambda event: event["cut"]), lambda event: event["cut"][0].update(version=0), None
+    yield "a backup that blames a catalog which answered", 23, last("backup", lambda event: event["cut"] and event["code"] == 0), lambda event: [
+        *(other for other in judge.events if not (other["kind"] in ("latest", "read") and met_silence(other))), {**event, "code": 1, "unchecked": True}], None
     yield "a backup without its last partition", 23, last("backup", lambda event: event["cut"]), lambda event: event["cut"].__delitem__(-1), None
     yield "a late reply", 57, last("ask", lambda event: event["tag"] and judge.responsive({**event, "start": event["start"] - 18})), lambda event: event.update(start=event["start"] - 18), None
     saved = last("write", lambda event: event["status"] == 200 and judge.ops[event["key"]]["does"] == "save" and event["body"]["version"] > 1
