@@ -523,6 +523,27 @@ We suspect starvation for those of 20, 58, 71 and 74, but have not shown it.
 **IC18: a plan of other partitions.** A purge spares a site in a polygon that has drops again, if the plan came after the erasure. It compared the plan's versions with the erasure's, so a plan that covered none of those partitions always passed.
 Such a plan now counts as older. Test: `ClusterRemovalsTest`.
 
+### With the witness
+
+Promises 321 to 336 were added. Five nodes and their clients had six cores of their own, and filled them. No run lost a batch or published a false plan, and 20, 72 and 308 held.
+
+| Commit | Scenario and seed | Result |
+|---|---|---|
+| e93c0672, no AOT cache | `mixed` 5201: 28 faults, 1,859 batches, 182 plans | **Promise 71:** a recovery took 84 s. **Promise 58:** four pages took 3.1 to 4.6 s |
+| e93c0672, no AOT cache | `removals` 5201, on five nodes: 727 batches, 42 plans | **Promise 74:** the first question for eight k was refused, since its final audits took over 4.5 s. It succeeded when asked again |
+| 17c7b124 | `mixed` 5301: 25 faults, 2,288 batches, 211 plans | **Promise 58:** three reads took 3.1 to 4.9 s. The slowest recovery took 54 s |
+
+So 58, 71 and 74 break without any other work on the cores. None is mended, and the slow reads were not traced.
+
+**The 84 s** followed a restart of every node. The last served after 28 s, the catalog had a leader after 51 s, and every partition had taken a write after 68 s. These steps add up, since a partition's start waits for the catalog.
+For 13 s a majority of the catalog ran with no leader; we suspect its stretched election timeouts. After another such restart, the compilers took over a third of the nodes' processor time.
+
+**Nothing writes to the catalog without pause.** [Two trials of the lab](three-disks.md#on-real-processes) had raised that doubt, so we counted the entries that their disks still held.
+At rest there are 1 to 3 a second, from the upkeep of plans and road maps. Under traffic there are up to 46, mostly for the clients' questions and reads, which go through the log. In `mixed` 5201, marks and reads of the witness were about a fifth.
+In `zone-away` the catalog dropped and added live members until 49 s after the faults. In the other trial, replicas moved back one or two at a time, at about 20 s a step, and the last move ended after 68 s.
+
+**K1 and S1 are strict again.** They excuse a silent catalog only if a reader of `latest` met that silence too. Five backups of these and earlier runs that exited with 1 were held against that, and pass.
+
 ## The check's own mistakes
 
 - The rounds that damage a plan's file took any file in `plans/`, and so could demand the repair of one that no plan lists ([IC12](#ic12-was-no-bug)).
