@@ -1,4 +1,4 @@
-"""Whether the catalog really could not answer. A reader on each node asks it for the latest plan all the time, so an excuse can be held against their record."""
+"""Whether the catalog really could not answer. A reader on each node asks it for the latest plan often, so an excuse can be held against their record."""
 from collections.abc import Iterable
 from typing import Any
 
