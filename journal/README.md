@@ -65,7 +65,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [A nightly plan that runs once](decisions/nightly-schedule.md) | Every planner asks, under one id |
 | [No plan is cold](decisions/no-cold-plans.md) | Planners rehearse on the real drops, data nodes keep their summaries on disk, and a removal costs only what it touched |
 | [A node's footprint](decisions/node-footprint.md) | The serial collector, one Netty arena, and a trimmed heap |
-| [Where a plan's time goes on one-core machines](decisions/one-core-machines.md) | A trace on 24 real machines in three zones |
+| [Where a plan's time goes on one-core machines](decisions/one-core-machines.md) | The last step waited for other nodes' full collections, and not for its round trips |
 | [One deadline for a question](decisions/one-deadline.md) | The node that is asked keeps it on its own timer; planners and the catalog derive theirs from it |
 | [One loop tries a question again](decisions/one-loop-of-attempts.md) | A planner's `AttemptLoop` makes every attempt; the asker only chooses the planner. |
 | [When every partition spans the whole space](decisions/overlapping-partitions.md) | Audits among neighbours, summaries from a sample of partitions, and a queue of their own for bulk queries |
@@ -257,6 +257,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A log was reported without its latest members (no id)](bugs/log-without-its-members.md) | no id |
 | [A log's writer that outlived its run (no id)](bugs/log-writer-outlives-its-run.md) | no id |
 | [A long append to a hung disk (no id)](bugs/long-append-to-a-hung-disk.md) | no id |
+| [Clipped trees kept their old boxes](bugs/loose-boxes-of-clipped-trees.md) |  |
 | [A node that was declared lost ran again and voted](bugs/lost-node-votes.md) | KL4 |
 | [A lost ping made a healthy partition missing (KL17)](bugs/lost-ping.md) | KL17 |
 | [Thousands of strangers, each within its slice, delayed everybody](bugs/many-small-requests.md) | KL27 |
