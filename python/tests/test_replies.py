@@ -98,6 +98,11 @@ class RepliesTest(unittest.TestCase):
         asked = json.loads(self.heard[1][1])
         self.assertEqual((asked["capacity"], asked["fixedCapacities"]), ("2x", ["300", ""]))
 
+    def test_a_column_that_only_resembles_the_capacity_is_refused(self):
+        depots = pandas.DataFrame({"lat": [5], "lon": [7], "Capacity (kg)": [300]})
+        with self.assertRaisesRegex(ValueError, r"'Capacity \(kg\)' is not read"):
+            self.cluster().plan(2, fixed=depots, capacity="2x")
+
     def test_what_is_no_point_is_refused_before_anything_is_sent(self):
         masked = np.ma.masked_equal([[0.0, 0.0], [40.0, -100.0]], 0)
         solid = pandas.DataFrame({"x": [1], "y": [2], "z": [3]})

@@ -305,6 +305,13 @@ def _columns_of_sites(fields):
 def _own_capacities(fields: dict[str, object]) -> dict[str, list[str]]:
     """The given sites' column `capacity`. Unlike their names, it is sent however long it is."""
     names = {"score": "fixedCapacities", "fixed": "fixedCapacities", "sites": "candidateCapacities"}
+    for field in names:
+        alike = [str(it) for it in getattr(fields.get(field), "columns", []) if "capacity" in str(it).lower()]
+        if alike and "capacity" not in map(str.lower, alike):
+            raise ValueError(
+                f"the sites' column {alike[0]!r} is not read; name it 'capacity' if it has their capacities,"
+                " and otherwise give it a name without that word"
+            )
     tables = [(name, _labels(fields.get(field), ["capacity"])) for field, name in names.items()]
     return {name: table["capacity"] for name, table in tables if "capacity" in table}
 
