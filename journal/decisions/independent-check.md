@@ -532,6 +532,7 @@ Promises 321 to 336 were added. Five nodes and their clients had six cores of th
 | e93c0672, no AOT cache | `mixed` 5201: 28 faults, 1,859 batches, 182 plans | **Promise 71:** a recovery took 84 s. **Promise 58:** four pages took 3.1 to 4.6 s |
 | e93c0672, no AOT cache | `removals` 5201, on five nodes: 727 batches, 42 plans | **Promise 74:** the first question for eight k was refused, since its final audits took over 4.5 s. It succeeded when asked again |
 | 17c7b124 | `mixed` 5301: 25 faults, 2,288 batches, 211 plans | **Promise 58:** three reads took 3.1 to 4.9 s. The slowest recovery took 54 s |
+| 17c7b124 | `secured` 5302, stopped after four of its five faults | **Promise 71:** a recovery took 72 s after every node was killed and one emptied. K1 and S1 held until then; no other rule was judged |
 
 So 58, 71 and 74 break without any other work on the cores. None is mended, and the slow reads were not traced.
 
