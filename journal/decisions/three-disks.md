@@ -79,7 +79,7 @@ Each schedule has run once or twice, on six cores with no AOT cache. None lost a
 | `reboot-during-repair`, 1; on a faulty disk, 2 | 10 s; 13 s, and then **failed** | 30 s |
 | `zone-away`, 1 | No plan refused and no replica copied, and then **failed** | Under 5% copied |
 
-Both failed the 60 s rule after the faults, beside a build on their cores. The status was `healthy`, but the catalog's followers were more than four entries apart. That is not mended.
+Both failed the 60 s rule after the faults, beside a build on their cores. The status was `healthy`, but the catalog's followers were more than four entries apart. In one, the catalog dropped and added live members for 49 s; in the other, a partition was still moving after 65 s. That is not mended.
 
 A rolling upgrade from 0.1.0 kept two fences standing into format level 5, where a holder restarted on its disk of 0.1.0. Nothing was lost.
 
