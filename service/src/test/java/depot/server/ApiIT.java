@@ -162,6 +162,7 @@ class ApiIT {
     assertThat(lastPage.get("plans").findValuesAsString("id")).containsExactly("1");
     assertThat(get(200, "/v1/plans/1/discs.csv").body()).isEqualTo("lat,lon,size,hole,weight\n");
     assertThat(get(200, "/v1/plans/1/certificate.csv").body()).startsWith("lat,lon,weight\n");
+    get(404, "/v1/plans/1/assignment.csv");
     assertThat(get(200, "/v1/plans/1/sites.csv").body().lines()).hasSize(3);
     assertThat(get(200, "/v1/plans/1/curve.csv").body().lines()).hasSize(2);
     assertThat(json(get(200, "/v1/plans/1/sites.geojson")).get("features")).hasSize(2);
