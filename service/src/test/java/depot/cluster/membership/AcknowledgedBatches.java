@@ -37,9 +37,17 @@ final class AcknowledgedBatches {
 
   /// A complete plan covers every round, and follows the earlier plans in the catalog's chain.
   void assertNothingIsLost() throws IOException {
+    assertNothingIsLost("{\"k\":1,\"seconds\":0}");
+  }
+
+  /// The same by the first plan of another series, which needs no earlier plan's file.
+  void assertNothingIsLostByANewSeries() throws IOException {
+    assertNothingIsLost("{\"k\":2,\"seconds\":0}");
+  }
+
+  private void assertNothingIsLost(String question) throws IOException {
     try (ClusterConnection connection = cluster.connect()) {
-      JsonNode plan =
-          send(connection, "POST", "/v1/plans", "application/json", "{\"k\":1,\"seconds\":0}");
+      JsonNode plan = send(connection, "POST", "/v1/plans", "application/json", question);
       assertThat(plan.path("complete").asBoolean()).isTrue();
       assertThat(plan.path("drops").asLong()).isEqualTo(2L * rounds * partitions);
       assertThat(plan.path("id").asLong()).isGreaterThan(lastPlan);
