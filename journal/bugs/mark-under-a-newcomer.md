@@ -20,3 +20,8 @@ Every start could instead have waited for a log that reaches the mark. But a gro
 **A wrong guess** was that one old disk would do. Ratis gives no vote to a candidate that the voter does not list, so a second old member has the entry, and must forget it first.
 
 **Neither random search found it:** not the model's, in which it takes 27 steps, nor the storms on real replicas.
+
+## A list of two
+
+Reading that fix showed another gap. Two members that are the whole list commit with no mark. One of them, on an old disk that still reached the mark, could miss the other and so start with no answer at all.
+A start that misses a member now needs some other to vouch (`RestartGateTest.oneOfTwoMembersWaitsForTheOtherThoughItReachesTheMark`). No run has had such a list.

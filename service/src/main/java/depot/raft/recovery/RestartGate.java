@@ -118,6 +118,7 @@ public record RestartGate(
     return firstRun
         && threeDisks
         && ids(voters).contains(self)
+        && others(voters).anyMatch(this::vouches)
         && others(voters).filter(id -> !vouches(id)).count() <= 1;
   }
 

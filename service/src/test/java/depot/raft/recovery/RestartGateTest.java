@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.raft.FenceRecord;
 import depot.raft.RaftMember;
+import depot.raft.WitnessRecord;
 import depot.raft.storage.GroupMembers;
 import depot.raft.storage.LogPosition;
 import depot.raft.storage.PeerState;
@@ -67,6 +68,20 @@ class RestartGateTest {
     assertThat(List.of(damaged, sound.withStartsUnsynced(), answer(list("abcd"), true)))
         .allSatisfy(other ->
             assertThat(awaited(Map.of("b", sound, "d", other), true)).containsExactly("c"));
+  }
+
+  /// Two members commit with no mark, so the silent one may have the only copy.
+  @Test
+  void oneOfTwoMembersWaitsForTheOtherThoughItReachesTheMark() {
+    var witness = new WitnessRecord(true, TERM, 1, TERM, 1, Optional.empty());
+    var record =
+        new FenceRecord(
+            1, Optional.empty(), Optional.empty(), Optional.empty(), Optional.of(witness));
+    PeerState own = answer(list("ab"), false);
+
+    var gate = new RestartGate("a", members("ab"), own, Map.of(), _ -> false, Optional.of(record));
+
+    assertThat(gate.awaited()).containsExactly("b");
   }
 
   private static List<String> awaited(Map<String, PeerState> answers, boolean firstRun) {
