@@ -1,4 +1,4 @@
-"""Which places a question's polygons keep. Exact, so that a drop on an edge is inside."""
+"""Whether a place is in a polygon. Exact, so that a drop on an edge is inside."""
 from fractions import Fraction
 
 
@@ -26,17 +26,3 @@ def in_polygon(rings, point):
 def position(space, place):
     """GeoJSON puts the longitude first."""
     return [place[1], place[0]] if space == "geo" else list(place[:2])
-
-
-def keeps(space, question):
-    """A test of a place. Our questions hold their polygons as one MultiPolygon each."""
-    def inside(field, place):
-        point = position(space, place)
-        return any(in_polygon(rings, point) for rings in question[field]["coordinates"])
-
-    return lambda place: (("within" not in question or inside("within", place))
-                          and not ("exclude" in question and inside("exclude", place)))
-
-
-def has_polygons(question):
-    return "within" in question or "exclude" in question

@@ -36,6 +36,9 @@ class CoverCase:
 
     def breaches(self, plan: dict[str, Any], certificate: str) -> Iterator[str]:
         yield from self.breaches_of_radius(plan)
+        yield from self.breaches_of_bound(plan, certificate)
+
+    def breaches_of_bound(self, plan: dict[str, Any], certificate: str) -> Iterator[str]:
         new_sites = len(plan["sites"]) - len(self.question.get("fixed", []))
         rows = rows_of(certificate)
         if "k" in self.question:

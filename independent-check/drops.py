@@ -40,17 +40,6 @@ class Drops:
         return random.choices(self.addresses, k=random.choice([30_000, 150_000])) + [self.far(random)]
 
 
-class AwkwardDrops(Drops):
-    """Far drops at the poles, on both sides of the 180th meridian and at antipodes; or at the ends of the stated range."""
-
-    def far(self, random):
-        if self.space != "geo":
-            return tuple(random.choice([0.0, -0.0, 1e-100, -1e-100, 1e9, 1e18, -1e18]) for _ in self.axes)
-        lat, lon = random.choice(self.addresses)
-        return random.choice([(-lat, lon - 180 if lon > 0 else lon + 180), (90.0, lon), (-90.0, lon), (89.9999999, lon),
-                              (0.0, 180.0), (0.0, -180.0), (-0.0, 0.0)])
-
-
 def csv(names, rows):
     return "\n".join([",".join(names), *(",".join(map(str, row)) for row in rows)]).encode() + b"\n"
 

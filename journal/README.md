@@ -36,6 +36,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [The fewest sites for a radius](decisions/fewest-sites.md) | A search over k, in rounds that grow longer |
 | [Finding solid discs](decisions/finding-discs.md) | A bitmap of occupied cells, and balls on a raster in a chart for each tile; the sweep stays for sparse drops |
 | [The wait for the first plan](decisions/first-plan.md) | One pin, a remembered scale, and code that is compiled beforehand on real drops |
+| [Twenty-eight billion drops on 498 machines](decisions/five-hundred-machines.md) | Warm plans prove 1.06, but the backfill, the first plans, a capacity and both faults missed their targets |
 | [Who enforces the five seconds](decisions/five-seconds.md) | The catalog's leader stamps every entry; a repeated audit reads only what is new |
 | [Upgrades that lose nothing](decisions/format-levels.md) | Stop at an unknown entry, and raise one level in the catalog once every member supports it |
 | [Fuzzing the parsers](decisions/fuzzing.md) | Every target, and what it found |
@@ -52,6 +53,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [The last step](decisions/last-step.md) | The final cut is pinned while the search ends, and searches end by the measured time of publication |
 | [What `latest` means, and how to find the nightly plan](decisions/latest-plan.md) | Recorded ids, a reserved name, marked replays, and verification against the archive |
 | [The library, the modules and JSON binding](decisions/library.md) | What core exports and why; the client without Parquet; what binding cost |
+| [One life for the drafts of covers and capacities](decisions/life-of-a-draft.md) | Four strategies each kept, handed over and reported their own draft |
 | [Starting from given sites, and limiting moves](decisions/limits-on-moves.md) | The local phase of a warm start takes the limit, and the final audit checks it |
 | [A saved batch keeps its answer when the reader changes](decisions/literal-reading.md) | A frozen, literal reading recognizes it; counts in batches are refused |
 | [A load counts once](decisions/loads.md) | A stated id and a manifest, in place of guessing whether a file was seen |
@@ -93,6 +95,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [The restart gate](decisions/restart-gate.md) | A replica hears from all its peers before Ratis runs it |
 | [Road maps on a cluster](decisions/road-maps-on-a-cluster.md) |  |
 | [One round or several](decisions/rounds.md) | A coarse net and audits; one round cannot keep ε = 0.1 even on a square |
+| [Sending each node only its own boxes](decisions/routing-boxes.md) | A capacity's last step sent every box to every node, and then began a search that could not end in time |
 | [The example alerts and the unit, run for real](decisions/running-the-examples.md) | One alert was false, and one was missing |
 | [Areas, and questions of many megabytes](decisions/scopes-and-large-questions.md) | Clip the index below the traversals; send a large question once |
 | [Seams for new questions](decisions/seams-for-new-questions.md) | A question is made of parts and a set of rules; each layer lists the rules in one place, and queries own their bytes |
@@ -150,9 +153,11 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A catalog that never had five members kept two of four in one zone](bugs/catalog-of-four-in-zones.md) | KL3, the cost of its fix |
 | [A catalog that had shrunk committed on two disks](bugs/catalog-of-four.md) | KL3 |
 | [The catalog stayed on one-core machines](bugs/catalog-on-a-small-machine.md) |  |
+| [A stampede on the catalog](bugs/catalog-stampede.md) | Every node looked for the catalog's leader several times a second, on every member, so the catalog could not start |
 | [Nothing guarded the hop from a client (KL6)](bugs/client-hop.md) | KL6 |
 | [A limit on moves did not keep depots open](bugs/closed-under-a-limit.md) |  |
 | [The verifier all but hung on rows in tiny clumps](bugs/clumped-rows.md) | XF5 |
+| [A cold planner's safeguard](bugs/cold-safeguard.md) | A new cluster's first plan proved less than it had in release 0.1.0 |
 | [The columns of a table of sites were taken for the drops'](bugs/columns-of-the-sites.md) | TC2 |
 | [A comb held a planner's slot](bugs/comb-polygons.md) | KL18 |
 | [A node with a comma in its path never served (OP11)](bugs/comma-in-a-path.md) | OP11 |
@@ -215,6 +220,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A forgotten change of members (RB1)](bugs/forgotten-members.md) | RB1 |
 | [Nobody asked a newcomer that the map had forgotten (no id)](bugs/forgotten-newcomer.md) | no id |
 | [A replica that forgot that it was outvoted (no id)](bugs/forgotten-verdict.md) | no id |
+| [A former list of members ran again](bugs/former-list-runs-again.md) | Old disks could revive a list that the group had left. Every start now compares with the mark, each list is marked, and what is given up is recorded |
 | [A former member that revived an old list of members (no id)](bugs/former-member.md) | no id |
 | [The served `sites.csv` carried formulas (SE12)](bugs/formulas.md) | SE12 |
 | [A buffer that was freed under a log's writer (no id)](bugs/freed-log-buffer.md) | no id |
@@ -250,6 +256,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A lost node could return with later terms than its group had skipped (no id)](bugs/later-terms-of-a-lost-node.md) | no id |
 | [A planner got a data node's heap (OP14)](bugs/launcher-roles.md) | OP14 |
 | [The Java client followed a leader's address into another cluster (TC1)](bugs/leader-of-another-cluster.md) | TC1 |
+| [A leader that is not ready](bugs/leader-that-is-not-ready.md) | The catalog's 13 s with no leader are the cold replay of its log, and not its election |
 | [An upgraded node took every older node for unreachable](bugs/level-one-reports.md) | ST5, OL1 |
 | [Limits that were written down in place of a fix](bugs/limits-after-failures.md) |  |
 | [Lists and answers were built without limit](bugs/lists-and-answers-built-without-limit.md) | SE4, SE9 |

@@ -1,19 +1,34 @@
 """Checks a record of trial.py against ../promises.md, whose numbers name the breaches, and then checks itself on forged records."""
-import bisect, copy, json, multiprocessing, os, re, sys, traceback
+import base64, bisect, copy, functools, json, multiprocessing, os, re, sys, traceback
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from datetime import datetime
 
 import numpy as np
 from scipy.spatial import cKDTree
 
+import cover
+import feature_rules
+import plan_rules
 import prover
+import request_rules
 from catalog_silence import met_silence, was_silent
+from certificate import BROKEN
+from feature_rules import has_boxes
+from forgery import last as last_event, of_event, of_plan, scaled
+from ledgers import NEVER, Ledger, hashes, rows_of, table
+from plan_rules import can_be_latest, newest_seen
 from purges import Purges
+from recompute import exact_search
+from road_times import RoadMap
+from scope import in_scope
 from verdict import conclude
 
 AREA, QUIET_AREA = [40, -100, 42, -97], [42.6, -99, 42.9, -98.5]  # lat, lon, lat, lon; no erasure reaches the second
-EARTH, NEVER = 6371008.8, float("inf")
+EARTH = 6371008.8
+METRES_PER_SECOND = 10  # where a move is compared with a radius by road
+MODULES_OF_RULES = (request_rules, plan_rules, feature_rules)
 SLACK = 1.0  # seconds allowed beyond a deadline, on a node that answered its probes all the while
 
 
@@ -23,35 +38,6 @@ def axes_of(space):
 
 def header_of(space):
     return "lat,lon" if space == "geo" else ",".join("xyzw"[:axes_of(space)])
-
-
-def rows_of(spec):
-    """Rows are on a lattice, so that batches share places and polygons pass through drops. Marked ones are unique."""
-    more, (a, b, c, d) = spec["axes"] - 2, spec["box"]
-    rows = np.random.default_rng(spec["seed"]).uniform([a, b] + [0] * more, [c, d] + [0.3] * more, (spec["count"], spec["axes"]))
-    return (rows if spec["marked"] else np.round(rows, 4))[slice(*spec.get("slice", [None]))]
-
-
-def table(text):
-    header, *lines = text.splitlines()
-    return np.loadtxt(lines, delimiter=",", ndmin=2) if lines else np.empty((0, header.count(",") + 1))
-
-
-def hashes(rows):
-    mixed = np.zeros(len(rows), np.uint64)
-    for column in (np.asarray(rows, float) + 0.0).T:
-        mixed = (mixed ^ column.copy().view(np.uint64)) * np.uint64(0x9E3779B97F4A7C15)
-        mixed ^= mixed >> np.uint64(29)
-    return mixed
-
-
-def fingerprint(rows):
-    """Of a multiset of drops."""
-    return [len(rows), int(hashes(rows).sum())]
-
-
-def inside(rows, box):
-    return (rows[:, 0] >= box[0]) & (rows[:, 1] >= box[1]) & (rows[:, 0] <= box[2]) & (rows[:, 1] <= box[3])
 
 
 def embed(rows, space):
@@ -65,28 +51,6 @@ def nearest(rows, to, space, k=1):
 
 def when(text):
     return datetime.fromisoformat(text).timestamp()
-
-
-class Ledger:
-    """One partition, recomputed: each drop with the version that saved it and the one that removed it."""
-
-    def __init__(self, p, order, axes, skipped=()):
-        self.p, self.order, self.removed, self.unsure = p, order, {}, []
-        saves = [(version, op, rows_of(op["rows"])) for version, op in enumerate(order, 1) if op["does"] == "save"]
-        self.rows = np.vstack([np.empty((0, axes)), *(rows for _, _, rows in saves)])
-        self.born = np.repeat([version for version, _, _ in saves], [len(rows) for _, _, rows in saves])
-        self.died, self.version = np.full(len(self.rows), NEVER), {op["key"]: version for version, op in enumerate(order, 1)}
-        for version, op in enumerate(order, 1):
-            if op["does"] != "save" and op["key"] not in skipped:
-                hit = inside(self.rows, op["box"]) if op["does"] == "erase" else self.born == self.version.get(op["of"])
-                hit &= (self.born < version) & (self.died == NEVER)
-                self.died[hit], self.removed[op["key"]] = version, int(hit.sum())
-
-    def at(self, version):
-        return self.rows[(self.born <= version) & (self.died > version)]
-
-    def sure(self, version):
-        return version <= len(self.order) and not any(low <= version < high for low, high in self.unsure)
 
 
 class Judge:
@@ -103,7 +67,11 @@ class Judge:
         self.places = {}  # for shows_removed
         self.sent, self.acked, self.answer = defaultdict(lambda: NEVER), defaultdict(lambda: NEVER), {}
         self.read_writes()
-        self.ledgers = [self.ledger(p) for p in range(self.run["partitions"])]
+        self.ledgers = [self.ledger(p) for p in range(max([self.run["partitions"], *(event["total"] for event in self.of["growing"])]))]
+        self.roads = next((RoadMap(base64.b64decode(event["file"])) for event in self.of["road map"]), None)
+        self.known = {event["plan"]["id"]: event["end"] for event in self.of["plan"]}
+        self.sights = [event for kind in ("ask", "latest", "at least", "fetch") for event in self.of[kind] if event["status"] in (200, 201) and "content" in event["body"]]
+        self.contents = {event["body"]["id"]: event["body"]["content"] for event in self.sights}
         self.released = min((event["start"] for event in self.of["upgraded"]), default=NEVER) if self.run["old"] else -NEVER  # from when every node is the new version
         self.purges = Purges(self)
 
@@ -115,12 +83,18 @@ class Judge:
         return holds
 
     def true_time(self, text):
-        """Of a time that a node states. A wrong clock is hours off, so its times cannot be mistaken for a right one's."""
-        stated = when(text)
+        """Of a time that a node states. A wrong clock is hours off, so its times cannot be mistaken for a right one's.
+        On other machines, it is the earliest that their skew allows."""
+        stated = when(text) - self.run["skew"]
         for fault in (fault for fault in self.of["fault"] if fault["way"] == "clock"):
             if fault["start"] - SLACK <= stated - fault["offset"] <= fault["end"] + 5 + SLACK:
                 return stated - fault["offset"]
         return stated
+
+    def partition_lists(self, start: float, end: float) -> list[list[int]]:
+        """What "every partition" may have meant at some moment of that time."""
+        least, most = (max([self.run["partitions"], *(event["total"] for event in self.of[kind] if event["start"] < time)]) for kind, time in [("grown", start), ("growing", end)])
+        return [list(range(count)) for count in range(least, most + 1)]
 
     def responsive(self, event):
         return not any(stall["node"] == event["node"] and stall["start"] < event["end"] and event["start"] < stall["end"] for stall in self.of["stall"])
@@ -129,7 +103,7 @@ class Judge:
 
     def read_writes(self):
         for event in self.of["write"] + self.of["sending"]:
-            for key in event.get("keys") or [event["key"]]:
+            for key in event.get("keys") or [event["key"]] * (event["status"] != 429):  # After a 429 it has saved nothing.
                 self.sent[key] = min(self.sent[key], event["start"])
         for event in self.of["command"]:
             for key in event.get("keys", []) * (event["code"] == 0):
@@ -192,7 +166,7 @@ class Judge:
                 newest = max(newest, self.sent[op["key"]])
                 self.expect(newest <= self.acked[op["key"]], 6, f"{op['key']} has a later version than one that was sent after its acknowledgment")
                 told, true = (self.answer[op["key"]]["drops"], len(rows_of(op["rows"]))) if op["does"] == "save" else (self.answer[op["key"]]["removed"], ledger.removed[op["key"]])
-                self.expect(told == true, {"save": 2, "retract": 14, "erase": 17}[op["does"]], f"{op['key']} answered {told} drops, not {true}")
+                self.expect(told == true, {"save": 2, "retract": 14, "erase": 17, "expire": 319}[op["does"]], f"{op['key']} answered {told} drops, not {true}")
         for op in ops:
             if op["does"] == "retract" and self.answer.get(op["key"], {}).get("version") == 0:
                 self.expect(op["of"] not in self.answer, 14, f"{op['key']} passed over a saved batch")
@@ -215,13 +189,15 @@ class Judge:
                 span["start"] < event["start"] and event["end"] < span["end"] for span in self.of["calm"])  # It is kept, and must be a cut all the same.
             unchecked = unchecked and was_silent(self.of["latest"] + [read for read in self.of["read"] if read.get("waits")], event)
             self.expect((event["code"] == 0 or bool(unchecked)) == bool(event["cut"]) or event["code"] is None, 23, "backup.json and the exit code disagree", event)
-            self.expect(event["cut"] is None or [entry["partition"] for entry in event["cut"]] == list(range(len(self.ledgers))), 23, "a backup lacks a partition", event)
+            self.expect(event["cut"] is None or [entry["partition"] for entry in event["cut"]] in self.partition_lists(event["start"], event["end"]), 23, "a backup lacks a partition", event)
+            for entry in event["cut"] or []:
+                self.expect((entry["sha256"], entry["drops"]) == (entry["hash"], entry["print"][0]), 23, f"{entry} does not describe its file")
             cuts += [{**event, **entry, "p": entry["partition"], "asked": None, "promise": 23} for entry in event["cut"] or []]
         for cut in cuts:
             p, version = cut["p"], cut["version"]
             self.expect(version >= self.due(p, cut["start"]) if cut["asked"] is None else version == cut["asked"], cut["promise"], f"partition {p} was read at the stale version {version}", cut)
             if self.ledgers[p].sure(version):
-                true = fingerprint(self.ledgers[p].at(version))
+                true = self.ledgers[p].fingerprint(version)
                 self.expect(cut["print"] == true, cut["promise"], f"partition {p} at version {version} gave the drops {cut['print']}, not {true}", cut)
         for event in (event for event in self.of["page"] if event["status"] in (404, 410) and event["start"] < self.end):
             p, version = int(event["path"].split("/")[3]), re.search(r"version=(\d+)", event["path"])
@@ -234,8 +210,7 @@ class Judge:
             op, version = self.ops[event["key"]], event["body"]["version"]
             ledger = self.ledgers[op["p"]]
             if ledger.sure(version):
-                hit = inside(ledger.rows, op["box"]) if op["does"] == "erase" else ledger.born == ledger.version.get(op["of"])
-                true = (hit & (ledger.born <= version) & (ledger.died > version)).sum()
+                true = (ledger.aimed_at(op) & ledger.alive(version)).sum()
                 self.expect(event["body"]["removed"] == true and version >= self.due(op["p"], event["start"]), 18, f"{true} drops would go", event)
         loads = {(load["p"], load["name"]): load for load in self.of["load"]}
         for event in (event for event in self.of["loads"] + self.of["final loads"] if event["status"] == 200):
@@ -264,7 +239,7 @@ class Judge:
 
     def check_restore(self):
         for restored in self.of["restored"]:
-            self.expect(restored["code"] == 0, 24, "the restore failed", [event for event in self.of["command"] if event["name"] == "restore"][-1])
+            self.expect(restored["code"] == 0, 24, "the restore failed", [event for event in self.of["command"] if event["name"] in ("restore", "backups")][-1])
             for event in self.of["restored export"]:
                 self.expect(event["print"] == restored["cut"][event["p"]]["print"], 24, f"partition {event['p']} differs from its backup")
             for event in (event for event in self.of["restored loads"] if event["status"] == 200):
@@ -283,20 +258,13 @@ class Judge:
                         refused.add(op["key"])  # exception X30
                     elif ledger.version[op["key"]] > cut:
                         self.expect(op.get("load") and self.retracted[op["load"]] < NEVER, 25, "refused after the restore", again)
-                true = fingerprint(Ledger(ledger.p, ledger.order, ledger.rows.shape[1], refused).at(len(ledger.order)))
+                true = Ledger(ledger.p, ledger.order, ledger.rows.shape[1], refused).fingerprint(len(ledger.order))
                 self.expect(event["print"] == true, 25, f"partition {ledger.p}, restored from version {cut} and sent everything again, has {event['print']}, not {true}")
 
     # ------------------------------------------------------------ one plan
 
     def nearest(self, rows, to, k=1):
         return nearest(rows, to, self.run["space"], k)
-
-    def in_scope(self, rows, question):
-        for field in ("within", "exclude"):
-            if field in question:
-                corners = np.array(question[field]["coordinates"][0])[:, ::-1 if self.geo else 1]
-                rows = rows[inside(rows, [*corners.min(0), *corners.max(0)]) == (field == "within")]
-        return rows
 
     def check_plan(self, number):
         """Returns its own breaches and counts, since it runs in another process."""
@@ -308,18 +276,25 @@ class Judge:
             return self.expect(holds, promise, f"plan {number}, issued at {issued - self.zero:.2f} s: {text}")
         expect(0 <= when(plan["publishedAt"]) - when(plan["issuedAt"]) <= 5, 29, f"published at {plan['publishedAt']}")
         covered = [entry["partition"] for entry in plan["partitions"]]
-        expect(sorted(covered + plan["missing"]) == q.get("only", list(range(len(self.ledgers)))) and plan["complete"] == (not plan["missing"])
-               and (plan["complete"] or q.get("allowPartial")), 55, f"covers {covered}, and misses {plan['missing']}")
+        published = self.true_time(plan["publishedAt"])
+        expect(sorted(covered + plan["missing"]) in ([q["only"]] if "only" in q else self.partition_lists(published, published))
+               and plan["complete"] == (not plan["missing"]) and (plan["complete"] or q.get("allowPartial")),
+               326 if self.of["grown"] and sorted(covered + plan["missing"]) in self.partition_lists(0, published)[:-1] else 55, f"covers {covered}, and misses {plan['missing']}")
         for entry in plan["partitions"]:
             expect(entry["version"] >= self.due(entry["partition"], issued), 28, f"{entry} lacks version {self.due(entry['partition'], issued)}")
             expect(entry["version"] <= len(self.ledgers[entry["partition"]].order) or not self.whole, 30, f"{entry} is a version that nothing made")
         if not all(self.ledgers[entry["partition"]].sure(entry["version"]) for entry in plan["partitions"]):
             return self.breaches, Counter(["plans on a version that the record cannot order"])
-        drops = {}
+        drops, weights, off_map = {}, [], 0
         for entry in plan["partitions"]:
-            held = self.ledgers[p := entry["partition"]].at(entry["version"])
-            drops[p] = self.in_scope(held, q)
-            expect((entry["drops"], entry.get("leftOut", 0)) == (len(drops[p]), len(held) - len(drops[p])), 30, f"{entry}, but {len(drops[p])} of {len(held)} are in scope")
+            ledger = self.ledgers[p := entry["partition"]]
+            kept = in_scope(ledger, held := ledger.alive(entry["version"]), q, self.geo)
+            if "roads" in q and len(kept):
+                on_map = self.roads.snap(ledger.rows[kept])[0] >= 0
+                kept, off_map = kept[on_map], off_map + (~on_map).sum()
+            drops[p] = ledger.rows[kept]
+            weights.append(ledger.weights[kept])
+            expect((entry["drops"], entry.get("leftOut", 0)) == (len(kept), held.sum() - len(kept)), 317 if "undated" in q else 30, f"{entry}, but {len(kept)} of {held.sum()} are in scope")
             listed = {load["id"]: load["savedRows"] for load in plan["openLoads"] if load["partition"] == p}
             for load in (load for load in self.of["load"] if load["p"] == p and not any(event["key"] == load["key"] for event in self.of["close"])):
                 saved, rows = self.saved_rows(load, entry["version"]), load["manifest"]["rows"]
@@ -329,30 +304,44 @@ class Judge:
         for smaller, greater in zip(parts, parts[1:]):
             expect(smaller["partitions"] == greater["partitions"] and smaller["radius"] >= greater["radius"] and smaller["lowerBound"] >= greater["lowerBound"], 41, "the curve rises")
         for part in parts:
-            self.check_figures(part, q, drops, self.files.get(number), expect)
+            self.check_figures(part, q, drops, np.concatenate(weights), off_map, self.files.get(number), expect)
         return self.breaches, self.counts
 
-    def check_figures(self, plan, q, by_partition, files, expect):
+    def check_figures(self, plan, q, by_partition, weights, off_map, files, expect):
         drops, sites, fixed = np.vstack(list(by_partition.values())), [site["at"] for site in plan["sites"]], q.get("fixed", q.get("score", []))
         places, new, candidates = hashes(drops), sites[len(fixed):], q["sites"] if isinstance(q.get("sites"), list) else None
         if not expect(len(drops) and sites, 32, "no drops, or no sites"):
             return
+        expect(plan["drops"] == len(drops), 32, f"{plan['drops']} drops, not {len(drops)}")
+        expect(sites[:len(fixed)] == fixed and len(new) <= plan["k"] and all(site in candidates for site in new if candidates), 38, "the sites are not those allowed")
+        expect(q.get("sites") != "drops" or not new or np.isin(hashes(new), places).all(), 36, "a site is not a covered drop")
+        expect(plan["exact"] != q.get("oneRound", False) and plan["exact"] == ("farthestDrop" in plan), 37, "exact")
+        if plan["kind"] == "plan":
+            limit = NEVER if has_boxes(q) else (3 if candidates else 2) + q["epsilon"]
+            ratio = plan["radius"] / plan["lowerBound"] if plan["lowerBound"] else NEVER if plan["radius"] else 1
+            expect(1 <= ratio <= plan["factor"] * (1 + 1e-12) <= min(limit * (1 + 1e-9), ratio * (1 + 1e-4)), 33, f"factor {plan['factor']}")
+        if "roads" in q or has_boxes(q):
+            if files is None:
+                return self.counts.update(["plans withdrawn before their certificate was read"])
+            self.counts[f"plans {'by road' if 'roads' in q else 'under a capacity' if 'capacity' in q else 'under a cover'}"] += 1
+            if "roads" in q:
+                return feature_rules.check_roads(self.roads, plan, q, drops, weights, off_map, files, expect)
+            return feature_rules.check_boxes(plan, q, drops, weights, files, expect)
         two, which = self.nearest(drops, sites, 2)
         far, radius = two[:, 0], two[:, 0].max()
-        expect(plan["drops"] == len(drops), 32, f"{plan['drops']} drops, not {len(drops)}")
         expect(radius * (1 - 1e-9) <= plan["radius"] and (plan["radius"] <= radius * (1 + 1e-6) or q.get("oneRound")), 31, f"radius {plan['radius']}, truly {radius}")
-        expect(sites[:len(fixed)] == fixed and len(new) <= plan["k"] and all(site in candidates for site in new if candidates), 38, "the sites are not those allowed")
-        expect(q.get("sites") != "drops" or np.isin(hashes(new), places).all(), 36, "a site is not a covered drop")
-        expect(plan["exact"] != q.get("oneRound", False) and plan["exact"] == ("farthestDrop" in plan), 37, "exact")
         if plan["exact"]:
             at = plan["farthestDrop"]
             expect(hashes([at["at"]])[0] in hashes(by_partition.get(at["partition"], drops[:0])) and self.nearest(at["at"], sites)[0][0] >= radius * (1 - 1e-6), 31, f"farthest drop {at}")
             clear, told = two[:, 1] > far * (1 + 1e-7), np.array([site["drops"] for site in plan["sites"]])
             sure = np.bincount(which[clear, 0], minlength=len(sites))
             expect(told.sum() == len(drops) and (told >= sure).all(), 32, f"the sites serve {told}, truly {sure}")
-            for index, site in enumerate(plan["sites"] * bool(clear.all())):
-                own = far[which[:, 0] == index]
-                expect(not len(own) or np.allclose([site["radius"], site["nearestDrop"]], [own.max(), own.min()], 2e-6, 1e-6), 32, f"site {site}")
+            feature_rules.check_weights(plan, weights, which[:, 0], clear, expect)
+            for index, site in enumerate(plan["sites"]):
+                own = far[clear & (which[:, 0] == index)]
+                least = own.max(initial=0)  # A drop that is as near to two sites may go to either.
+                expect(least * (1 - 1e-9) - 1e-6 <= site["radius"] <= far[~clear].max(initial=least) * (1 + 1e-6) + 1e-6
+                       and (not len(own) or not clear.all() or np.isclose(site["nearestDrop"], own.min(), 2e-6, 1e-6)), 32, f"site {site}")
             expect((plan["demand"]["least"], plan["demand"]["greatest"]) == (told.min(), told.max()) and len({site["id"] for site in plan["sites"]}) == len(sites), 45, "demand or ids")
             mean = plan.get("distances", {}).get("mean")
             expect(not mean or abs(mean["value"] - far.mean()) <= mean["error"] + radius * 1e-6, 45, f"mean distance {mean}, truly {far.mean()}")
@@ -363,10 +352,7 @@ class Judge:
             expect(moved <= q.get("maxMoved", NEVER), 42, f"{moved} sites moved, and {q.get('maxMoved')} may")
             expect(moved == plan.get("movement", {}).get("moved"), 43, f"{moved} sites moved, but it says {plan.get('movement')}")
         if plan["kind"] == "plan":
-            limit = (3 if candidates else 2) + q["epsilon"]
-            ratio = plan["radius"] / plan["lowerBound"] if plan["lowerBound"] else NEVER if plan["radius"] else 1
-            expect(1 <= ratio <= plan["factor"] * (1 + 1e-12) <= limit * (1 + 1e-9), 33, f"factor {plan['factor']}")
-            expect(not plan["radius"] or candidates or len(set(places[:5000].tolist())) > plan["k"] or len(places) > 5000, 33, "a radius above 0 for at most k places")
+            expect(not plan["radius"] or candidates or len(places) > 5000 or len(np.setdiff1d(places, hashes(fixed))) > plan["k"], 33, "a radius above 0 for at most k places")
         if plan["kind"] == "fewest":
             expect(radius <= q["radius"] * (1 + 1e-6) and plan["leastSites"] <= plan["k"], 40, f"{plan['k']} sites reach {radius}")
         if plan["kind"] == "score" or not files:
@@ -374,6 +360,9 @@ class Judge:
         rows, discs = table(files[f"{plan['k']}/certificate.csv"]), files.get(f"{plan['k']}/discs.csv")
         claim = plan if plan["kind"] == "plan" else {**plan, "k": plan["leastSites"] - 1, "lowerBound": q["radius"]}
         expect(np.isin(hashes(rows[:, :-1]), places).all(), 34, "a row of the certificate is not a covered drop")
+        if self.run["varied"] and claim["lowerBound"] and claim["k"] >= 0:
+            verdict, wrong = exact_search(claim, q, rows, table(discs) if discs else None, drops)
+            expect(verdict != BROKEN, 35 if discs else 34, f"the bound is not proved exactly: {wrong}")
         if not claim["lowerBound"] or claim["k"] < 1:
             return
         if discs:
@@ -392,40 +381,42 @@ class Judge:
     # ------------------------------------------------------------ the archive and requests
 
     def check_order(self):
-        highest, digests, contents = {}, {}, {}
+        highest, digests, versions = {}, {}, {}
         for number, plan in sorted(self.plans.items()):
             for entry in plan["partitions"]:
                 p, version = entry["partition"], entry["version"]
                 self.expect(version >= highest.get(p, 0), 49, f"plan {number} has partition {p} at {version}, after {highest.get(p)}")
                 self.expect(digests.setdefault((p, version), entry.get("digest")) == entry.get("digest"), 22, f"two digests of {entry}")
+                self.expect(versions.setdefault((p, entry.get("digest")), version) == version, 22, f"two versions have the digest of {entry}")
                 highest[p] = max(version, highest.get(p, 0))
-        sights = [event for kind in ("ask", "latest", "fetch") for event in self.of[kind] if event["status"] in (200, 201) and "content" in event["body"]]
-        for event in sights:
-            self.expect(contents.setdefault(event["body"]["id"], event["body"]["content"]) == event["body"]["content"], 53, "a plan has changed", event)
-
-        def eligible(plan, name):
-            return plan["complete"] and plan["kind"] != "score" and "only" not in plan and (plan.get("name") == name if name else not plan.get("leftOut"))
+        for event in self.sights:
+            self.expect(self.contents[event["body"]["id"]] == event["body"]["content"], 53, "a plan has changed", event)
         for name in (None, "a"):
-            seen = sorted((event["end"], event["body"]["id"]) for event in sights if eligible(self.plans[event["body"]["id"]], name))
-            times, highs = [time for time, _ in seen], np.maximum.accumulate([0] + [number for _, number in seen])
-            for event in (event for event in self.of["latest"] if event["name"] == name and event["status"] in (200, 404)):
-                number, due = event["body"].get("id", 0), highs[bisect.bisect_left(times, event["start"])]
-                self.expect(number >= due and (not number or eligible(self.plans[number], name)), 50, f"plan {due} had been seen", event)
+            newest = newest_seen(self, lambda plan: can_be_latest(plan, name))
+            for event in (event for event in self.of["latest"] + self.of["at least"] if event["name"] == name and event["status"] in (200, 404)):
+                number, due = event["body"].get("id", 0), newest(event["start"])
+                self.expect(number >= due and (not number or can_be_latest(self.plans[number], name)), 50, f"plan {due} had been seen", event)
 
+    @functools.cache
     def shows_removed(self, number, before):
         """Whether a plan shows a place whose drops had all been removed by then, and were never saved again; and whether it may show any."""
-        plan, shown = self.plans[number], []
+        plan, shown, sides = self.plans[number], [], []
         for part in [plan, *plan.get("smallerPlans", [])]:
             shown += [part["farthestDrop"]["at"]] if "farthestDrop" in part else []
             shown += [site["at"] for site in part["sites"] if plan["question"].get("sites") == "drops" and not site.get("fixed")]
-            shown += table(self.files.get(number, {}).get(f"{part['k']}/certificate.csv", "x"))[:, :-1].tolist()
+        for name, text in self.files.get(number, {}).items():
+            if has_boxes(plan["question"]):  # A box that is a point shows its drop. Any other may show one on each side.
+                lows, highs = (cover.places_in(cover.rows_of(text), plan["space"], suffix).tolist() for suffix in ("", "Max"))
+                shown, sides = shown + [low for low, high in zip(lows, highs) if low == high], sides + lows + highs
+            elif name.endswith("certificate.csv"):
+                shown += table(text)[:, :-1].tolist()
         sites = [site["at"] for part in [plan, *plan.get("smallerPlans", [])] for site in part["sites"]]
         if before not in self.places:
             gone = [ledger.rows[ledger.died <= self.due(ledger.p, before)] for ledger in self.ledgers]
             kept = np.vstack([ledger.rows[ledger.died > self.due(ledger.p, before)] for ledger in self.ledgers])
-            self.places[before] = set(np.setdiff1d(hashes(np.vstack(gone)), hashes(kept)).tolist()), set(hashes(np.vstack(gone)).tolist())
-        surely, perhaps = self.places[before]
-        return bool(shown) and not surely.isdisjoint(hashes(shown).tolist()), number not in self.files and plan["kind"] != "score" or not perhaps.isdisjoint(hashes(shown + sites).tolist())
+            self.places[before] = set(np.setdiff1d(hashes(np.vstack(gone)), hashes(kept)).tolist()), set(hashes(np.vstack(gone)).tolist()), set(np.vstack(gone).ravel().tolist())
+        surely, perhaps, coordinates = self.places[before]
+        return bool(shown) and not surely.isdisjoint(hashes(shown).tolist()), number not in self.files and plan["kind"] != "score" or not perhaps.isdisjoint(hashes(shown + sites).tolist()) or not coordinates.isdisjoint(np.ravel(sides).tolist())
 
     def may_be_purged(self, number: int, time: float) -> bool:
         return self.shows_removed(number, NEVER)[1] or self.purges.may_withdraw(number, time)
@@ -434,7 +425,7 @@ class Judge:
         purges, deleting, deleted = [event for event in self.of["command"] if event["name"] == "purge"], {}, {}
         for event in self.of["delete"]:
             deleting.setdefault(event["id"], event["start"]), event["status"] == 204 and deleted.setdefault(event["id"], event["end"])
-        known = {event["plan"]["id"]: event["end"] for event in self.of["plan"]}
+        known = self.known
         for event in self.of["fetch"] + self.of["latest"]:
             number = event["body"]["id"] if event["status"] == 200 else event["kind"] == "fetch" and int(event["path"].rsplit("/", 1)[1])
             if number not in known:
@@ -498,6 +489,8 @@ class Judge:
                     self.expect(any(ask["end"] > event["start"] or not ask["status"] for ask in asks), 60, f"plan {plan['id']} followed the refusal", event)
                 if all(ask["status"] and self.responsive(ask) for ask in asks):
                     self.expect(published <= max(ask["start"] for ask in asks) + limit + SLACK, 57, f"plan {plan['id']} was published after its deadline")
+            for event in cancels:
+                self.expect(event["status"] != 404 or gone, 61, "an accepted request is unknown to its cancellation", event)
             for event in follows:
                 if event["status"] == 200 and all(ask["status"] or ask["start"] > event["end"] for ask in asks):
                     latest = max(ask["end"] for ask in asks if ask["start"] < event["end"])
@@ -533,11 +526,25 @@ class Judge:
         shown = any(number in (event["body"] if isinstance(event["body"], list) else [event["body"]["id"]]) for event in later)
         return not shown and bool(expired or any(event["start"] < time for event in deletions + named))
 
+    def may_lack_answer(self, q: dict, event: dict) -> bool:
+        """A 422 needs a reason: no drop was in scope all the while, or one that was ever in scope is out of the candidates' reach."""
+        if "maxMoved" in q or q.get("oneRound") or self.run["drops"] < 1000 or not self.whole:
+            return True
+        ledgers = [ledger for ledger in self.ledgers if ledger.p in q.get("only", [ledger.p])]
+        asked = next((other["start"] for other in self.of["question"] if other["tag"] == event["tag"]), event["start"])
+        lasting = [len(in_scope(ledger, ledger.alive(self.due(ledger.p, asked)) & ledger.alive(sum(self.sent[op["key"]] < event["end"] for op in ledger.order)), q, self.geo))
+                   for ledger in ledgers]
+        if not (all if q.get("allowPartial") else any)(lasting):
+            return True
+        ever = np.vstack([ledger.rows[in_scope(ledger, ledger.born > 0, q, self.geo)] for ledger in ledgers])
+        return "radius" in q and isinstance(q.get("sites"), list) and self.nearest(ever, q["sites"] + q.get("fixed", []))[0].max() > q["radius"] * (1 - 1e-6)
+
     def check_refusal(self, event, q, may_be_gone):
         status = event["status"]
         if 400 <= status < 500 and status != 429:
-            self.expect({410: may_be_gone, 422: "maxMoved" in q or q.get("oneRound") or "radius" in q and isinstance(q.get("sites"), list) or "only" in q and "within" in q or self.run["drops"] < 1000}.get(status), 64, f"a good question was refused: {str(q)[:200]}", event)
+            self.expect({410: may_be_gone, 422: status == 422 and self.may_lack_answer(q, event)}.get(status), 64, f"a good question was refused: {str(q)[:200]}", event)
         if status == 503 and event["kind"] == "ask":
+            self.expect("missing" in event["body"] and set(event["body"]["missing"]) <= set(q.get("only", range(len(self.ledgers)))), 55, "a refusal lists no partitions, or the wrong ones", event)
             for span in self.of["calm"] + self.of["tolerated"]:
                 if span["start"] < event["start"] and event["end"] < span["end"] and event["node"] in span.get("nodes", [event["node"]]):
                     self.expect(False, 74, f"a question was refused in a {span['kind']} period", event)
@@ -562,7 +569,7 @@ class Judge:
         for event in self.of["recovery"]:
             self.expect(not event["status"], 71, f"after '{event['name']}', recovery took {event['end'] - event['start']:.0f} s" + " and did not end" * (not event["recovered"]) + f": {(event['status'] or {}).get('problems')}")
         for event in self.of["must serve"]:
-            self.expect(event["served"], event.get("promise", 72), f"no service for 40 s from {event['start'] - self.zero:.0f} s, with {event['why']}: {(event['status'] or {}).get('problems')}")
+            self.expect(event["served"], event.get("promise", 72), f"no service for {event['end'] - event['start']:.0f} s from {event['start'] - self.zero:.0f} s, with {event['why']}: {(event['status'] or {}).get('problems')}")
         for event in self.of["expect"]:
             self.expect(event["holds"], event["promise"], event["text"], event)
         seen = [event for event in self.of["status"] if event["status"] == 200 and event["start"] < self.end]
@@ -571,7 +578,7 @@ class Judge:
         for event in self.of["exit"]:
             self.expect(False, 70, f"a node exited by itself with {event['code']}", event)
         for event in self.of["command"]:
-            allowed = [1] if event.get("must_fail") else [0, 1, 2] if event.get("bad_input") else [0, 1]
+            allowed = event["codes"] if "codes" in event else [1] if event.get("must_fail") else [0, 1, 2] if event.get("bad_input") else [0, 1]
             self.expect((event["code"] in allowed or event["code"] is None) and "\tat " not in event["output"], 66, f"depot {event['name']} exited with {event['code']}", event)
 
     def check_site_ids(self) -> None:
@@ -582,12 +589,15 @@ class Judge:
             earlier = {site["id"]: site["at"] for site in self.plans.get(source, {}).get("sites", [])}
             for site in (site for part in [plan, *plan.get("smallerPlans", [])] for site in part["sites"]):
                 if first.setdefault(site["id"], number) != number and self.true_time(plan["issuedAt"]) > self.released and (not source or source in self.plans):
-                    reach = 0.75 * max(plan["radius"], self.plans.get(source, plan)["radius"]) * (1 + 1e-6)
+                    reach = 0.75 * max(plan["radius"], self.plans.get(source, plan)["radius"]) * (1 + 1e-6) * (METRES_PER_SECOND if "roads" in plan else 1)
                     self.expect(site["id"] in earlier and self.nearest(site["at"], [earlier[site["id"]]])[0][0] <= reach, 306,
                                 f"plan {number}, which started from {source}, gives the id {site['id']} of plan {first[site['id']]} to a site at {site['at']}")
         for restored in self.of["restored"]:
             for event in (event for event in self.of["restored ask"] if event["status"] == 201 and event["end"] > restored["start"] - 1):
-                self.expect(event["body"]["id"] > max(self.plans) and min(event["body"]["sites"]) > max(first), 307, "an id is not above the lost cluster's", event)
+                old = {site for site in event["body"]["sites"] if site <= max(first)}  # It may have started from a plan that was restored.
+                kept = any(len(sites := self.plans[back["id"]]["sites"]) == len(event["body"]["sites"]) and old <= {site["id"] for site in sites}
+                           for back in self.of["restored plan"] if back["status"] == 200)
+                self.expect(event["body"]["id"] > max(self.plans) and (kept or not old), 307, "an id is not above the lost cluster's", event)
 
     def check_missing(self) -> None:
         for restored in self.of["restored"]:
@@ -605,29 +615,35 @@ class Judge:
 
     def check_guards(self) -> None:
         for event in self.of["guarded"]:
-            self.expect(event["status"] in (0, 503, *event["wanted"]), event["promise"], f"with {event['sent']}, {event['wanted']} was due", event)
+            self.expect(event["status"] in event["wanted"] + [0, 503] * (not event.get("at_rest")), event["promise"], f"with {event['sent']}, {event['wanted']} was due", event)
         identity = next((event["body"].get("identity") for event in self.of["status"] if event["status"] == 200), None)
-        for event in (event for event in self.events if "method" in event and 200 <= event["status"] < 300 and self.released < event["start"] < self.end):
+        for event in (event for event in self.events if "method" in event and "token" not in event and 200 <= event["status"] < 300 and self.released < event["start"] < self.end):
             self.expect(event["headers"].get("Depot-Identity") == identity, 301, f"a reply states the identity {event['headers'].get('Depot-Identity')}", event)
         for event in self.of["peek"]:
             for number in (number for number in event["shown"] if number in self.plans):
                 self.expect(self.plans[number].get("name") == "a", 309, f"the read token was shown plan {number}", event)
             self.expect(event["status"] != 403 or self.plans.get(event["wanted"], {}).get("name") != "a", 309, "the read token was refused a readable plan", event)
 
-    def check(self, plans=None):
-        for rule in (self.check_reads, self.check_restore, self.check_order, self.check_archive, self.check_requests, self.check_service,
-                     self.check_site_ids, self.check_missing, self.check_guards):
-            try:
-                rule()
-            except Exception:  # A cluster that has lost data can leave a record that fits no rule. The other rules still count.
-                self.of["recorder failed"].append({"trace": traceback.format_exc()})
+    def apply(self, rule: Callable) -> None:
+        try:
+            rule(self)
+        except Exception:  # A cluster that has lost data can leave a record that fits no rule. The other rules still count.
+            self.of["recorder failed"].append({"trace": traceback.format_exc()})
+
+    def check(self):
+        for rule in [*OWN_RULES, *(rule for module in MODULES_OF_RULES for rule in module.RULES)]:
+            self.apply(rule)
         global JUDGE
         JUDGE = self
         with ProcessPoolExecutor(len(os.sched_getaffinity(0)), multiprocessing.get_context("fork")) as pool:
-            for breaches, counts in pool.map(check_plan, sorted(self.plans)) if plans is None else map(check_plan, plans):
+            for breaches, counts in pool.map(check_plan, sorted(self.plans)):
                 self.breaches += breaches
                 self.counts.update(counts)
         return self
+
+
+OWN_RULES = [Judge.check_service, Judge.check_guards, Judge.check_missing, Judge.check_order, Judge.check_site_ids, Judge.check_reads,
+             Judge.check_requests, Judge.check_restore, Judge.check_archive]  # The quickest are first.
 
 
 def check_plan(number):
@@ -650,25 +666,42 @@ def gone_beside_a_gap(judge, purge):
 
 
 def forgeries(judge):
-    """Yields (what is forged, the promise that must catch it, the event, the change to a copy of it, the plan to recompute).
-    A change may instead return a whole record."""
-    def last(kind, holds=lambda event: True):
-        return next((event for event in judge.of[kind][::-1] if holds(event)), None)
+    """Those that the rules of this file must catch. forgery.py has their form."""
+    last = functools.partial(last_event, judge)
 
     def scale(field, by):
         return lambda event: event["plan"].update({field: event["plan"][field] * by})
     plan = last("plan", lambda event: (plan := event["plan"])["kind"] == "plan" and plan["exact"] and plan["id"] in judge.files and plan["question"]["sites"] == "anywhere"
-                and plan["question"]["epsilon"] in judge.asked and plan["lowerBound"] and plan["factor"] < 1.2 and len(plan["partitions"]) > 1
+                and plan["question"]["epsilon"] in judge.asked and plan["lowerBound"] and plan["factor"] < 1.2 and not has_boxes(plan["question"]) and "roads" not in plan and len(plan["partitions"]) > 1
                 and all(judge.ledgers[entry["partition"]].sure(entry["version"]) for entry in plan["partitions"]))
     number, first = plan and plan["plan"]["id"], last("write", lambda event: event["status"] == 200 and judge.ops[event["key"]]["does"] == "save" and judge.acked[event["key"]] < event["start"])
     yield "a radius that is a thousandth too small", 31, plan, scale("radius", 0.999), number
     yield "a plan on an old version", 28, plan, lambda event: event["plan"]["partitions"][0].update(version=1), number
     yield "a drop counted twice", 32, plan, lambda event: event["plan"].update(drops=event["plan"]["drops"] + 1), number
-    yield "a partition omitted in silence", 55, plan, lambda event: event["plan"]["partitions"].pop(), number
+    yield "a partition omitted in silence", 55, plan, lambda event: event["plan"]["partitions"].pop(0), number
     yield "a bound that is a fifth too high", (34, 35), plan, scale("lowerBound", 1.2), number
+    yield "a flattering factor", 33, plan, scale("factor", 0.999), number
+    yield "a radius that is two millionths too large", 31, plan, scale("radius", 1 + 2e-6), number
+    yield "a site's radius that is too small", 32, plan, lambda event: scaled("radius", 0.5)(max(event["plan"]["sites"], key=lambda site: site["drops"])), number
+    yield "a version with two digests", 22, plan, lambda event: [*judge.events, {**event, "plan": event["plan"] | {"id": max(judge.plans) + 1, "partitions": [event["plan"]["partitions"][0] | {"digest": "0"}]}}], None
+    proof = last("certificate", lambda event: event["id"] == number)
+    yield "an invented row of a certificate", 34, proof, lambda event: event["files"].update({name: text + "1," * axes_of(judge.run["space"]) + "1\n" for name, text in event["files"].items() if "certificate" in name}), number
+    yield of_plan(judge, "a drop that polygons leave out uncounted", 30, lambda plan, q: plan.get("leftOut") and "undated" not in q, lambda plan: plan["partitions"][0].update(leftOut=-1))
+    yield of_plan(judge, "a fixed depot that has moved", 38, lambda plan, q: "fixed" in q, lambda plan: plan["sites"][0].update(at=[x + 1e-7 for x in plan["sites"][0]["at"]]))
+    yield of_plan(judge, "a site that is no candidate", 38, lambda plan, q: isinstance(q.get("sites"), list) and not plan["sites"][-1].get("fixed"), lambda plan: plan["sites"][-1].update(at=[x + 1e-7 for x in plan["sites"][-1]["at"]]))
+    yield of_plan(judge, "more sites called needed than suffice", 40, lambda plan, q: "radius" in q and "roads" not in q and not has_boxes(q), lambda plan: plan.update(leastSites=plan["k"] + 1))
+    for status in (400, 422):
+        yield of_event(judge, f"a {status} for a question that has an answer", 64, "ask", lambda event: event["status"] == 201 and event["tag"] in judge.asked
+                       and not judge.may_lack_answer(judge.asked[event["tag"]], event), status=status)
+    yield of_event(judge, "a refusal for a partition that was not asked for", 55, "ask", lambda event: "only" in judge.asked.get(event["tag"], {}), status=503, body={"missing": [-1]})
+    yield of_event(judge, "a 500", 65, "write", lambda event: event["status"] == 200, status=500)
+    yield "a replay that is not marked", 4, first, lambda event: event["headers"].clear(), None
+    yield "a backup with a false checksum", 23, last("backup", lambda event: event["cut"]), lambda event: event["cut"][0].update(hash=""), None
     yield "a batch saved again", 3, first, lambda event: event["body"].update(version=10 ** 5), None
     yield "a latest that goes back", 50, last("latest", lambda event: event["status"] == 200 and not event["name"]), lambda event: event["body"].update(id=min(judge.plans)), None
     yield "an export with a lost drop", 22, last("export", lambda event: judge.ledgers[event["p"]].sure(event["version"])), lambda event: event["print"].__setitem__(0, event["print"][0] - 1), None
+    for field in ("weighted", "days"):
+        yield f"exports that differ from their batches in '{field}'", 22, next((op for op in judge.of["op"] if op.get("rows", {}).get(field)), None), lambda op, field=field: op["rows"].__delitem__(field), None
     yield "a stale backup", 23, last("backup", lambda event: event["cut"]), lambda event: event["cut"][0].update(version=0), None
     yield "a backup that blames a catalog which answered", 23, last("backup", lambda event: event["cut"] and event["code"] == 0), lambda event: [
         *(other for other in judge.events if not (other["kind"] in ("latest", "read") and met_silence(other))), {**event, "code": 1, "unchecked": True}], None
@@ -703,7 +736,7 @@ def forgeries(judge):
     led = last("follow", lambda event: event["status"] == 303 and not judge.run["old"])
     yield "a request that leads to its deleted plan", 204, led, lambda event: [*judge.events, {"kind": "delete", "id": event["body"]["plan"], "status": 204, "start": judge.zero, "end": judge.zero}], None
     yield "a plan after a cancellation", 61, plan and last("cancel", lambda event: event["status"] == 204), lambda event: event.update(tag=plan["plan"]["question"]["epsilon"], end=judge.zero), None
-    for promise in (301, 311):
+    for promise in {event["promise"] for event in judge.of["guarded"]}:
         yield f"a request that got past guard {promise}", promise, last("guarded", lambda event: event["promise"] == promise and 200 not in event["wanted"]), lambda event: event.update(status=200), None
     yield "a reply of another cluster", 301, last("write", lambda event: event["status"] == 200 and event["start"] > judge.released), lambda event: event["headers"].update({"Depot-Identity": "forged"}), None
     yield "a what-if that the read token sees", 309, last("peek", lambda event: event["status"] == 403 and event["wanted"] in judge.plans), lambda event: event.update(status=200, shown=[event["wanted"]]), None
@@ -727,10 +760,14 @@ def forgeries(judge):
 
 
 def is_caught(index):
-    judge, _, promise, event, change, number = FORGERIES[index]
+    judge, _, promise, event, change, number, rules = FORGERIES[index]
     whole = change(forged := copy.deepcopy(event))
     record = whole if isinstance(whole, list) else [forged if other is event else other for other in judge.events]
-    return any(broken in np.ravel(promise) for broken, _ in set(Judge(record).check([number] * bool(number)).breaches) - set(judge.breaches))
+    again = Judge(record)
+
+    def is_new(breaches: list) -> bool:
+        return any(broken in np.ravel(promise) for broken, _ in set(breaches) - set(judge.breaches))
+    return bool(number) and is_new(copy.copy(again).check_plan(number)[0]) or any(again.apply(rule) or is_new(again.breaches) for rule in rules)
 
 
 def report(events):
@@ -740,12 +777,13 @@ def report(events):
     for trace in {event["trace"] for event in judge.of["recorder failed"]}:
         print("The check itself failed:", trace)
     global FORGERIES
-    FORGERIES = [(judge, *forgery) for forgery in forgeries(judge) if forgery[2]]
+    FORGERIES = [(judge, *forgery, OWN_RULES) for forgery in forgeries(judge) if forgery[2]]
+    FORGERIES += [(judge, *forgery, module.RULES) for module in MODULES_OF_RULES for forgery in module.forgeries(judge) if forgery[2]]
     with ProcessPoolExecutor(min(8, len(os.sched_getaffinity(0))), multiprocessing.get_context("fork")) as pool:
         missed = [forgery[1] for forgery, caught in zip(FORGERIES, pool.map(is_caught, range(len(FORGERIES)))) if not caught]
     judge.counts["forgeries caught"] = len(FORGERIES) - len(missed)
     kinds = Counter(op["does"] for ledger in judge.ledgers for op in ledger.order)
-    print(f"seed {judge.run['seed']}: {len(judge.of['round'])} rounds, {len(judge.of['fault'])} faults, {kinds['save']} batches, {kinds['retract']} retractions, {kinds['erase']} erasures,",
+    print(f"seed {judge.run['seed']}: {len(judge.of['round'])} rounds, {len(judge.of['fault'])} faults, {kinds['save']} batches, {kinds['retract']} retractions, {kinds['erase']} erasures, {kinds['expire']} expiries,",
           f"{len(judge.plans)} plans ({sum(not plan['complete'] for plan in judge.plans.values())} partial), {sum(event['status'] == 503 for event in judge.of['ask'])} refusals,",
           f"{sum(event['status'] == 204 for event in judge.of['cancel'])} cancellations, {len(judge.of['disks'])} purges, {sum(bool(event['cut']) for event in judge.of['backup'])} backups,",
           f"slowest recovery {max((event['end'] - event['start'] for event in judge.of['recovery']), default=0):.0f} s;",

@@ -13,6 +13,7 @@ import sys
 from pathlib import Path
 from types import SimpleNamespace
 
+from access import Access
 from relay import HELD, NOISY
 
 FIRST_GROUP = 20000  # each node runs under a group id of its own, by which nftables tells the senders apart
@@ -20,7 +21,7 @@ ROOMY, FULL, REFUSING = range(3)  # see shim.c
 HERE = Path(__file__).resolve().parent
 
 ARGS = argparse.Namespace()  # the options
-SETUP = SimpleNamespace()  # what follows from them: the scratch directory, the launcher in use, and so on
+SETUP = SimpleNamespace(access=Access(), night=None)  # what follows from them: the scratch directory, the launcher in use, and so on
 NODES = []
 
 
@@ -41,7 +42,7 @@ class Node:
         self.unsynced = SETUP.work / f"{self.id}.unsynced"
 
     def start(self):
-        if not self.process:
+        if self.command and not self.process:  # A node elsewhere has no command.
             environment = os.environ | {"LD_PRELOAD": str(SETUP.work / "shim.so"), "SHIM_CONTROLS": str(self.controls_file)}
             if "blackout" in ARGS.rounds:
                 self.unsynced.mkdir(exist_ok=True)
@@ -140,7 +141,7 @@ def build_shim():
 def found(launcher, folder):
     """Has `depot up` found a cluster, and stops it. Returns its nodes as cluster.json has them."""
     options = ["--space", ARGS.space, "--nodes", ARGS.nodes, "--zones", ARGS.zones, "--partitions", ARGS.partitions,
-               "--port", ARGS.port, "--", "--repair-after", ARGS.repair_after,
+               "--port", ARGS.port, *["--secure"] * ARGS.secure, "--", "--repair-after", ARGS.repair_after,
                *["--zone-repair-after", ARGS.repair_after] * (ARGS.zones > 1 and launcher != ARGS.old),
                *["--plan-retention-days", ARGS.retention / 86400] * bool(ARGS.retention),
                *SETUP.node_options]

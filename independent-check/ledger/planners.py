@@ -4,11 +4,9 @@ import json
 import re
 import time
 
-import numpy as np
-
 import judge
-from exchanges import COUNTER, OVER, PLANS, STOP, call, insist, note, now, unsure
-from judge import fingerprint, rows_of
+from exchanges import COUNTER, OVER, PLANS, SPARING, STOP, call, insist, note, now, unsure
+from ledgers import added, fingerprint_of_csv, rows_of
 from nodes import ARGS, NODES
 from writers import polygon, spec, together
 
@@ -22,7 +20,7 @@ def keep_plan(plan):
     content = hashlib.sha1(json.dumps({**plan, "superseded": 0}, sort_keys=True).encode()).hexdigest()
     if PLANS.setdefault(plan["id"], plan) is plan:
         note("plan", plan=plan)
-    return {"id": plan["id"], "content": content}
+    return {"id": plan["id"], "content": content, "superseded": plan["superseded"]}
 
 
 def question(rng):
@@ -57,13 +55,13 @@ def curve(rng):
     return {"k": [4, 6, 9, 12, 18, 25, 40, 60], "seconds": rng.choice([3, 6]), "epsilon": round(0.1 + next(COUNTER) * 1e-7, 7)}
 
 
-def asker(rng, choose=question):
+def asker(rng, choose=question, spell=lambda rng, q: q):
     q, manner = choose(rng), rng.choice(["plain", "plain", "twice", "leave", "async", "async", "cancel", "cancel"])
     tag = note("question", tag=q["epsilon"], question=q, manner=manner)["tag"]
-    headers = {} if manner == "plain" else {"Idempotency-Key": f"key-{tag}"}
+    headers, sent = {} if manner == "plain" else {"Idempotency-Key": f"key-{tag}"}, spell(rng, q)
 
     def ask(timeout=q["seconds"] + 20, **more):
-        return call("ask", "POST", "/v1/plans", q, headers=headers | more, timeout=timeout, keep=keep_plan, tag=tag)[0]
+        return call("ask", "POST", "/v1/plans", sent, headers=headers | more, timeout=timeout, keep=keep_plan, tag=tag)[0]
     if manner == "leave":
         ask(timeout=rng.uniform(0.05, q["seconds"] + 0.1))
     replies = together(ask, ask) if manner == "twice" else [ask()] if manner in ("plain", "leave") else []
@@ -108,11 +106,9 @@ def export(p, version=None, how=call, kind="export", **options):
         reply, text = how("page", "GET", path, keep=len, timeout=12, **options)
         if reply["status"] != 200:
             return
-        pages.append(judge.table(text))
+        pages.append(fingerprint_of_csv(text))
         path = (re.findall("<(.*?)>", reply["headers"].get("Link", "")) or [None])[0]
-    rows = np.vstack(pages)
-    return note(kind, start=start, p=p, asked=version, version=int(reply["headers"]["Depot-Version"]),
-                print=fingerprint(np.repeat(rows[:, :-1], rows[:, -1].astype(int), 0)))
+    return note(kind, start=start, p=p, asked=version, version=int(reply["headers"]["Depot-Version"]), print=added(pages))
 
 
 def exporter(rng):
@@ -129,7 +125,7 @@ def archive(how=call, done=set()):
             continue
         plan, files = PLANS[number], {}
         for part in [plan, *plan.get("smallerPlans", [])] * (plan["kind"] != "score"):
-            for name in ["certificate.csv"] + ["discs.csv"] * bool(part.get("certificate", {}).get("discs")):
+            for name in ["certificate.csv"] + ["discs.csv"] * bool(part.get("certificate", {}).get("discs")) + ["assignment.csv"] * ("capacity" in plan["question"]):
                 path = f"/v1/plans/{number}/{name}" + f"?k={part['k']}" * (part is not plan)
                 reply, text = how("file", "GET", path, keep=len, waits=2, timeout=5)
                 files[f"{part['k']}/{name}"] = text if reply["status"] == 200 else None
@@ -139,7 +135,7 @@ def archive(how=call, done=set()):
 
 def archivist(rng):
     archive(), time.sleep(0.7)
-    if PLANS and rng.random() < 0.04:
+    if PLANS and rng.random() < 0.04 and not SPARING.is_set():
         insist("delete", "DELETE", f"/v1/plans/{(number := max(PLANS))}", id=number, timeout=3, seconds=10)
 
 

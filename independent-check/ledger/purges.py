@@ -4,12 +4,8 @@ from typing import Any
 
 import numpy as np
 
-NEVER = float("inf")
-Event = dict[str, Any]
-
-
-def within(rows: np.ndarray, box: list[float]) -> np.ndarray:
-    return (rows[:, 0] >= box[0]) & (rows[:, 1] >= box[1]) & (rows[:, 0] <= box[2]) & (rows[:, 1] <= box[3])
+from ledgers import Event, inside
+from scope import polygons_of
 
 
 def keys_of(rows: np.ndarray) -> np.ndarray:
@@ -20,7 +16,7 @@ def keys_of(rows: np.ndarray) -> np.ndarray:
 class Purges:
     def __init__(self, judge: Any) -> None:
         self.judge, self.commands = judge, [event for event in judge.of["command"] if event["name"] == "purge"]
-        self.removals = [(ledger, version, op) for ledger in judge.ledgers for version, op in enumerate(ledger.order, 1) if op["does"] != "save"]
+        self.removals = [(ledger, version, op) for ledger in judge.ledgers for version, op in enumerate(ledger.order, 1) if op["does"] in ("erase", "retract")]
         self.shown: dict[int, tuple[np.ndarray, np.ndarray]] = {}
         self.known: dict[tuple[Any, ...], Any] = {}
 
@@ -32,7 +28,7 @@ class Purges:
             given = [at for field in ("fixed", "score", "from", "sites") if isinstance(question.get(field), list) for at in question[field]]
             other = [site["at"] for part in [plan, *plan.get("smallerPlans", [])] for site in part["sites"]]
             for field in {"within", "exclude"} & set(question):
-                given += [corner[::-1] if self.judge.geo else corner for corner in question[field]["coordinates"][0]]
+                given += [corner[::-1] if self.judge.geo else corner for rings in polygons_of(question[field]) for ring in rings for corner in ring]
             for name, text in self.judge.files.get(number, {}).items():
                 other += [[float(x) for x in line.split(",")] for line in text.splitlines()[1:] if name.endswith("discs.csv")]
             self.shown[number] = np.array([at[:2] for at in given]).reshape(-1, 2), np.array([at[:2] for at in other]).reshape(-1, 2)
@@ -56,7 +52,7 @@ class Purges:
     def hits(self, rows: np.ndarray, ledger: Any, op: Event) -> np.ndarray:
         if op["does"] == "erase":
             own = [complex(lat, lon) for lat in op["box"][::2] for lon in op["box"][1::2]]
-            return rows[within(rows, op["box"]) & ~np.isin(keys_of(rows), own)]
+            return rows[inside(rows, op["box"]) & ~np.isin(keys_of(rows), own)]
         if op["key"] not in self.known:
             self.known[op["key"]] = np.unique(keys_of(ledger.rows[ledger.born == ledger.version.get(op["of"])]))
         return rows[~np.isin(keys_of(rows), keys_of(self.bare(rows, self.known[op["key"]])))]
@@ -79,7 +75,7 @@ class Purges:
             lasting = op["does"] == "erase" and ledger.removed[op["key"]]
             examined = any(earlier["end"] > sent and earlier["start"] < published for earlier in self.commands)
             if judge.acked[op["key"]] < purge["start"] and (lasting or not examined and sent > judge.released):
-                counts = op["does"] == "erase" and (published < sent or not within(drops, op["box"]).any())
+                counts = op["does"] == "erase" and (published < sent or not inside(drops, op["box"]).any())
                 if len(found := self.hits(np.vstack([given, other]) if counts or op["does"] == "retract" and published < sent else given, ledger, op)):
                     yield f"{found[0]}, which {op['key']} removed"
 
@@ -119,6 +115,6 @@ class Purges:
                     earlier["code"] == 0 and judge.released < earlier["start"] < purge["start"] for earlier in self.commands):
                 return True  # the first purge after an upgrade
             if len(self.hits(given, ledger, op)) or len(self.hits(rows, ledger, op)) and not (
-                    op["does"] == "erase" and versions.get(ledger.p, 0) >= version and within(drops, op["box"]).any()):
+                    op["does"] == "erase" and versions.get(ledger.p, 0) >= version and inside(drops, op["box"]).any()):
                 return True
         return False

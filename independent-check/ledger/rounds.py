@@ -55,6 +55,8 @@ def spoil(rng, node, ways=("same", "empty", "old")):
 
 
 def copy_disk(node):
+    if not node.command:
+        return
     node.pause(), time.sleep(0.1)
     shutil.rmtree(copy := node.dir.with_suffix(".old"), ignore_errors=True)
     node.copy = shutil.copytree(node.dir, copy)
@@ -101,9 +103,9 @@ def takes_batches(nodes, partitions, seconds):
     return not waiting
 
 
-def must_serve(nodes, why, promise=72):
+def must_serve(nodes, why, promise=72, seconds=40):
     start = now()
-    served = serves(nodes, 40)
+    served = serves(nodes, seconds)
     note("must serve", start=start, why=why, promise=promise, served=served, status=None if served else status(nodes))
 
 

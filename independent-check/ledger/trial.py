@@ -21,15 +21,25 @@ from pathlib import Path
 
 import attacks
 import clients
+import commands
+import credentials
+import features
+import forms
 import guards
 import hard_rounds
 import hardware
 import judge
 import manners
 import nights
+import procedures
 import rounds
+import store
+import unattended
+import what_ifs
+from access import Access
 from attacks import forge_receipt, intrude_on_restore, slipper
-from exchanges import COMMANDS, EVENTS, LOADS, OPS, OVER, PLANS, STOP, command, expect, insist, note, now, require
+from drops import Drops
+from exchanges import BUSY, COMMANDS, EVENTS, LOADS, OPS, OVER, PLANS, STOP, command, expect, insist, note, now, require, unsure
 from hard_rounds import until
 from judge import QUIET_AREA
 from nodes import ARGS, HERE, Links, NODES, Node, SETUP, build_shim, found
@@ -38,7 +48,8 @@ from rounds import copy_disk, cure, healthy, lose, nft, revive, serves, status
 from writers import (MAX_TICKERS, backer, batch, commander, eraser, in_lanes, loader, marks_on_disk, patcher, purge, purger, roamer, send, spec,
     strip, take_backup, ticker)
 
-ROUNDS = {name[6:]: function for module in (rounds, hard_rounds, hardware, attacks, manners, nights, clients, guards) for name, function in vars(module).items() if name.startswith("round_")}
+ROUNDS = {name[6:]: function for module in (rounds, hard_rounds, hardware, attacks, manners, nights, clients, guards, procedures, unattended, credentials, commands, features, store)
+          for name, function in vars(module).items() if name.startswith("round_")}
 USUAL_ROUNDS = [name[6:] for name in vars(rounds) if name.startswith("round_")]
 
 
@@ -78,13 +89,18 @@ def resend_acknowledged():
     in_lanes(lambda key: now() < end and send(OPS[key], seconds=3), sorted(keys), 6)
 
 
+def whole_backups() -> list[dict]:
+    return [event for event in list(EVENTS) if event["kind"] == "backup" and len(event["cut"] or []) == ARGS.partitions]
+
+
 def settle():
     """At rest: every operation that was begun is sent again, and everything is read back, before and after a purge."""
     begun = {key for event in list(EVENTS) for key in ([event["key"]] if event["kind"] == "write" else event.get("keys", []))}
-    in_lanes(lambda op: send(op, seconds=20), [op for key, op in OPS.items() if key in begun], 6)
+    replies = in_lanes(lambda op: send(op, seconds=20), [op for key, op in OPS.items() if key in begun], 6)
+    expect(not any(map(unsure, replies)), 71, "at rest, a write got no answer")
     time.sleep(6), archive(insist)
     note("at rest"), expect(healthy(30), 71, "not healthy 30 s after the traffic had ended")
-    if not any(event["kind"] == "backup" and event["cut"] for event in list(EVENTS)):
+    if ARGS.varied or not whole_backups():
         expect(take_backup()["code"] == 0, 23, "a backup failed at rest")
     insist("final status", "GET", "/v1/status"), insist("final requests", "GET", "/v1/requests")
     if ARGS.purge:
@@ -96,11 +112,14 @@ def settle():
     insist("final list", "GET", "/v1/plans?limit=1000", keep=lambda body: [plan["id"] for plan in body["plans"]])
     for number in range(1, max(PLANS, default=0) + 1):
         insist("fetch", "GET", f"/v1/plans/{number}", keep=keep_plan, seconds=10, final=True)
+    if ARGS.varied:
+        what_ifs.read_archive_in_pages()
+        in_lanes(lambda pair: export(pair[0], how=insist, node=pair[1]), itertools.product(range(ARGS.partitions), NODES), 4)
 
 
 def note_publications():
     """Whose plan each id of the first cluster was, and which ones a purge took, by the nodes' logs. Nothing else tells that of a plan that no client saw."""
-    if not any(event["kind"] == "refounded" for event in list(EVENTS)):
+    if not ARGS.url and not any(event["kind"] == "refounded" for event in list(EVENTS)):
         for node in NODES:
             text = Path(node.log).read_text(errors="replace")
             for number, tag in re.findall(r"Published plan (\d+) for .*?epsilon=([\d.]+)", text):
@@ -113,7 +132,10 @@ def note_publications():
 
 def refound():
     for node in NODES:
-        node.kill(), shutil.rmtree(node.dir)
+        node.kill(), shutil.rmtree(node.dir), node.set_option("--partitions", ARGS.partitions)
+    procedures.unschedule()
+    if ARGS.store:
+        store.put_back()
     note_publications(), note("refounded"), revive(*NODES)
     expect(healthy(ARGS.start_seconds), 82, "the same commands founded no healthy cluster on emptied disks")
 
@@ -129,9 +151,7 @@ def restore_with_mishaps(rng, folder):
     index.write_text(text)
     if not expect(done["code"] in (1, 2) and not held, 24, f"a backup with a flipped bit gave exit code {done['code']}, and {held} drops"):
         refound()
-    with subprocess.Popen([SETUP.launcher, "restore", folder, "--url", NODES[0].url], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as first:
-        until(lambda: first.poll() is not None or status().get("drops"), 60, 0.01)
-        first.kill()
+    commands.interrupt_once_drops_arrive("restore", folder)
     intrude_on_restore(), guards.try_unfinished_restore()
     lose(rng, rng.choice(NODES), ways=["kill"]), cure()
     expect(until(guards.is_whole_but_for_a_restore, 60, 0.5), 71, "not whole 60 s after a node was killed during a restore")
@@ -140,7 +160,7 @@ def restore_with_mishaps(rng, folder):
 
 def restore(rng):
     """Empties every disk, restores a backup that was taken under traffic, and sends everything again in its first order."""
-    backups = [event for event in EVENTS if event["kind"] == "backup" and event["cut"]]
+    backups = whole_backups()
     if not require(backups, "a finished backup to restore"):
         return
     first = judge.Judge(EVENTS)
@@ -150,11 +170,16 @@ def restore(rng):
         return sum(entry["savedRows"] != first.saved_rows(LOADS["/v1/partitions/{partition}/loads/{id}".format(**entry)], backup["cut"][entry["partition"]]["version"])
                    for entry in backup["loads"]) + rng.random()
     backup = max(backups, key=raced)
-    refound()
     folder = SETUP.work / backup["folder"]
+    for options in [[], ["--resume"]] * ARGS.varied:
+        commands.expect_no_restore(f"a restore {options} into the cluster of the backup", folder, *options)
+    refound()
     guards.try_old_identity()
     asking = spawn(guards.restore_watcher, until=(ended := threading.Event()))
-    done = restore_with_mishaps(rng, folder) if ARGS.hostile else command("restore", folder)
+    if ARGS.store:
+        done, backup = store.restore(rng)
+    else:
+        done = restore_with_mishaps(rng, folder) if ARGS.hostile else commands.restore_with_refusals(rng, folder) if ARGS.varied else command("restore", folder)
     ended.set(), asking.join(20), guards.ask_restored()
     if note("restored", cut=backup["cut"], taken=backup["start"], code=done["code"])["code"] == 0:
         def again(ledger):
@@ -165,16 +190,23 @@ def restore(rng):
                 send(op, kind="resend", seconds=20)
             export(ledger.p, how=insist, kind="resent export")
         in_lanes(again, first.ledgers, ARGS.partitions if ARGS.lanes == 1 else 1)
+        if ARGS.features:
+            reply = guards.ask_restored(roads=features.MAP_NAME, offMap="skip", seconds=3)
+            expect(reply["status"] == 201, 332, f"after a restore, a question by road got {reply['body']}")
         if ARGS.hostile:
             forge_receipt()
         if ARGS.loss:
             guards.lose_a_planned_batch(rng)
+        if ARGS.varied:
+            commands.try_interrupted_ingest(rng), commands.try_open_port(), commands.destroy_a_partition(rng)
 
 
 def spawn(task, *arguments, until=STOP):
     def loop(rng=random.Random(f"{ARGS.seed} {task.__name__} {len(threading.enumerate())}")):
         while not until.is_set():
             try:
+                if until is STOP:
+                    BUSY.wait()
                 task(rng, *arguments)
             except Exception:
                 note("recorder failed", trace=traceback.format_exc()), time.sleep(1)
@@ -182,11 +214,20 @@ def spawn(task, *arguments, until=STOP):
     return thread
 
 
-def record():
-    rng, began = random.Random(ARGS.seed), now()
-    names = ARGS.rounds.split(",")
+def reach_cluster() -> None:
+    """One that somebody else has started, and breaks."""
+    SETUP.access = Access(Path(ARGS.secrets) if ARGS.secrets else None)
+    entries = [{"id": f"url-{index}", "url": url, "dir": SETUP.work, "log": os.devnull, "command": [], "zone": None, "roles": [], "raftPort": None}
+               for index, url in enumerate(ARGS.url.split(","))]
+    NODES.extend(Node(entry, index) for index, entry in enumerate(entries))
+    shape = insist(None, "GET", "/v1/partitions", seconds=ARGS.start_seconds)[1]
+    vars(ARGS).update(space=shape["space"], partitions=shape["partitions"], nodes=len(NODES))
+
+
+def found_cluster(names: list[str]) -> None:
     build_shim()
     SETUP.node_options = manners.node_options() if "manners" in names else nights.node_options() if "nights" in names else []
+    SETUP.node_options += store.node_options() if ARGS.store else []
     if ARGS.tokens:
         guards.use_tokens()
     if "foreign" in names:
@@ -194,6 +235,7 @@ def record():
     if ARGS.old:
         SETUP.programs = {entry["id"]: entry["command"][:entry["command"].index("node")] for entry in found(ARGS.depot, SETUP.work / "new")}
     NODES.extend(Node(entry, index) for index, entry in enumerate(found(SETUP.launcher, SETUP.work / "c")))
+    SETUP.access = Access(SETUP.work / "c/secrets" if ARGS.secure else None)
     if "seeds" in names:
         for node in NODES:  # Three seeds, which could found a cluster that takes batches by themselves.
             node.set_option("--seeds", ",".join(f"127.0.0.1:{seed.port}" for seed in NODES[:3]))
@@ -204,9 +246,21 @@ def record():
         SETUP.links = Links("raft_port")
     if {"stall", "vote"} & set(names):
         os.environ["DEPOT_LIBRARY_LOG"] = "info"
-    note("run", **vars(ARGS)), revive(*NODES)
+
+
+def record():
+    rng, began = random.Random(ARGS.seed), now()
+    names = ARGS.rounds.split(",")
+    reach_cluster() if ARGS.url else found_cluster(names)
+    note("run", **vars(ARGS)), BUSY.set(), revive(*NODES)
     assert healthy(ARGS.start_seconds), "the cluster did not start"
     SETUP.identity = status()["identity"]
+    SETUP.watch = lambda node: (spawn(probe, node, until=OVER), spawn(reader, node))
+    if ARGS.varied:
+        SETUP.towns = Drops(ARGS.space, rng)
+        forms.try_empty_cluster(rng)
+    if ARGS.features:
+        features.add_road_map(rng)
     in_lanes(lambda op: send(op, timeout=30), [batch(p, spec(rng, ARGS.drops // ARGS.partitions, strip(p))) for p in range(ARGS.partitions)])
     SETUP.control = batch(0, spec(rng, 5, QUIET_AREA, marked=True))
     send(SETUP.control), copy_disk(rng.choice(NODES))
@@ -218,11 +272,24 @@ def record():
     callers += map(spawn, [asker] * ARGS.askers + [patcher, eraser, loader, commander, backer, exporter, archivist, watcher] + [purger] * ARGS.purge)
     callers += [spawn(asker, curve) for _ in range(ARGS.curves)] + [spawn(slipper) for _ in range(ARGS.hostile)]
     callers += map(spawn, [guards.stranger] + [guards.forgetter] * ARGS.purge + [guards.peeker] * ARGS.tokens)
+    callers += map(spawn, [credentials.token_trier] * bool(SETUP.access.tokens) + [store.storer] * ARGS.store)
+    if ARGS.varied:
+        callers += map(spawn, [forms.encoder, forms.bulk_sender, forms.reopener, commands.ingester, what_ifs.browser])
+        callers.append(spawn(asker, what_ifs.WhatIfs(rng).question, what_ifs.respelt))
+    if ARGS.features:
+        callers += [*map(spawn, [roamer, features.expirer, features.periodic_loader]), spawn(asker, features.question)]
     time.sleep(8)
     recovered = (not ARGS.old or faults(rng, ["upgrade"], 0)) and faults(rng, names, now() + ARGS.seconds)
     STOP.set()
     if recovered:
-        [caller.join(200) for caller in callers], settle()
+        [caller.join(200) for caller in callers]
+        if SETUP.night == procedures.tonight():
+            procedures.tempt_a_second_night(rng)
+        settle()
+        if ARGS.secure:
+            credentials.try_every_credential(rng)
+        if ARGS.url:
+            return
         if ARGS.restore_by and now() > began + ARGS.restore_by:
             return print(f"The restore is left out: it could not begin within {ARGS.restore_by} s.")
         restore(rng)
@@ -240,6 +307,13 @@ def main():
         ("curves", 0, "clients that ask for eight k at once"), ("removals", 1.0, "scales their rate"), ("pace", 1.0, "scales the questions' seconds"),
         ("purge", 1, "0 for none"), ("hostile", 0, "1 to misspell dry runs, and to damage, interrupt and abuse the restore"),
         ("tokens", 0, "1 for a secret, and a reader with the read token"), ("loss", 0, "1 to end by losing a batch that a plan covered"),
+        ("varied", 0, "1 for every encoding and format, awkward questions, exact proofs, the commands, and in the end a destroyed partition"),
+        ("features", 0, "1 for weights, dates, expiry, covers, capacities and roads; only in geo"),
+        ("store", 0, "1 for a backup store, which is restored in the end; it needs the round total_loss"),
+        ("secure", 0, "1 for TLS, a token for each duty, and callers with the wrong ones"),
+        ("url", "", "of every node of an empty cluster elsewhere, which you break and mend within --seconds"),
+        ("secrets", "", "with --url, a directory with {ingest,read,plan,admin}-token, and ca.crt for TLS"),
+        ("skew", 0.0, "with --url, the most seconds by which its clocks and ours differ"),
         ("roamers", MAX_TICKERS, f"clients that save small batches, if there are over {MAX_TICKERS} partitions"),
         ("lanes", 1, "requests that the recorder sends at once, to try every partition"), ("start-seconds", 90, "for the cluster to start, before any traffic"),
         ("once", 0, "1 to play each round once, in order, however long that takes"), ("restore-by", 0, "seconds into the run after which the final restore is left out; 0 for never"),
@@ -249,12 +323,14 @@ def main():
     parser.parse_args(namespace=ARGS)
     SETUP.cuts, SETUP.links, SETUP.api_links, SETUP.launcher = "HISTORY_NAMESPACE" in os.environ, None, None, ARGS.old or ARGS.depot
     SETUP.tiny = ARGS.drops < 1000  # erasures then leave about k places, or none
-    if not SETUP.cuts and shutil.which("nft") and subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode == 0:
+    if ARGS.url:
+        vars(ARGS).update(rounds="outside", once=1, purge=0, secure=0)
+    elif not SETUP.cuts and shutil.which("nft") and subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode == 0:
         os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], os.environ | {"HISTORY_NAMESPACE": "1"})
     if SETUP.cuts:
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         nft("add table inet depot", "add chain inet depot out { type filter hook output priority 0; }")
-    else:
+    elif not ARGS.url:
         print("The network is not cut: that needs root and nft.")
     os.environ.setdefault("JDK_JAVA_OPTIONS", "-XX:MaxRAM=2g")
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
@@ -270,7 +346,7 @@ def main():
         for process in COMMANDS:
             process.kill()
         if ARGS.dir:
-            os.makedirs(ARGS.dir, exist_ok=True), [shutil.copy(node.log, ARGS.dir) for node in NODES]
+            os.makedirs(ARGS.dir, exist_ok=True), [shutil.copy(node.log, ARGS.dir) for node in NODES if node.command]
             Path(ARGS.dir, "record.jsonl").write_text("".join(json.dumps(event) + "\n" for event in events))
         shutil.rmtree(SETUP.work, ignore_errors=True)
     signal.signal(signal.SIGTERM, signal.SIG_DFL)

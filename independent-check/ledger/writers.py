@@ -7,17 +7,21 @@ import random
 import shutil
 import struct
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 
 import judge
-from exchanges import COUNTER, EVENTS, GIVEN_MARKS, LOADS, MARKS, OPS, STOP, call, command, insist, note, now
-from judge import AREA, QUIET_AREA, fingerprint, rows_of
+from exchanges import COUNTER, EVENTS, EVERY_PARTITION, GIVEN_MARKS, LOADS, MARKS, OPS, PURGING, SPARING, STOP, call, command, insist, note, now, packed
+from judge import AREA, QUIET_AREA
+from ledgers import UNDATED, day_of, days_of, fingerprint_of_csv, rows_of, weights_of
 from nodes import ARGS, NODES, SETUP
 
 MAX_TICKERS = 12
+SILENT_CATALOG = ("the catalog did not answer", "the catalog, which lists the road maps, does not answer")
+RECENT_DAYS = [day_of("2026-07-01"), day_of("2026-12-31")]  # These never expire.
 
 
 def spec(rng, count, box, marked=False):
@@ -48,6 +52,10 @@ def define(p, does, tail, **fields):
 
 
 def batch(p, rows):
+    """With `--features`, most batches have weights, and most have dates on most of their rows."""
+    if ARGS.features and "days" not in rows and not rows["marked"]:
+        large = rows["count"] > 100
+        rows = rows | {"weighted": large or rows["seed"] % 3 > 0} | ({"days": [RECENT_DAYS] * 9 + [[UNDATED] * 2]} if large or rows["seed"] % 4 else {})
     return define(p, "save", f"batches/b{next(COUNTER)}", rows=rows)
 
 
@@ -55,15 +63,24 @@ def retraction(op):
     return define(op["p"], "retract", op["key"].split("/", 4)[4] + "/retract", rows=op["rows"], of=op["key"], load=op.get("load"))
 
 
+def body_of(recipe: dict) -> bytes:
+    rows = rows_of(recipe)
+    return packed(rows, weights_of(recipe, len(rows)) if recipe.get("weighted") else None, days_of(recipe, len(rows)) if "days" in recipe else None)
+
+
+def hash_of(recipe: dict) -> str:
+    return hashlib.sha256((rows_of(recipe) + 0.0).astype(">f8").tobytes()).hexdigest()
+
+
 def send(op, how=insist, kind="write", suffix="", **options):
-    body = polygon(op["box"]) if op["does"] == "erase" else rows_of(op["rows"])
+    body = polygon(op["box"]) if op["does"] == "erase" else None if op["does"] == "expire" else body_of(op["rows"])
     method = "POST" if op["does"] == "retract" else "PUT"
     return how(kind, method, op["key"] + suffix, body, key=op["key"], **{"timeout": 3, **options})[0]
 
 
-def new_load(p, rows, batch_rows):
-    name, count = f"L{next(COUNTER)}", rows["count"]
-    manifest = {"rows": count, "batchRows": batch_rows, "sha256": hashlib.sha256(rows_of(rows).astype(">f8").tobytes()).hexdigest()}
+def new_load(p, rows, batch_rows, name=None):
+    name, count = name or f"L{next(COUNTER)}", rows["count"]
+    manifest = {"rows": count, "batchRows": batch_rows, "sha256": hash_of(rows)}
     key = f"/v1/partitions/{p}/loads/{name}"
     LOADS[key] = note("load", key=key, p=p, name=name, manifest=manifest)
     return LOADS[key], [define(p, "save", f"loads/{name}/batches/{n}", rows={**rows, "slice": [at, at + batch_rows]}, load=key)
@@ -186,18 +203,19 @@ def commander(rng):
     elif task == "erase" and ARGS.seed % 3 == 0:
         box = box_in(rng, AREA, 0.15)
         place.write_text(json.dumps(polygon(box)))
-        ops = [define(q, "erase", f"erasures/{place.name}", box=box) for q in range(ARGS.partitions)]
-        by_command(ops, "erase", "--within", place, "--id", place.name), list(map(send, ops))
+        with EVERY_PARTITION:
+            ops = [define(q, "erase", f"erasures/{place.name}", box=box) for q in range(ARGS.partitions)]
+            by_command(ops, "erase", "--within", place, "--id", place.name), list(map(send, ops))
     elif task == "plan" and command("plan", "-k", 25, "--seconds", 2, "--out", place)["code"] == 0:
         command("verify", place), shutil.rmtree(place)
 
 
 def marks_on_disk(keys, everywhere=False):
-    """The files of the nodes that have a coordinate of these marked batches. Unless `everywhere`, only as a double, and not in a plan."""
+    """The files of the nodes and the backup store that have a coordinate of these marked batches. Unless `everywhere`, only as a double, and not in a plan."""
     coordinates = [float(x) for key in keys for row in rows_of(OPS[key]["rows"]) for x in row[:2]]
     marks = [struct.pack(order + "d", x) for x in coordinates for order in "<>"] + [repr(x)[:14].encode() for x in coordinates] * everywhere
     found = []
-    for file in (Path(folder, name) for node in NODES for folder, _, names in os.walk(node.dir) for name in names):
+    for file in (Path(folder, name) for root in [*(node.dir for node in NODES), SETUP.work / "store"] for folder, _, names in os.walk(root) for name in names):
         with contextlib.suppress(OSError):
             if marks and (everywhere or "plans" not in file.parts) and any(map(file.read_bytes().__contains__, marks)):
                 found.append(str(file.relative_to(SETUP.work)))
@@ -223,16 +241,28 @@ def purge(wait=40):
 
 def purger(rng):
     if not STOP.wait(rng.uniform(10, 50) / ARGS.removals):
-        purge()
+        with PURGING:
+            purge()
+
+
+@contextlib.contextmanager
+def sparing_plans() -> Iterator[None]:
+    with PURGING:
+        SPARING.set()
+        try:
+            yield
+        finally:
+            SPARING.clear()
 
 
 def take_backup():
     folder = SETUP.work / f"backup{next(COUNTER)}"
     done = command("backup", "--out", folder)
     listing = json.loads((folder / "backup.json").read_text())["partitions"] if (folder / "backup.json").exists() else None
-    cut = listing and [{**entry, "print": fingerprint(judge.table((folder / f"{entry['partition']}.csv").read_text()))} for entry in listing]
+    cut = listing and [{**entry, "print": fingerprint_of_csv(content.decode()), "hash": hashlib.sha256(content).hexdigest()}
+                       for entry in listing for content in [(folder / f"{entry['partition']}.csv").read_bytes()]]
     loads = [json.loads(line) for file in folder.glob("*.loads") for line in file.read_text().splitlines()] if cut else []
-    return note("backup", start=done["start"], code=done["code"], unchecked="the catalog did not answer" in done["output"], folder=folder.name, cut=cut, loads=loads)
+    return note("backup", start=done["start"], code=done["code"], unchecked=any(words in done["output"] for words in SILENT_CATALOG), folder=folder.name, cut=cut, loads=loads)
 
 
 def backer(rng):

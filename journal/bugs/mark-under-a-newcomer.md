@@ -24,4 +24,4 @@ Every start could instead have waited for a log that reaches the mark. But a gro
 ## A list of two
 
 Reading that fix showed another gap. Two members that are the whole list commit with no mark. One of them, on an old disk that still reached the mark, could miss the other and so start with no answer at all.
-A start that misses a member now needs some other to vouch (`RestartGateTest.oneOfTwoMembersWaitsForTheOtherThoughItReachesTheMark`). No run has had such a list.
+A start that misses a member now needs some other to vouch (`RestartGateTest.oneOfTwoMembersWaitsForTheOtherThoughItReachesTheMark`). That was [not enough](former-list-runs-again.md).

@@ -22,3 +22,15 @@ and a check of those steps against a ledger of what was acknowledged found three
 
 A backup gains any added partition that has a removal. A take-over lists the restored backup last, and the later ones with its time. Deleting those would have destroyed the only copy of their batches.
 A 404 counts only with a node's words, and a node gives it only if at least half of the catalog's members say that they have no store.
+
+## Two more of the family
+
+- The schedule stored an erasure over HTTP only if it had taken drops. A partition already keeps the polygons of empty erasures, with their versions, for the next purge, and an expiry has a receipt.
+  So the schedule now compares the latest of all three with the newest backup's version, and no format changed.
+- With the store on a minority of the catalog, backups were taken, and once that minority was down a removal exited with 0. Asking every member would have failed removals in any cluster without a store and with a dead member.
+  The first backup and a take-over now need the store on most members, so that the two halves always meet.
+
+## What remains
+
+An older backup lacks the id of an erasure in the partitions from which it took nothing. Replacing those partitions would destroy drops that only an older backup has, such as those of an accepted loss.
+That is a worse loss than the one that it prevents, which needs a finished erasure to be sent again, out of order.

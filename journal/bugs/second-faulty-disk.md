@@ -21,7 +21,7 @@ We looked for a way round each premise:
 | Tell the catalog the index before each acknowledgment | It would show the loss, and not undo it. Ingestion would stop with the catalog, and on three machines the catalog is on the same disks |
 | Five replicas | That moves the limit to a third disk |
 
-**What is noticed.** The partition is missing if a version that [the catalog has recorded](../decisions/partition-records.md) is gone or was used again. And if a disk with the batch does return, it is
+**What is noticed.** The partition is missing if a version that [the catalog has recorded](../decisions/partition-records.md) is gone or was used again, or if it is [short of the witness's mark](former-list-runs-again.md). And if a disk with the batch does return, it is
 [set aside and named](differing-replicas.md), where it used to be overwritten.
 
 **Test.** `TwoFaultyDisksTest`, which is expected to fail.

@@ -39,4 +39,6 @@ Three nodes on three busy cores went from 24 partitions to 48 in 14 s, under sma
 
 Two fault runs on the same cores gave no wrong answer in 223 plans, but each missed the limit of 60 s for recovery. After a power cut everywhere, five JVMs needed 35 s to start, and the partitions opened after about 70.
 In the other, a restarted replica took 65 s to copy about 90 small files, with one call after another. We blamed their syncs, but the rig's take a millisecond. Files came 0.2 to 0.5 s apart while plans had the cores, and 0.1 s afterwards.
-The copy also began again twice, probably because its source had trimmed that checkpoint. Neither run has been repeated on a quiet machine.
+The copy also began again twice, probably because its source had trimmed that checkpoint.
+
+Small files are now copied side by side, and both seeds [have since passed](fault-suite.md#with-the-witness) on eight cores.

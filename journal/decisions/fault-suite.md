@@ -238,3 +238,32 @@ Each run was made once, on six or eight cores of a machine whose other cores wer
 | `d383f3d` | `procedures --seed 41200`, on three nodes and five | No violation; the worst recovery took 21.1 s |
 | `0d0aafe` | `simulate --seed 4100000 --faults 8000` | No violation |
 | `05b287f` | The 46 scripts that first showed the bugs of the store, the inputs, the commands and the admitted limits | 43 held. The set-ups of KN2, KN7 and OP11 are refused, as before |
+
+## With the witness
+
+With the AOT cache, on parts of a 32-core machine that was mostly full. **No run lost a batch or gave a wrong answer.** Every violation was of a time limit, and only `power-loss` and `sabotage` ran whole.
+
+| Commit, cores | Run | Result |
+|---|---|---|
+| `24963dcc`, 5 | `faults --seed 804001`: five trials, 177 faults, 1,196 plans | **Three failed.** `blackout-one-gone` served after 34.5 s. The six nodes of `zone-away` did not recover from their start. In seed 804002 a replica was still copying a checkpoint of some 260 files after 60 s |
+| `24963dcc`, 4 | `procedures --seed 804001` | **Both sizes failed:** three nodes in their seventh round, after two earlier waits had timed out, and five in their first. A follower of the catalog lagged |
+| `24963dcc` and `8e7071dd`, 5 and 2 | `disk-matrix`: 867 of 1,944 cells | 834 recovered, and 29 with two faulty disks waited. **Six missed the 60 s,** in two rounds in which a node took over 30 s to start, with seven clusters on five cores. With one cluster to a core none failed, and two of the six came up again and recovered |
+| `8e7071dd`, 8 | `procedures --seed 804001` | Three nodes ran all twelve rounds, with **one violation:** 209 copies of plans were still missing a minute after `admin lost`. Five nodes **twice did not recover from their start,** once under a profiler |
+| `f974dc70`, 8 | The same five nodes, with `blackout` alone | 30.2 s from the start, and 60.0 s from the blackout |
+| `8e7071dd`, 8 | `growth` seeds 1 and 3 and `reboot-during-repair-old-disk` seed 2, which had failed | No violation; 12.7 s at worst |
+| `c8d46ced`, 2 | `power-loss`: 2,967 crash points, 236,694 states | None failed. It took 75 minutes |
+| `20cfccdd`; four seeds on `24963dcc` | `simulate`: 671 of the seeds 804001 to 805000, 67,100 faults, 54,584 plans | No violation |
+| `24963dcc`, 4; the last bug on `86d678ca` | `sabotage --seed 804001` | **Fifteen of sixteen were found.** `pin-ignores-unapplied-entries` was found once its schedule was mended |
+| `86d678ca`, 7 | The ten unattended schedules, once each: `blackout-one-gone` with seed 804001, `zone-away` with 1, the others from 804012 | Nine passed. **`blackout-two-gone` (804015) missed the 60 s,** as a follower of the catalog lagged. Service was back 13.6 s after a power cut |
+| | `faults --one --seed 804002`: three trials, 754 plans | No violation; 23.1 s |
+| `86d678ca`, 8 | `procedures --seed 804001 --nodes 5` | **Failed:** 65.8 s from its start, and not recovered from `blackout`. The other eleven rounds, on a new cluster, recovered within 19 s, but **two waits for `healthy` timed out:** a follower of the catalog lagged, and once a node also lacked 725 plans |
+| `86d678ca`, 4 | `lab/upgrade-from` `f974dc70`; the thirteen scripts that first showed wrong answers and stalls | No violation; all held |
+
+**Mended.** Pins keep old runs, so a checkpoint can have hundreds of small files. Each cost a round trip and a sync, in turn; now six are fetched at once (`CatchUp`).
+Plans regained their copies one at a time too, and now do in up to four lanes (`PlanRepair`). A lane keeps its own `newestSeen`, which must date from before its copy.
+Neither gain was measured by itself: the later runs also had more cores, or a calmer machine.
+
+**A mistake in the suite.** *Too weak:* on three nodes the cut of `pin-without-leader` also stopped the catalog, and it ended about when the leader stepped down. No plan came during it. It now lasts 3 s longer, and by itself runs on four nodes.
+
+**Not mended.** Five or six nodes as they are shipped, on seven or eight shared cores, can need over 60 s after a start. The compilers took 42% of the processor time in the first half minute, and a profile of the rest was flat.
+0.1.0 only just met the limit there, so this version may be slower. We have not shown that a shortage of processor time is the only reason for the catalog's lagging followers.

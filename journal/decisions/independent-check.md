@@ -545,6 +545,69 @@ In `zone-away` the catalog dropped and added live members until 49 s after the f
 
 **K1 and S1 are strict again.** They excuse a silent catalog only if a reader of `latest` met that silence too. Five backups of these and earlier runs that exited with 1 were held against that, and pass.
 
+### One recorder, and the features of 0.2.0
+
+**Two recorders had two sets of rules,** so a plan's `suspects` or `superseded` were never checked beside a removal, nor a removal under TLS. The older one is gone.
+Its rules that need no new request now judge every scenario, and its callers come with `--varied`. The clients and faults of the ledger's earlier scenarios are unchanged. Its options `--awkward` and `--nightly` went with it; `shapes` has such drops.
+It also counted late plans without judging them, and that count is gone.
+
+`features`, `store`, `unattended` and `forgetting` are new. Each new rule has a forgery, and the rules for covers, capacities and roads are those that judge plans over files.
+
+These ran at 24963dcc with the AOT cache, on six cores of a machine whose load reached 400. **None lost a batch or gave a wrong answer.**
+
+| Scenario and seed | Faults, batches, plans | Result |
+|---|---|---|
+| `features` 5402 | 13; 4,146; 249, of which 25 under a cover, 32 under a capacity and 29 by road | **Promise 71:** 63 s after a restart during a repair, the last 27 s for one member of the catalog to catch up. **Promise 58:** four pages took 3.0 to 5.3 s |
+| `store` 5403 | 8; 1,492; 96, of which 26 were restored | **Promise 58:** three pages took 3.1 to 4.1 s |
+| `secured` 5404 | 10; 1,430; 81 | **Promise 71:** 157 s after every node was killed and one emptied; running nodes called each other unreachable. **Promise 23:** before any fault, a backup found the catalog silent, and exited with 1 |
+| `unattended` 5405 | 17; 1,614; 51 | **Promise 58:** a 503 took 3.4 s |
+| `procedures` 5407, with the rounds `verdicts,lost,remove,forget,join` | 12; 2,159; 155 | Held |
+| `procedures` 5408, with `--url` | 0; 352; 30 | Held |
+| `withdrawal` 5409 | | **Promise 106,** as in IC14. Also, 3 s after that planner woke it still used 0.31 of a core, where 0.25 is allowed |
+
+The older recorder's `procedures` 5401 was stopped after four minutes, with no verdict, to free the cores.
+
+**Promise 75 was weakened on purpose,** and rule F5 killed a replica together with most of the catalog, and wanted a write. No design can give both that and 322: a commit on two disks with no witness could be lost by a start that misses one of them, beside an old copy of the other.
+So the weaker form is the price of [three disks](three-disks.md). It is a real loss on exactly five machines, where most of the catalog cannot die without a replica of every partition. F5 is now five cases, and all held:
+
+| Most of the catalog dies | Within 60 s, as before |
+|---|---|
+| On four machines, with one of a partition's replicas | It must take a batch. This is the former rule |
+| On six, with none of them | It must take a batch |
+| On six, 31 s after one of them, under traffic; and the same with no traffic | It must take a batch |
+| On six, together with one of them | It must acknowledge none; that is watched for 8 s |
+
+A second reader found these cases, and the rule for 76 below, as strict as the documents.
+
+**Other rules that were wrong.**
+
+| Promise | It was | It is |
+|---|---|---|
+| 76 | With two copies deleted, on even seeds, or three, on odd ones, a partition stays missing. In 5404 the witness vouched for the third copy, and it rightly went on | With two gone it stays missing, or on five machines or more has exactly its version and drops. Then all three are deleted, and it must stay missing |
+| 23 | One wording for a backup that is kept though the catalog was silent. In 5405 a power cut came just before the road maps were listed | Either wording. A fault, and a reader who met that silence, are still needed |
+| 306 | A move in metres was held against a radius by road in seconds | A second counts as ten metres, as the guide says |
+
+**Seen, and no breach.** In 5402 the status twice said that plans "have no sound copy left". We blamed a starting node, but a purge was withdrawing just those plans: the status seems to count the copies of a list that is a moment old.
+Purges took every plan of 5402 and 5403 in the end, so "other plans stay" (21) was barely tried for the new kinds of plan.
+Judging 5402 took eleven minutes, since each forgery ran every rule; it now stops at the first that catches it.
+
+### On the last code of 0.2.0
+
+Two clusters ran side by side, on five cores and on four.
+
+| Commit | Scenario and seed | Faults, batches, plans | Result |
+|---|---|---|---|
+| fa7d8f1c | `upgrade` 5411 from f974dc70 | 13; 2,758; 181 | **Promise 58:** a 503 took 3.1 s |
+| fa7d8f1c | `disks` 5412 | 12; 846; 87 | Held |
+| 6c646995 | `store` 5414 | 8; 1,523; 76 | Held, once the rule for 307 was corrected |
+| 6c646995 | `procedures` 5415, with `--features 1 --rounds nightly,grow,stop` | 13; 2,037; 116 | **Promise 71:** 80 s after one planner's graceful restart; a member of the catalog lagged. **Promise 58:** a page took 4.7 s |
+| 6c646995 | `guards` 5413 | 10; 1,261; 113 | **Promise 58:** a 503 took 3.2 s. **The check failed too:** its search of the disks missed the drop that stays, so this run says nothing of the disks after a purge |
+
+**The rule for 307** wanted every site's id to be new after a restore. The store brings plans back, and in 5414 a new plan rightly kept two ids of one. Old ids are now allowed if all are of one restored plan with as many sites.
+No second reader has checked that change, nor those for 23, 306 and 115. The rule for 115 blamed the documented column `minutes` in 5415, and now checks its value. In the same run a forged expiry was missed, since no drop had the day by which it was moved; it now moves by a month.
+
+The rounds `rolling`, `forget_catalog`, `forget_move` and `flip_stopped` have not run since they moved into the ledger.
+
 ## The check's own mistakes
 
 - The rounds that damage a plan's file took any file in `plans/`, and so could demand the repair of one that no plan lists ([IC12](#ic12-was-no-bug)).

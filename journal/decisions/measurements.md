@@ -473,6 +473,34 @@ With its planner killed or frozen, a ten-second plan was 0.3 to 1.0 s late in [e
 
 No change aimed at the factor, and four runs do not show a gain. One of the newer plans took 10.04 s; the older took 9.61 to 9.82 s on that seed.
 
+## Release 0.2.0
+
+`lab/run benchmark`, in this order, with every plan verified. The last column is the time for which the 32 cores waited for the host's, in a command that sometimes measured more.
+
+| Seed | Build | Factor | Its wait, s | The very first plan, s | Million drops a second | Waited, s |
+|---|---|---|---|---|---|---|
+| 80401 | f974dc70 | 1.0978 | 10.08 | 0.65 | 4.2 | 990 in 298 |
+| | 24963dcc | 1.0838 | 9.38 | 0.42 | 6.4 | 532 in 268 |
+| 80402 | f974dc70 | 1.0860 | 9.72 | 0.60 | 8.4 | 2 |
+| | 24963dcc | 1.0870 | 9.28 | 0.44 | 8.1 | 1 |
+| 80403 | f974dc70 | 1.0841 | 9.77 | 0.46 | 8.1 | 2 |
+| | 24963dcc | 1.0842 | 9.25 | 0.39 | 7.2 | 2 |
+| 80404 | Baseline | 1.1006 | 10.09 | 1.93 | 4.8 | 127 in 61 |
+| | 51d8a484 | 1.0903 | 9.37 | 0.54 | 5.3 | 251 in 258 |
+| 80405 | Baseline | 1.0928 | 10.06 | 1.64 | 6.7 | 7 |
+| | 51d8a484 | 1.0847 | 9.34 | 0.51 | 6.3 | 4 |
+| 80406 | Baseline | 1.0933 | 10.07 | 1.54 | 7.9 | 0 |
+| | 51d8a484 | 1.0857 | 9.30 | 0.42 | 7.7 | 0 |
+
+In all four quiet pairs this short backfill was slower on the newer build, by 2 to 11%, and we did not find out why. One of 667 million was not: 9.1, 11.4 and 10.9 million a second, against f974dc70's 9.0, 11.1 and 10.8.
+Those clusters' second plans proved 1.0581, 1.0570 and 1.0550, against 1.0630, 1.0574 and 1.0549. Their first plans [led to a repair](../bugs/cold-safeguard.md).
+
+Two single runs, each on a quiet host and verified, have not been traced.
+
+- `lab/run peak --flood 0 --plans 2 --seed 80434` saved 3,415 and then 1,284 of 3,900 batches a second before any plan, and 651 beside one. Nodes answered 429 80,213 times, and 503 6,542 times.
+  The planners' rehearsals, which share the cores and slow the merges, are a guess. Release 0.1.0 was not run beside it.
+- For one December, with a cover and a capacity (seed 80433), sixty seconds proved a bound of 21.8 km where ten proved 23.4. Both radii were 27.0 km.
+
 ## Estimates
 
 Everything here is **extrapolated**, from the run on 1,000 machines, to the 56 billion drops expected in three years on the same machines.

@@ -47,4 +47,22 @@ machine: an eighth of the main benchmark. One trial each, and every plan verifie
 certificate of the stage before, 1 to 5% lower, and two seconds win back only a part. Three of the killed planners had also just restarted, and ran cold code.
 Sending the weights that are not yet proved might close the gap, and so might a standby that searches for the bound alone, which needs no audits.
 
+## After a safeguard's proof
+
+[On 99 machines](one-core-machines.md), kills after five and seven seconds gave 1.093 and 1.109. The successors had 3.1 and 1.6 s, or about 1.8 and 0.9 of the work of a shortest full stage. With under 0.95, none began.
+The bound alone, on 150 million courier-dense drops and three threads; single runs:
+
+| Work | Fresh, km | From a proof of 33.72 km |
+|---|--:|--:|
+| 0.6 | | 33.89 |
+| 0.9 | 33.88 | 34.00 |
+| 1.8 | 34.25 | 34.27 |
+| 4.9, as with no fault | 34.43 | |
+
+A stage now begins with work of 0.4, if the factor is over 1.085. That gains a late takeover 0.5 to 0.8% of its bound, and an earlier one nothing. **It cannot reach 1.065:** a certificate has no balls, so it is hardly a better start than none.
+Resuming halfway through generation gave 34.22 and 34.08 km, and no proof at 0.6. On counted work, stages of 1.8 and 3.1 with only the certificate between them gave 34.43 km, against 34.49 for today's.
+So a later safeguard might cost every plan 0.002, and would delay its first good bound. We did not take that.
+
+**A planner that has joined a large cluster** answers as if busy until it has rehearsed or planned once, unless it holds the draft. Such a planner had proved 1.146. The gain was not measured on a cluster.
+
 A search for the fewest sites, a score and a first plan have no draft. Nor has a plan whose certificate is over 48 MiB.

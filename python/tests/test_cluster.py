@@ -91,6 +91,9 @@ class ClusterTest(unittest.TestCase):
         self.assertEqual(self.cluster.ingest(frame, 0, weights="kg", dates="at"), 3)
         plan = self.cluster.plan(1, seconds=0, until=frame["at"][0], undated="exclude")
         self.assertEqual((plan.drops, plan.weight), (1, 2))
+        for months in (range(3, 5), {4, 3}):
+            plan = self.cluster.plan(1, seconds=0, months=months, undated="exclude")
+            self.assertEqual(plan.json["question"]["months"], [3, 4])
         with tempfile.TemporaryDirectory() as directory:
             file = pathlib.Path(directory, "0.csv")
             frame.to_csv(file, index=False)

@@ -234,6 +234,8 @@ class Cluster:
             value = _points.to_array(value.sites if isinstance(value, Plan) else value, self.space)
         if isinstance(value, (datetime.date, np.datetime64)):
             return str(value)[: len("2026-12-31")]
+        if isinstance(value, (range, set, frozenset)):
+            value = np.array(sorted(value))
         return value.tolist() if hasattr(value, "tolist") else value
 
     def _wait(self, path, progress, start):

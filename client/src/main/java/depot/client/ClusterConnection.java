@@ -1,9 +1,15 @@
 package depot.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static depot.client.NodeReplies.identityIn;
+import static depot.client.NodeReplies.isFromStranger;
+import static depot.client.NodeReplies.isIdentity;
+import static depot.client.NodeReplies.isSuccess;
+import static depot.client.NodeReplies.noReply;
+import static depot.client.NodeReplies.notFromNode;
+import static depot.client.NodeReplies.retryAfterMillis;
+import static depot.client.NodeReplies.stranger;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import depot.client.tls.TlsErrorMessages;
 import depot.formats.BadInputException;
 import depot.formats.RequestIntegrity;
 import java.io.IOException;
@@ -12,7 +18,6 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
-import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -196,10 +201,10 @@ public final class ClusterConnection implements AutoCloseable {
         URI node = nodes.choose(request.preferredNode(), failed);
         chosen = Optional.of(node);
         HttpResponse<byte[]> response = attempt(node, request, timeout);
-        if (isFromStranger(response)) {
+        if (isFromStranger(pinned.join(), response)) {
           foreign.add(node);
           nodes.markForeign(node);
-          throw stranger(node, response);
+          throw stranger(pinned.join(), node, response);
         }
         if (!RequestIntegrity.matchesDigest(
             response.headers().firstValue(RequestIntegrity.DIGEST_HEADER).orElse(""),
@@ -322,37 +327,6 @@ public final class ClusterConnection implements AutoCloseable {
     return Optional.of(node);
   }
 
-  /// A transient refusal says nothing: a node that is starting does not know its cluster yet.
-  private boolean isFromStranger(HttpResponse<?> reply) {
-    return !identityIn(reply.headers()).equals(pinned.join())
-        && !ClusterException.isTransient(reply.statusCode());
-  }
-
-  private ClusterException stranger(URI node, HttpResponse<byte[]> reply) {
-    String stated = identityIn(reply.headers());
-    String finding =
-        isIdentity(stated)
-            ? "it is of cluster %s, so nothing was done there".formatted(stated)
-            : (isSuccess(reply) ? withoutIdentity(reply) : ClusterException.of(reply)).getMessage();
-    return ClusterException.of(
-        421, "%s did not answer as cluster %s: %s".formatted(node, pinned.join(), finding));
-  }
-
-  static ClusterException withoutIdentity(HttpResponse<byte[]> reply) {
-    return ClusterException.of(
-        421,
-        "%s. A proxy must pass on %s"
-            .formatted(notFromNode(reply).getMessage(), RequestIntegrity.IDENTITY_HEADER));
-  }
-
-  static boolean isIdentity(String text) {
-    return text.matches("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
-  }
-
-  static String identityIn(HttpHeaders headers) {
-    return headers.firstValue(RequestIntegrity.IDENTITY_HEADER).orElse("");
-  }
-
   public JsonNode getJson(String path) throws IOException {
     return json(send(ApiRequest.get(path)));
   }
@@ -373,32 +347,9 @@ public final class ClusterConnection implements AutoCloseable {
     return json;
   }
 
-  static IOException notFromNode(HttpResponse<byte[]> reply) {
-    String start = new String(reply.body(), 0, Math.min(reply.body().length, 200), UTF_8);
-    return new IOException(
-        "%s answered %s, which is not a node's answer to that request, so nothing is confirmed. Check the URL and any proxy, and try again"
-            .formatted(reply.uri(), BadInputException.quote(start)));
-  }
-
-  /// A node's only redirect leads from a request to its plan.
-  private static boolean isSuccess(HttpResponse<?> reply) {
-    return reply.statusCode() / 100 == 2
-        || (reply.statusCode() == 303
-            && reply.request().method().equals("GET")
-            && reply.uri().getRawPath().contains("/v1/requests/"));
-  }
-
   @Override
   public void close() {
     http.shutdownNow();
-  }
-
-  static IOException noReply(URI node, Throwable cause) {
-    return new IOException(
-        TlsErrorMessages.explain(cause)
-            .map(reason -> "cannot use %s: %s".formatted(node, reason))
-            .orElseGet(() -> "no reply from %s: %s".formatted(node, cause)),
-        cause);
   }
 
   private boolean hasTimeLeft(Duration spent, boolean timedOut) {
@@ -466,7 +417,7 @@ public final class ClusterConnection implements AutoCloseable {
     CompletableFuture<HttpResponse<byte[]>> reply = start(other.get(), request);
     var _ =
         reply.thenAccept(response -> {
-          if (isFromStranger(response)) {
+          if (isFromStranger(pinned.join(), response)) {
             nodes.markForeign(other.get());
           } else if (isSuccess(response) && !outcome.isDone()) {
             if (!nodes.hasAnsweredWithin(silent, delay.orElseThrow())) {
@@ -518,15 +469,6 @@ public final class ClusterConnection implements AutoCloseable {
   static String withoutFinalSlash(URI node) {
     String url = node.toString();
     return url.endsWith("/") ? url.substring(0, url.length() - 1) : url;
-  }
-
-  private static long retryAfterMillis(HttpResponse<?> response) {
-    return response
-        .headers()
-        .firstValue("Retry-After")
-        .filter(seconds -> seconds.matches("\\d{1,3}"))
-        .map(seconds -> 1000 * Long.parseLong(seconds))
-        .orElse(0L);
   }
 
   /// Adds up to 50% of jitter, so that clients refused together do not return together.

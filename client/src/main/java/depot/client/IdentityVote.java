@@ -80,7 +80,7 @@ final class IdentityVote {
     long startNanos = System.nanoTime();
     var silence = new HttpTimeoutException("waited " + timeout.toSeconds() + " s");
     for (URI url : urls) {
-      ballots.put(url, new Blank(ClusterConnection.noReply(url, silence), false));
+      ballots.put(url, new Blank(NodeReplies.noReply(url, silence), false));
       awaited++;
       var _ =
           get.apply(url, BALLOT_PATH)
@@ -113,14 +113,14 @@ final class IdentityVote {
   }
 
   private static Ballot of(HttpResponse<byte[]> reply) {
-    String identity = ClusterConnection.identityIn(reply.headers());
-    if (ClusterConnection.isIdentity(identity)) {
+    String identity = NodeReplies.identityIn(reply.headers());
+    if (NodeReplies.isIdentity(identity)) {
       return new Stated(identity);
     }
     int status = reply.statusCode();
     // With these two, a proxy says that nothing listens behind it.
     return new Blank(
-        status < 300 ? ClusterConnection.withoutIdentity(reply) : ClusterException.of(reply),
+        status < 300 ? NodeReplies.withoutIdentity(reply) : ClusterException.of(reply),
         status == 502 || status == 504);
   }
 
@@ -129,7 +129,7 @@ final class IdentityVote {
         failure instanceof CompletionException && failure.getCause() != null
             ? failure.getCause()
             : failure;
-    return new Blank(ClusterConnection.noReply(url, cause), true);
+    return new Blank(NodeReplies.noReply(url, cause), true);
   }
 
   /// The identity that more URLs state than any other.

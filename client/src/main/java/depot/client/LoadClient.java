@@ -159,7 +159,7 @@ public final class LoadClient {
     HttpResponse<byte[]> page =
         connection.send(ApiRequest.get(after.isEmpty() ? path : path + "&after=" + after));
     if (!page.headers().firstValue("Content-Type").orElse("").equals("application/octet-stream")) {
-      throw ClusterConnection.notFromNode(page);
+      throw NodeReplies.notFromNode(page);
     }
     return page.body();
   }

@@ -176,7 +176,7 @@ public final class PartitionClient {
     if (version < 1
         || wholeNumber(saved, "partition") != partition
         || wholeNumber(saved, "drops") != drops.size()) {
-      throw ClusterConnection.notFromNode(reply);
+      throw NodeReplies.notFromNode(reply);
     }
     reply
         .headers()

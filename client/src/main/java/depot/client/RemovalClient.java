@@ -76,7 +76,7 @@ public record RemovalClient(ClusterConnection connection, boolean dryRun) {
     long version = PartitionClient.wholeNumber(json, "version");
     long removed = PartitionClient.wholeNumber(json, "removed");
     if (version < 0 || removed < 0 || PartitionClient.wholeNumber(json, "partition") != partition) {
-      throw ClusterConnection.notFromNode(reply);
+      throw NodeReplies.notFromNode(reply);
     }
     return new RemovalAcknowledgment(partition, version, removed);
   }

@@ -4,8 +4,6 @@ import static depot.formats.BadInputException.quote;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.geometry.Weights;
-import depot.plan.Capacity;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Demand;
@@ -17,7 +15,6 @@ import depot.plan.Question;
 import depot.plan.Scope;
 import depot.plan.SiteLabel;
 import depot.plan.SuspectSite;
-import depot.verify.Verifier;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -41,9 +38,6 @@ import tools.jackson.databind.node.ObjectNode;
 /// The fields of `plan.json`, in the order in which they are written. The long arrays come last.
 /// The names of these components, and those of [OpenLoad], [Distances], [Plan.Movement] and
 /// [Plan.Step], are the format.
-///
-/// A [Plan] derives some of the fields from others, so [#toPlan] compares those: otherwise a false
-/// one would be lost before any verifier saw it.
 record PlanDocument(
     long id,
     Instant issuedAt,
@@ -78,11 +72,6 @@ record PlanDocument(
     List<PartitionEntry> partitions,
     List<SiteEntry> sites,
     Optional<List<JsonNode>> smallerPlans) {
-  /// The factor may be rounded up, to as few as four decimals.
-  private static final double FACTOR_ROUNDING = 1e-4;
-
-  private static final int MAX_FALSE_FIELDS_LISTED = 3;
-
   /// Smaller plans have these from the plan that holds them, which gets them when it is published.
   private static final List<String> SHARED_FIELDS = List.of("id", "publishedAt");
 
@@ -287,8 +276,9 @@ record PlanDocument(
             .smallerPlans(smaller)
             .nextSiteId(nextSiteId.orElse(0L))
             .build();
-    compareDerivedFields(plan);
-    compareFieldsOfTheQuestion(plan);
+    var check = new PlanFieldCheck(this);
+    check.compareDerivedFields(plan);
+    check.compareFieldsOfTheQuestion(plan);
     return plan;
   }
 
@@ -298,64 +288,7 @@ record PlanDocument(
         all -> IntStream.range(0, all.size()).mapToObj(i -> toSuspect(i, all.get(i))).toList());
   }
 
-  /// What is false among the fields that a [Plan] does not hold, and so no [Verifier] sees.
-  ///
-  /// @param plan what [#toPlan] made of this document
-  List<String> falseStatements(Plan plan) {
-    var faults = new ArrayList<String>();
-    PlanDocument actual = of(plan.forEachK().getLast());
-    if (question.isPresent()) {
-      compare("name", name, actual.name, faults);
-      compare("exact", exact, Optional.of(!plan.question().oneRound()), faults);
-      compare(
-          "question.space",
-          question.map(json -> json.get("space")).map(json -> json.asString("")),
-          Optional.of(space),
-          faults);
-    }
-    compare(
-        "certificate.kernels",
-        certificate.flatMap(CertificateEntry::kernels),
-        Optional.of(plan.certificate().discs().kernelTables() != null),
-        faults);
-    compare("nextSiteId", nextSiteId, Optional.of(plan.nextSiteId()), faults);
-    compare("misplaced", misplaced, actual.misplaced, faults);
-    compare("leastSites", leastSites, actual.leastSites, faults);
-    for (int site = 0; site < sites.size() && faults.size() < MAX_FALSE_FIELDS_LISTED; site++) {
-      SiteEntry stated = sites.get(site);
-      SiteEntry own = actual.sites.get(site);
-      String path = "sites[%s].".formatted(site);
-      compare(path + "name", stated.name, own.name, faults);
-      compare(path + "nearestDrop", stated.nearestDrop, own.nearestDrop, faults);
-      compare(path + "town", stated.town, own.town, faults);
-      compare(path + "townDistance", stated.townDistance, own.townDistance, faults);
-    }
-    toSuspects().ifPresent(stated -> faults.addAll(Verifier.checkSuspects(plan, stated)));
-    for (int i = 0; i < plan.smallerPlans().size(); i++) {
-      Plan smaller = plan.smallerPlans().get(i);
-      JsonNode tree = smallerPlans.orElseThrow().get(i);
-      var own = new ArrayList<>(smallerDocument((ObjectNode) tree).falseStatements(smaller));
-      String published = publishedAt.map(Instant::toString).orElse("");
-      if (tree.has("smallerPlans")
-          || (tree.has("id") && !tree.get("id").toString().equals(Long.toString(id)))
-          || (tree.has("publishedAt") && !tree.get("publishedAt").asString("").equals(published))) {
-        own.add("the plan has an id, a time of publication or smaller plans of its own");
-      }
-      own.forEach(fault -> faults.add("for k = %s, %s".formatted(smaller.k(), fault)));
-    }
-    return faults;
-  }
-
-  /// A field that is left out states nothing.
-  private static <T> void compare(
-      String path, Optional<T> stated, Optional<T> actual, List<String> faults) {
-    if (stated.isPresent() && !stated.equals(actual)) {
-      String expected = actual.map(Object::toString).orElse("absent");
-      faults.add(String.valueOf(mustBe(path, expected, stated.get()).getMessage()));
-    }
-  }
-
-  private PlanDocument smallerDocument(ObjectNode fields) {
+  PlanDocument smallerDocument(ObjectNode fields) {
     ObjectNode whole = fields.deepCopy().put("id", id);
     publishedAt.ifPresent(at -> whole.put("publishedAt", at.toString()));
     return JsonValue.field("smallerPlans", whole).bind(PlanDocument.class);
@@ -430,78 +363,7 @@ record PlanDocument(
     }
   }
 
-  void compareWeight(Plan plan) {
-    Plan.SiteStatistics served = plan.statistics();
-    if (weight.isPresent() || plan.weight().isPresent()) {
-      long total = served == null ? 0 : Arrays.stream(served.weightsInThousandths()).sum();
-      requireEqual(
-          "weight",
-          Weights.decimal(thousandths("weight", weight)),
-          plan.weight().orElse(Weights.decimal(total)),
-          "the sites' total of ");
-    }
-  }
-
-  private void compareDerivedFields(Plan plan) {
-    requireEqual("k", k, plan.k(), "the question's ");
-    requireEqual("drops", drops, plan.coverage().drops(), "the partitions' total of ");
-    // Under a capacity, it depends on details that are read later.
-    if (plan.question().rules().find(Capacity.class).isEmpty()) {
-      compareWeight(plan);
-    }
-    if (complete != plan.complete()) {
-      String expected = "%s when %s partitions are missing".formatted(!complete, missing.size());
-      throw mustBe("complete", expected, complete);
-    }
-    if (plan.statistics() == null && farthestDrop.isPresent()) {
-      throw new IllegalArgumentException("farthestDrop is given, but exact is false");
-    }
-    if (plan.statistics() == null
-        && (distances.isPresent() || sites.stream().anyMatch(SiteEntry::hasStatistics))) {
-      throw new IllegalArgumentException(
-          "distances or the figures of a site are given, but exact is false");
-    }
-    Optional<Demand> actual = Optional.ofNullable(plan.statistics()).flatMap(Demand::of);
-    if (demand.isPresent() && !demand.equals(actual)) {
-      throw new IllegalArgumentException("demand does not agree with the sites' drops");
-    }
-    if (plan.question().kind() == Question.Kind.PLAN) {
-      double ratio = radius == 0 ? 1 : radius / plan.lowerBound();
-      double stated = required("factor", factor);
-      if (!(stated - ratio >= 0 && stated - ratio <= FACTOR_ROUNDING)) {
-        throw mustBe("factor", "radius / lowerBound = %s, rounded up".formatted(ratio), stated);
-      }
-    } else if (lowerBound.isPresent() || factor.isPresent()) {
-      throw new IllegalArgumentException(
-          "lowerBound or factor is given, but the question has no k");
-    }
-  }
-
-  /// What narrows a plan must show at its top, or it could pass for a plan of all the drops.
-  private void compareFieldsOfTheQuestion(Plan plan) {
-    Question asked = plan.question();
-    if (kind.isPresent() || asked.kind() != Question.Kind.PLAN) {
-      requireEqual("kind", required("kind", kind), asked.kind().toString(), "the question's ");
-    }
-    if (only.isPresent() && asked.scope().hasAllPartitions()) {
-      throw new IllegalArgumentException("only is given, but the question is about all partitions");
-    }
-    if (!asked.scope().hasAllPartitions()) {
-      requireEqual("only", required("only", only), asked.scope().only(), "the question's ");
-    }
-    if (leftOut.isPresent() || leavesDropsOut(asked)) {
-      long stated = required("leftOut", leftOut);
-      requireEqual("leftOut", stated, plan.dropsLeftOut(), "the partitions' total of ");
-    }
-    for (int site = 0; site < sites.size(); site++) {
-      if (sites.get(site).fixed().orElse(false) != site < plan.fixedSites()) {
-        throw new IllegalArgumentException(
-            "sites[%s].fixed does not agree with the question".formatted(site));
-      }
-    }
-  }
-
-  private static boolean leavesDropsOut(Question asked) {
+  static boolean leavesDropsOut(Question asked) {
     return asked.scope().filters() || asked.rules().mayLeaveDropsOut();
   }
 
@@ -520,17 +382,11 @@ record PlanDocument(
     return present ? Optional.of(value) : Optional.empty();
   }
 
-  private static <T> T required(String path, Optional<T> value) {
+  static <T> T required(String path, Optional<T> value) {
     return value.orElseThrow(() -> new IllegalArgumentException(path + " is missing"));
   }
 
-  private static <T> void requireEqual(String path, T stated, T actual, String source) {
-    if (!stated.equals(actual)) {
-      throw mustBe(path, source + actual, stated);
-    }
-  }
-
-  private static IllegalArgumentException mustBe(String path, String expected, Object stated) {
+  static IllegalArgumentException mustBe(String path, String expected, Object stated) {
     return new IllegalArgumentException(
         "%s must be %s, not %s".formatted(path, expected, quote(stated.toString())));
   }

@@ -97,7 +97,7 @@ public final class PlanJson {
       JsonValue document = treeOf(planJson);
       PlanDocument fields = document.bind(PlanDocument.class);
       Plan plan = RuleJson.withDetails(fields.toPlan(certificate, candidates), document);
-      fields.compareWeight(plan);
+      new PlanFieldCheck(fields).compareWeight(plan);
       return plan;
     } catch (BadInputException e) {
       throw e;
@@ -131,7 +131,7 @@ public final class PlanJson {
   /// @throws BadInputException as for [#suspects]
   public static List<String> falseStatements(byte[] planJson, Plan plan) {
     try {
-      return parse(planJson).falseStatements(plan);
+      return new PlanFieldCheck(parse(planJson)).falseStatements(plan);
     } catch (IllegalArgumentException e) {
       throw new BadInputException(PlanFiles.PLAN, String.valueOf(e.getMessage()));
     }

@@ -40,6 +40,10 @@ public record AuditResult(List<Finding> findings, double[] sample) {
       this(site, sector, distance, drop, partition, 0, 0, 0);
     }
 
+    Finding withSite(int other) {
+      return new Finding(other, sector, distance, drop, partition, drops, weight, nearest);
+    }
+
     /// Orders findings; there are at most 256 sectors.
     public long slot() {
       return (long) site << 8 | sector;

@@ -30,6 +30,17 @@ public final class TripAudit {
   public record Result(int[] boxes, long[] drops, AuditResult trips) {
     public static final Result NONE = new Result(new int[0], new long[0], AuditResult.NONE);
 
+    /// The same result, for an audit that has more boxes and sites.
+    ///
+    /// @param boxIndexes the index there of each box, ascending like those of the sites
+    public Result renumbered(int[] boxIndexes, int[] siteIndexes) {
+      return new Result(
+          Arrays.stream(boxes).map(box -> boxIndexes[box]).toArray(),
+          drops,
+          new AuditResult(
+              trips.findings().stream().map(it -> it.withSite(siteIndexes[it.site()])).toList()));
+    }
+
     public Result merge(Result other) {
       var both = new int[boxes.length + other.boxes.length];
       var counts = new long[both.length];

@@ -68,6 +68,10 @@ public final class BoundSearch {
 
   private static final double DISC_GAIN_OVER_WEIGHTS = 1.04;
 
+  /// Discs that leave a greater factor are probably those of a safeguard, as a lost planner leaves
+  /// them. Even a short stage beats those.
+  private static final double MAX_FACTOR_OF_FULL_STAGE = 1.085;
+
   /// The range in which [#reprove] looks, as multiples of the old bound.
   private static final double MIN_REPROVED_RATIO = 0.6;
 
@@ -110,7 +114,7 @@ public final class BoundSearch {
     boolean onRaster = false;
     if (start.lowerBound() > 0
         && !best.isGapClosed()
-        && (start.discs().isEmpty() || schedule.hasTimeForFullStage())
+        && (start.discs().isEmpty() || mayBeatDiscs(best, schedule))
         && BoundMethod.mayUseDiscs(problem, workingSet.holes(), schedule)) {
       onRaster = searchWithDiscs(problem, workingSet, best, weighDrops, schedule);
     }
@@ -124,6 +128,12 @@ public final class BoundSearch {
     return onRaster && best.minRadius() == bound
         ? BoundMethod.RASTER
         : BoundMethod.forDrops(problem);
+  }
+
+  private static boolean mayBeatDiscs(BestCertificate best, RasterLpSchedule schedule) {
+    return best.maxRadius() > MAX_FACTOR_OF_FULL_STAGE * best.minRadius()
+        ? schedule.hasTimeForStageAfter(0)
+        : schedule.hasTimeForFullStage();
   }
 
   /// Starts on a raster at once if a map of holes is remembered, or would come too late. Otherwise

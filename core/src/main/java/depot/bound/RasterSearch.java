@@ -101,6 +101,12 @@ final class RasterSearch {
       work = schedule.beginStage(work, !best.best().discs().isEmpty(), best.isWeighted());
       var effort = Effort.of(work);
       generate(lp, effort);
+      if (schedule.isSafeguardOverdue()) {
+        // So few rounds would prove little, and the proof would take the next stage's time.
+        work = schedule.beginStage(work, false, best.isWeighted());
+        effort = Effort.of(RasterLpSchedule.workWhenSlow(work));
+        generate(lp, effort);
+      }
       if (lp.isAtLimit()) {
         return;
       }

@@ -7,12 +7,11 @@ import depot.index.SegmentNode;
 import depot.index.SegmentReader;
 import depot.spatial.CellBoxes;
 import depot.spatial.NestedGrid;
+import java.util.BitSet;
 
 /// Gathers drops into the largest cells of the [NestedGrid] that hold at most one of some pivots,
 /// which are in Z-order. Weights add and boxes unite, so merging loses nothing.
 public final class PivotCells {
-  /// Its cells do not span the equator or the prime meridian.
-  private static final int COARSEST_LEVEL = 2;
 
   private final Points pivots;
   private final CellBoxes.Builder cells;
@@ -34,6 +33,27 @@ public final class PivotCells {
 
   public static CellBoxes merge(Points pivots, CellBoxes left, CellBoxes right) {
     return BoxSplitter.merge(left, right, new PivotCells(pivots)::levelOfCell);
+  }
+
+  /// The pivots on which the cells of the points in some boxes depend.
+  public static Points pivotsFor(Points pivots, CellBoxes boxes) {
+    var cursor = new PivotCells(pivots);
+    var needed = new BitSet();
+    for (int at = 0; at < boxes.corners().length; at += CellBoxes.STRIDE) {
+      cursor.seek(boxes.corners(), at);
+      int from = cursor.firstNeighbour();
+      cursor.seek(boxes.corners(), at + CellBoxes.HIGH);
+      needed.set(from, cursor.endOfNeighbours());
+    }
+    return pivots.select(needed.stream().toArray());
+  }
+
+  private int firstNeighbour() {
+    return Math.max(0, next - 2);
+  }
+
+  private int endOfNeighbours() {
+    return Math.min(pivots.size(), next + 2);
   }
 
   private int levelOfCell(CellBoxes from, int cell) {
@@ -70,9 +90,9 @@ public final class PivotCells {
   /// longest are next to it in Z-order.
   private int levelAt(double[] point, int offset) {
     seek(point, offset);
-    int finest = COARSEST_LEVEL;
-    int second = COARSEST_LEVEL;
-    for (int pivot = Math.max(0, next - 2); pivot < Math.min(pivots.size(), next + 2); pivot++) {
+    int finest = CellBoxes.QUADRANT_LEVEL;
+    int second = CellBoxes.QUADRANT_LEVEL;
+    for (int pivot = firstNeighbour(); pivot < endOfNeighbours(); pivot++) {
       int level = NestedGrid.splitLevel(pivots.coordinates(), 2 * pivot, point, offset, 2);
       second = Math.max(second, Math.min(finest, level));
       finest = Math.max(finest, level);

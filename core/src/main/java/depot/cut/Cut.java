@@ -16,6 +16,7 @@ import depot.query.DropSource;
 import depot.query.NearestDropsQuery;
 import depot.query.NetQuery;
 import depot.query.PartitionQuery;
+import depot.query.RoutableQuery;
 import depot.query.UncoveredArrivalsQuery;
 import depot.search.Auditor;
 import depot.search.Auditor.AuditFindings;
@@ -96,7 +97,11 @@ public record Cut(
   public <R> R ask(PartitionQuery<R> query) {
     var limit = new RefusalDeadline(clock);
     Deadline allowed = limit.allowAll();
-    CoveredResult<R> covered = drops.ask(coverage, query, limit.allow(timeoutSeconds), allowed);
+    Deadline retryUntil = limit.allow(timeoutSeconds);
+    CoveredResult<R> covered =
+        query instanceof RoutableQuery<R> routable
+            ? new BoxRouter<>(drops, routable, retryUntil, allowed).ask(coverage)
+            : drops.ask(coverage, query, retryUntil, allowed);
     covered
         .coverage()
         .firstNotIn(coverage)

@@ -114,6 +114,11 @@ public record ScopedDrops(DropSource all, SortedSet<Integer> only, List<DropFilt
   }
 
   @Override
+  public List<Coverage> byNode(Coverage cut) {
+    return all.byNode(cut);
+  }
+
+  @Override
   public Set<Integer> absentFor(double seconds) {
     return all.absentFor(seconds);
   }

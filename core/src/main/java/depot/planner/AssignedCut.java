@@ -2,6 +2,7 @@ package depot.planner;
 
 import depot.cut.Cut;
 import depot.geometry.Points;
+import depot.plan.Coverage;
 import depot.solver.capacity.BottleneckAssignment;
 import depot.solver.capacity.CellAssignment;
 import java.util.Optional;
@@ -9,8 +10,19 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /// An assignment of all that must be served of one cut.
-record AssignedCut(CapacityCells on, CellAssignment assigned) {
-  Points newSites() {
+record AssignedCut(CapacityCells on, CellAssignment assigned) implements SitesOnCut {
+  @Override
+  public Coverage coverage() {
+    return on.cut().coverage();
+  }
+
+  @Override
+  public double radius() {
+    return on.context().space().toDistance(assigned.chord());
+  }
+
+  @Override
+  public Points newSites() {
     return assigned
         .sites()
         .select(IntStream.range(on.context().fixed().size(), assigned.sites().size()).toArray());
@@ -21,18 +33,13 @@ record AssignedCut(CapacityCells on, CellAssignment assigned) {
   /// @param completion assigns the rest, or is empty if it cannot
   Optional<AssignedCut> movedTo(
       Cut later, Function<BottleneckAssignment, Optional<CellAssignment>> completion) {
-    if (on.cut().coverage().entries().equals(later.coverage().entries())) {
+    if (coverage().entries().equals(later.coverage().entries())) {
       return Optional.of(new AssignedCut(on.withCut(later), assigned));
     }
     CapacityCells next = on.following(assigned, later);
     return on.context()
         .untimedScheduler()
-        .compute(loop -> {
-          BottleneckAssignment flow =
-              next.assignment(next.cells(), newSites(), assigned.chord(), loop);
-          flow.inherit(assigned);
-          return completion.apply(flow);
-        })
+        .compute(loop -> completion.apply(next.assignmentAfter(this, loop)))
         .map(found -> new AssignedCut(next, found));
   }
 }

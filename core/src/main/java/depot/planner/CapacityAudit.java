@@ -40,7 +40,7 @@ record CapacityAudit(CapacityCells on, CellAssignment assigned) {
     var moved =
         new CellAssignment(
             assigned.cells(), new Points(sites.space(), exact), assigned.chord(), assigned.rows());
-    return new CapacityAudit(on, moved).evaluation(under.keySet());
+    return new CapacityAudit(on, moved.coarsened()).evaluation(under.keySet());
   }
 
   /// The drop on which the search has put a site, give or take rounding. Another depot may serve

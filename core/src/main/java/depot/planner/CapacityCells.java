@@ -16,6 +16,7 @@ import depot.search.cells.AllowedPlaces;
 import depot.search.cells.CellBalls;
 import depot.search.cells.CellRefiner;
 import depot.search.cells.SiteCapacities;
+import depot.search.schedule.AssignmentSchedule;
 import depot.search.schedule.ParallelLoop;
 import depot.solver.capacity.BottleneckAssignment;
 import depot.solver.capacity.CapacityProblem;
@@ -46,6 +47,12 @@ record CapacityCells(
   /// An assignment of so many cells, and a certificate of as many rows and a quarter as many
   /// prices, fit in one message beside the most candidates.
   private static final int MAX_CELLS = 400_000;
+
+  /// Each later cut may add so many cells. A new place shares a cell with old drops until that is
+  /// split, so with no room the radius would have to span both.
+  private static final int CELLS_PER_LATER_CUT = MAX_CELLS / 16;
+
+  private static final int MAX_FIRST_CELLS = MAX_CELLS - 4 * CELLS_PER_LATER_CUT;
 
   /// A priced cell with over this share of a capacity is split no more finely for it.
   private static final double MAX_PRICED_SHARE = 0.01;
@@ -149,7 +156,22 @@ record CapacityCells(
 
   BottleneckAssignment assignment(
       CellBalls finer, Points newSites, double chord, ParallelLoop loop) {
-    return new BottleneckAssignment(problem(), finer, newSites, chord, loop);
+    return new BottleneckAssignment(problem(), finer, newSites, chord, loop)
+        .within(
+            MAX_FIRST_CELLS,
+            PlanExecution.searches(context.question())
+                ? AssignmentSchedule.inSearch(context.deadline())
+                : AssignmentSchedule.UNTIMED);
+  }
+
+  /// Goes on from an assignment of an earlier cut.
+  BottleneckAssignment assignmentAfter(AssignedCut earlier, ParallelLoop loop) {
+    var flow =
+        new BottleneckAssignment(
+            problem(), cells, earlier.newSites(), earlier.assigned().chord(), loop);
+    flow.inherit(earlier.assigned());
+    return flow.within(
+        cells.size() + CELLS_PER_LATER_CUT, AssignmentSchedule.onLaterCut(context.deadline()));
   }
 
   /// What a later cut is unlikely to leave out more than.

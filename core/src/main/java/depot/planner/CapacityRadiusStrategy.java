@@ -6,11 +6,8 @@ import depot.bound.boxes.BoxWeights;
 import depot.bound.boxes.TownPacking;
 import depot.cut.Cut;
 import depot.geometry.Points;
-import depot.geometry.Space;
-import depot.plan.Certificate;
 import depot.plan.Plan;
-import depot.plan.PlanProgress;
-import depot.plan.Question;
+import depot.search.Deadline;
 import depot.search.Solution;
 import depot.search.cells.CellBalls;
 import depot.search.schedule.GrowingRuns;
@@ -19,9 +16,6 @@ import depot.search.schedule.Scheduler;
 import depot.solver.capacity.CapacitySearch;
 import depot.solver.capacity.CellAssignment;
 import depot.solver.capacity.SwapSearch;
-import depot.spatial.Rounding;
-import depot.spatial.Slack;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -30,13 +24,10 @@ import org.jspecify.annotations.Nullable;
 /// Finds the smallest radius at which k sites serve enough within their capacities.
 final class CapacityRadiusStrategy implements PlanStrategy {
   private static final int FIRST_SITE_ROUNDS = CapacitySearch.MIN_ROUNDS;
-  private static final int FIRST_BOUND_ROUNDS = 60;
+
   private static final int QUICK_BOUND_ROUNDS = 8;
   private static final int LAST_RESORT_BOUND_ROUNDS = 200;
   private static final double BOUND_THREAD_SHARE = 0.5;
-
-  /// With more sites, each search has time for one run only.
-  private static final int MAX_SITES_FOR_SEVERAL_RUNS = 100;
 
   /// With few sites, the best of several runs beats a longer one.
   private static final int MAX_ROUNDS_FOR_FEW_SITES = 1_500;
@@ -50,33 +41,28 @@ final class CapacityRadiusStrategy implements PlanStrategy {
   /// Annealing leaves the rest of its time to the exact assignment.
   private static final double ANNEALING_SHARE = 0.8;
 
+  /// With many sites, the exact radius is at least about this multiple of the annealer's estimate.
+  /// To rule out less would take more splits than all the rest.
+  private static final double MIN_EXACT_RATIO = 1.005;
+
   /// A first guess at the radius, as a share of that of a greedy cover.
   private static final double GREEDY_SHARE = 0.8;
 
   /// That cover has all the sites, less this share of those that the weight would fill.
   private static final double STACKED_SHARE = 0.6;
 
-  /// Neither search is more exact than this.
-  private static final double OPTIMAL_FACTOR = 1.002;
-
-  /// Sites that users have seen stay unless the radius falls to this share.
-  private static final double WARM_GAIN = 0.99;
-
   /// Late drops that raise the radius by this factor are worth a short search on the final cut.
   private static final double GROWTH_TO_REPAIR = 1.05;
 
-  private static final double REPAIR_SECONDS = 0.7;
-  private static final int MAX_REPAIRS = 2;
+  /// The work on the final cut takes about this many times as long as fetching the first cells.
+  private static final double FINAL_STEP_PER_SUMMARY = 2;
 
-  /// The final cut's queries take about this share of the time of the first cells.
-  private static final double FINAL_SHARE_OF_SUMMARY = 0.7;
-
-  private static final double PUBLISHING_SHARE = 0.03;
+  /// A slower fetch met cold code, or a failure.
+  private static final double MAX_FINAL_STEP_SHARE = 0.2;
 
   private final StrategyContext context;
   private final int k;
-  private volatile @Nullable AssignedCut best;
-  private volatile BoxBound bound;
+  private final RadiusDraft<AssignedCut, BoxBound> draft;
 
   /// The cells that the bound is about.
   private @Nullable CapacityCells provedOn;
@@ -84,25 +70,24 @@ final class CapacityRadiusStrategy implements PlanStrategy {
   /// About the radius that a search will reach, as a chord.
   private double guess;
 
-  /// The sites that users have seen, while those are the best.
-  private boolean unchanged;
+  private double summarySeconds;
 
-  private boolean warm;
-  private int repairs;
+  /// About how long a run of the fewest rounds takes, with its assignment.
+  private volatile double shortestRunSeconds;
 
   CapacityRadiusStrategy(StrategyContext context) {
     this.context = context;
     this.k = context.question().k();
-    this.bound = BoxWeights.none(context.space());
+    this.draft = new RadiusDraft<>(context, BoxWeights.none(context.space()));
   }
 
   @Override
   public void search(Cut cut, double pinSeconds) {
     CapacityCells on = cellsOf(cut);
+    summarySeconds = context.timer().charge("summarise");
     double reserve =
-        FINAL_SHARE_OF_SUMMARY * context.timer().charge("summarise")
-            + Math.min(pinSeconds, 0.1)
-            + PUBLISHING_SHARE * Math.min(context.question().seconds(), Question.DEFAULT_SECONDS);
+        Math.min(finalStepSeconds(), MAX_FINAL_STEP_SHARE * context.question().seconds())
+            + context.secondsToPublishBoxes(pinSeconds);
     try {
       Points start = startOn(on);
       context.timer().charge("solve");
@@ -114,39 +99,41 @@ final class CapacityRadiusStrategy implements PlanStrategy {
 
   @Override
   public SiteEvaluation evaluate(Cut cut) {
-    AssignedCut searched = best;
-    if (searched == null
-        || !cut.descendsFrom(searched.on().cut().coverage())
-        || !carryOver(searched, cut)) {
+    if (!draft.holdsOn(cut) || !carryOver(cut)) {
       CapacityCells on = cellsOf(cut);
-      boolean hasTime = context.question().seconds() > 0 && repairs++ < MAX_REPAIRS;
-      improve(on, startOn(on), hasTime ? REPAIR_SECONDS : 0);
+      double seconds =
+          context.question().seconds() > 0 && draft.mayRepair() ? draft.beginRepair() : 0;
+      improve(on, startOn(on), seconds);
     }
-    AssignedCut found = Objects.requireNonNull(best);
+    AssignedCut found = draft.best().orElseThrow();
     SiteEvaluation evaluation = new CapacityAudit(found.on(), found.assigned()).run();
-    if (evaluation.radius() == 0) {
-      return evaluation;
+    if (evaluation.radius() > 0) {
+      requireBound(found.on());
     }
-    requireBound(found.on());
-    return evaluation.withCertificate(bound.certificate());
+    return draft.withBound(evaluation);
   }
 
   @Override
   public boolean meetsGuarantees(Plan plan) {
-    return plan.newSites().size() <= k
-        && plan.lowerBound() <= plan.radius()
-        && Double.isFinite(plan.factor());
+    return draft.meetsGuarantees(plan);
   }
 
   /// Fits the best assignment to a cut that has all of its drops. Says whether that will do.
-  private boolean carryOver(AssignedCut searched, Cut cut) {
+  private boolean carryOver(Cut cut) {
+    AssignedCut searched = draft.best().orElseThrow();
     AssignedCut moved = searched.movedTo(cut, flow -> flow.byLengthening(k)).orElse(null);
     if (moved == null || !moved.on().limits().equals(searched.on().limits())) {
       return false;
     }
-    best = moved;
-    return repairs >= MAX_REPAIRS
+    draft.replace(moved);
+    // A search that ended after the question's refusal would turn a true plan into none.
+    return !draft.mayRepair()
+        || summarySeconds + shortestRunSeconds + finalStepSeconds() > cut.clock().secondsLeft()
         || moved.assigned().chord() <= GROWTH_TO_REPAIR * searched.assigned().chord();
+  }
+
+  private double finalStepSeconds() {
+    return Math.min(FINAL_STEP_PER_SUMMARY * summarySeconds, PlanExecution.MAX_CUT_AGE_SECONDS);
   }
 
   private CapacityCells cellsOf(Cut cut) {
@@ -156,19 +143,18 @@ final class CapacityRadiusStrategy implements PlanStrategy {
 
   /// Keeps the bound only if it holds for a cut, and returns the sites from which to search there.
   private Points startOn(CapacityCells on) {
-    Points given = startingSites(on.cut());
+    Points given = draft.startingSitesOn(on.cut());
     if (provedOn != null
         && !(on.limits().equals(provedOn.limits())
             && on.cut().descendsFrom(provedOn.cut().coverage())
-            && beatsK(bound, on))) {
-      bound = BoxWeights.none(context.space());
+            && beatsK(draft.bound(), on))) {
+      draft.forgetBound();
     }
-    boolean first = provedOn == null;
     provedOn = on;
+    boolean warm = draft.isWarmStart(given);
     return context
         .untimedScheduler()
         .compute(loop -> {
-          warm = given.size() > 0.9 * k && given.size() < 1.1 * k;
           int covering =
               Math.clamp(
                   (long) (k - STACKED_SHARE * on.limits().sitesToHold(on.allowance().needed())),
@@ -180,12 +166,14 @@ final class CapacityRadiusStrategy implements PlanStrategy {
               on.siteSearch()
                   .filledUp(cover.sites(), k - k / CapacitySearch.SITES_PER_SPARE, loop.random());
           Optional<CellAssignment> assigned = withRadiusZero(on, loop);
-          if (assigned.isEmpty() && (warm || guess == 0 || k <= MAX_SITES_FOR_SEVERAL_RUNS)) {
+          if (assigned.isEmpty() && (warm || guess == 0 || !draft.hasManySites())) {
             assigned = Optional.of(assign(on, on.cells(), warm ? cover.sites() : start, 0, loop));
             guess = assigned.orElseThrow().chord() * (warm ? 1 : GREEDY_SHARE);
           }
-          best = assigned.map(it -> new AssignedCut(on, it)).orElse(null);
-          unchanged = first && warm && cover.sites().equals(given);
+          draft.restart(
+              given,
+              assigned.map(it -> new AssignedCut(on, it)),
+              warm && cover.sites().equals(given));
           return start;
         });
   }
@@ -202,18 +190,9 @@ final class CapacityRadiusStrategy implements PlanStrategy {
         : on.assignment(cells, Points.of(context.space()), 0, loop).byOpening(k);
   }
 
-  private Points startingSites(Cut cut) {
-    AssignedCut own = best;
-    return own == null
-        ? CoverCells.givenSites(context, cut)
-        : CoverCells.surviving(own.newSites(), own.on().cut().coverage(), cut);
-  }
-
   /// Ends with an assignment, however little time there is.
   private void improve(CapacityCells on, Points start, double seconds) {
-    double target = Math.max(OPTIMAL_FACTOR, context.question().factor() * (1 - Slack.CHECKABLE));
-    Scheduler scheduler =
-        context.scheduler(seconds).until(() -> radius() <= target * bound.radius());
+    Scheduler scheduler = draft.untilProved(seconds);
     boolean timed = !scheduler.isOver();
     if (timed) {
       scheduler.runSideBySide(
@@ -221,10 +200,10 @@ final class CapacityRadiusStrategy implements PlanStrategy {
           sites -> shrinkRadius(on, start, sites),
           proof -> raiseBound(on, proof));
     }
-    if (best == null || (!timed && !warm)) {
+    if (draft.best().isEmpty() || (!timed && !draft.isWarm())) {
       anneal(on, on.siteSearch(), start, FIRST_SITE_ROUNDS, context.untimedScheduler());
     }
-    if (radius() > 0) {
+    if (draft.radius() > 0) {
       requireBound(on);
     }
   }
@@ -233,17 +212,17 @@ final class CapacityRadiusStrategy implements PlanStrategy {
     CapacitySearch search = on.siteSearch();
     var random = new SplittableRandom(context.planner().seed());
     GrowingRuns.run(
-        k > MAX_SITES_FOR_SEVERAL_RUNS && context.question().factor() == 1
-            ? GrowingRuns.UNLIMITED
-            : FIRST_SITE_ROUNDS,
+        draft.firstSiteRounds(FIRST_SITE_ROUNDS),
         scheduler.share(ANNEALING_SHARE * ANNEALING_SHARE),
         rounds -> {
-          AssignedCut last = best;
+          AssignedCut last = draft.best().orElse(null);
           Points from =
               last == null
                   ? start
                   : search.filledUp(
-                      warm ? last.newSites() : CapacitySearch.withoutAFew(last.newSites(), random),
+                      draft.isWarm()
+                          ? last.newSites()
+                          : CapacitySearch.withoutAFew(last.newSites(), random),
                       start.size(),
                       random);
           swap(
@@ -252,7 +231,7 @@ final class CapacityRadiusStrategy implements PlanStrategy {
               on,
               search,
               from,
-              k > MAX_SITES_FOR_SEVERAL_RUNS ? rounds : Math.min(rounds, MAX_ROUNDS_FOR_FEW_SITES),
+              draft.hasManySites() ? rounds : Math.min(rounds, MAX_ROUNDS_FOR_FEW_SITES),
               scheduler.share(ANNEALING_SHARE));
         });
   }
@@ -265,33 +244,44 @@ final class CapacityRadiusStrategy implements PlanStrategy {
       Scheduler scheduler) {
     SwapSearch swaps = on.swapSearch(random);
     scheduler.runAbortably(loop -> {
-      for (double before = Double.POSITIVE_INFINITY; radius() > 0 && radius() < before; ) {
-        before = radius();
-        AssignedCut last = Objects.requireNonNull(best);
+      for (double before = Double.POSITIVE_INFINITY;
+          draft.radius() > 0 && draft.radius() < before; ) {
+        before = draft.radius();
+        AssignedCut last = draft.best().orElseThrow();
         swaps
             .within(
-                (unchanged ? WARM_GAIN : 1) * last.assigned().chord() / OPTIMAL_FACTOR,
+                draft.shareToBeat() * last.assigned().chord() / RadiusDraft.OPTIMAL_FACTOR,
                 search.filledUp(last.newSites(), k, random),
                 moves,
                 scheduler,
                 loop)
-            .ifPresent(sites -> offer(new AssignedCut(on, assign(on, on.cells(), sites, 0, loop))));
+            .ifPresent(
+                sites -> draft.offer(new AssignedCut(on, assign(on, on.cells(), sites, 0, loop))));
       }
     });
   }
 
   private void anneal(
       CapacityCells on, CapacitySearch search, Points start, int rounds, Scheduler scheduler) {
-    if (radius() == 0) {
+    if (draft.radius() == 0) {
       return;
     }
+    Deadline watch = context.deadline().fromNow(0);
     CapacitySearch.Result found =
         search.anneal(
-            start, Math.min(guess, context.space().toChord(radius())), warm, rounds, scheduler);
-    double least = k > MAX_SITES_FOR_SEVERAL_RUNS ? found.chord() : 0;
-    offer(
+            start,
+            Math.min(guess, context.space().toChord(draft.radius())),
+            draft.isWarm(),
+            rounds,
+            scheduler);
+    double optionalSeconds =
+        watch.secondsElapsed()
+            * Math.max(0, 1 - (double) CapacitySearch.MIN_ROUNDS / found.rounds());
+    double least = draft.hasManySites() ? MIN_EXACT_RATIO * found.chord() : 0;
+    draft.offer(
         new AssignedCut(
             on, scheduler.compute(loop -> assign(on, found.cells(), found.sites(), least, loop))));
+    shortestRunSeconds = watch.secondsElapsed() - optionalSeconds;
   }
 
   /// Where drops may yet arrive, it leaves them a quarter of the spare sites.
@@ -306,47 +296,43 @@ final class CapacityRadiusStrategy implements PlanStrategy {
 
   private void raiseBound(CapacityCells on, Scheduler scheduler) {
     scheduler.runAbortably(loop -> {
-      if (k <= MAX_SITES_FOR_SEVERAL_RUNS) {
+      if (!draft.hasManySites()) {
         packTowns(on);
       }
       BoxBoundSearch search =
           on.boundSearch(k, likelyRadius(), weights -> offer(weights, on), loop);
-      search.proveOutOfReach(loop);
-      GrowingRuns.run(
-          k > MAX_SITES_FOR_SEVERAL_RUNS ? GrowingRuns.UNLIMITED : FIRST_BOUND_ROUNDS,
+      draft.raiseBound(
+          search,
+          () -> Math.max(draft.bound().radius(), GREEDY_SHARE * likelyRadius()),
           scheduler,
-          rounds ->
-              search.raiseRadius(
-                  Math.max(bound.radius(), GREEDY_SHARE * likelyRadius()),
-                  this::radius,
-                  rounds,
-                  scheduler.share(1),
-                  loop));
+          loop);
     });
   }
 
   private void requireBound(CapacityCells on) {
-    if (beatsK(bound, on)) {
+    if (beatsK(draft.bound(), on)) {
       return;
     }
-    bound = BoxWeights.none(context.space());
+    draft.forgetBound();
     provedOn = on;
     Scheduler untimed = context.untimedScheduler();
     untimed.runAbortably(loop -> {
-      BoxBoundSearch search = on.boundSearch(k, radius(), weights -> offer(weights, on), loop);
+      BoxBoundSearch search =
+          on.boundSearch(k, draft.radius(), weights -> offer(weights, on), loop);
       search.proveOutOfReach(loop);
-      search.raiseRadius(GREEDY_SHARE * radius(), this::radius, QUICK_BOUND_ROUNDS, untimed, loop);
-      if (bound.radius() < radius() / 2) {
+      search.raiseRadius(
+          GREEDY_SHARE * draft.radius(), draft::radius, QUICK_BOUND_ROUNDS, untimed, loop);
+      if (draft.bound().radius() < draft.radius() / 2) {
         packTowns(on);
       }
       search.raiseRadius(
-          radius() / 2,
-          this::radius,
+          draft.radius() / 2,
+          draft::radius,
           LAST_RESORT_BOUND_ROUNDS,
-          untimed.until(() -> beatsK(bound, on) || on.cut().isCancelled()),
+          untimed.until(() -> beatsK(draft.bound(), on) || on.cut().isCancelled()),
           loop);
     });
-    if (!beatsK(bound, on)) {
+    if (!beatsK(draft.bound(), on)) {
       throw new UnanswerableException(
           "no lower bound could be proved, since %s depots at the drops' own places hold almost exactly their weight; change k or the capacity a little"
               .formatted(k));
@@ -360,7 +346,7 @@ final class CapacityRadiusStrategy implements PlanStrategy {
             on.limits().capacities(),
             on.allowance().uncovered(),
             k,
-            radius())
+            draft.radius())
         .ifPresent(packing -> offer(packing, on));
   }
 
@@ -368,53 +354,13 @@ final class CapacityRadiusStrategy implements PlanStrategy {
     return proof.sitesAllowing(on.allowance().uncovered()) > k;
   }
 
-  /// No less than that of the best assignment.
-  private double radius() {
-    AssignedCut found = best;
-    return found == null
-        ? Double.POSITIVE_INFINITY
-        : context.space().toDistance(found.assigned().chord());
-  }
-
   private double likelyRadius() {
-    return Math.min(radius(), context.space().toDistance(guess));
-  }
-
-  private synchronized void offer(AssignedCut found) {
-    Space space = context.space();
-    double radius = space.toDistance(found.assigned().chord());
-    if (radius < (unchanged ? WARM_GAIN : 1) * radius()) {
-      best = found;
-      unchanged = false;
-      context
-          .handover()
-          .offer(
-              new SearchDraft(
-                  found.on().cut().coverage(),
-                  found.newSites(),
-                  radius,
-                  Points.of(space),
-                  Certificate.none(space)));
-      report();
-    }
+    return Math.min(draft.radius(), context.space().toDistance(guess));
   }
 
   private void offer(BoxBound proof, CapacityCells on) {
-    if (proof.radius() > bound.radius() && beatsK(proof, on)) {
-      bound = proof;
-      report();
-    }
-  }
-
-  private synchronized void report() {
-    if (best != null) {
-      context
-          .progress()
-          .accept(
-              new PlanProgress(
-                  context.deadline().secondsElapsed(),
-                  Rounding.radiusUp(radius()),
-                  bound.radius()));
+    if (beatsK(proof, on)) {
+      draft.offerBound(proof);
     }
   }
 }

@@ -7,31 +7,25 @@ import depot.bound.boxes.TownPacking;
 import depot.cut.Cut;
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.search.schedule.GrowingRuns;
 import depot.search.schedule.Scheduler;
 import depot.solver.capacity.CapacitySearch;
 import depot.spatial.Slack;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /// Finds the fewest new sites that serve enough within a radius and their capacities, and proves a
 /// lower bound on their number.
 final class CapacitySitesStrategy implements PlanStrategy {
   private static final int FIRST_SITE_ROUNDS = CapacitySearch.MIN_ROUNDS;
-  private static final int FIRST_BOUND_ROUNDS = 60;
+
   private static final int QUICK_BOUND_ROUNDS = 8;
   private static final int MOVES_PER_ROUND = 5;
 
   /// With more sites, a run finds its own count.
   private static final int MAX_SITES_FOR_FIXED_COUNTS = 30;
-
-  /// With more greedy sites, each search has time for one run only.
-  private static final int MAX_SITES_FOR_SEVERAL_RUNS = 250;
 
   /// Good sites are about this share of greedy ones.
   private static final double GREEDY_SHARE = 0.6;
@@ -50,18 +44,15 @@ final class CapacitySitesStrategy implements PlanStrategy {
   private static final double FINAL_SHARE = 0.08;
 
   private final StrategyContext context;
-  private final double radius;
   private final double chord;
-  private volatile @Nullable AssignedCut best;
-  private volatile BoxBound bound;
-  private volatile int leastSites;
+  private final SiteCountDraft<AssignedCut, BoxBound> draft;
 
   CapacitySitesStrategy(StrategyContext context) {
     this.context = context;
     Space space = context.space();
-    radius = context.question().radius();
+    double radius = context.question().radius();
     chord = Math.max(0, space.toChord(radius * Slack.CHORD_SUM) - 4 * space.embeddingError());
-    bound = BoxWeights.none(space);
+    draft = new SiteCountDraft<>(context, BoxWeights.none(space));
   }
 
   @Override
@@ -72,10 +63,7 @@ final class CapacitySitesStrategy implements PlanStrategy {
         Math.min(pinSeconds, 0.1)
             + FINAL_SHARE * Math.min(context.question().seconds(), Question.DEFAULT_SECONDS);
     try {
-      context
-          .scheduler(context.deadline().secondsLeft() - reserve)
-          .until(() -> sites().size() <= leastSites)
-          .runSideBySide(0.5, sites -> reduceSites(on, sites), proof -> raiseBound(on, proof));
+      draft.improve(reserve, sites -> reduceSites(on, sites), proof -> raiseBound(on, proof));
       requireBound(on);
     } finally {
       context.timer().charge("search");
@@ -84,29 +72,22 @@ final class CapacitySitesStrategy implements PlanStrategy {
 
   @Override
   public SiteEvaluation evaluate(Cut cut) {
-    AssignedCut searched = best;
-    if (searched == null || !cut.descendsFrom(searched.on().cut().coverage())) {
+    if (!draft.holdsOn(cut)) {
       requireBound(startOn(cut));
     }
     AssignedCut found =
-        Objects.requireNonNull(best)
+        draft
+            .best()
             .movedTo(cut, flow -> flow.byOpening(Question.MAX_SITES))
             .orElseThrow(this::unreachable);
-    best = found;
-    SiteEvaluation evaluation = new CapacityAudit(found.on(), found.assigned()).run();
-    int least = sitesProved(bound, found.on());
-    return least == 0
-        ? evaluation
-        : evaluation.withCertificate(bound.certificate().withBound(0)).withLeastSites(least);
+    draft.replace(found);
+    return draft.withBound(
+        new CapacityAudit(found.on(), found.assigned()).run(), found.on().allowance());
   }
 
   /// Completes whatever sites there are on a cut, greedily, and returns cells for about that many.
   private CapacityCells startOn(Cut cut) {
-    AssignedCut earlier = best;
-    Points kept =
-        earlier == null
-            ? Points.of(context.space())
-            : CoverCells.surviving(earlier.newSites(), earlier.on().cut().coverage(), cut);
+    Points kept = draft.startingSitesOn(cut);
     CapacityCells coarse = CapacityCells.coarsest(context, cut, null).forChord(chord);
     var found =
         new AssignedCut(
@@ -118,11 +99,9 @@ final class CapacitySitesStrategy implements PlanStrategy {
                         .assignment(coarse.cells(), kept, chord, loop)
                         .byOpening(Question.MAX_SITES))
                 .orElseThrow(this::unreachable));
-    if (earlier == null || !cut.descendsFrom(earlier.on().cut().coverage())) {
-      bound = BoxWeights.none(context.space());
-    }
-    best = found;
-    leastSites = sitesProved(bound, coarse);
+    BoxBound bound = draft.holdsOn(cut) ? draft.bound() : BoxWeights.none(context.space());
+    draft.replace(found);
+    draft.replaceBound(bound, SiteCountDraft.sitesProved(bound, coarse.allowance()));
     return coarse.forSites(likelySites());
   }
 
@@ -141,22 +120,27 @@ final class CapacitySitesStrategy implements PlanStrategy {
         IntStream.range(0, on.cells().size()).filter(cell -> on.cells().reach(cell) == 0).count();
     double aim = 2 * places > on.cells().size() ? AIM_AMONG_PLACES : AIM;
     GrowingRuns.run(
-        sites().size() > MAX_SITES_FOR_SEVERAL_RUNS ? GrowingRuns.UNLIMITED : FIRST_SITE_ROUNDS,
-        scheduler.share(ANNEALING_SHARE * ANNEALING_SHARE).until(() -> sites().size() <= 1),
+        draft.hasManySites() ? GrowingRuns.UNLIMITED : FIRST_SITE_ROUNDS,
+        scheduler.share(ANNEALING_SHARE * ANNEALING_SHARE).until(() -> draft.sites().size() <= 1),
         rounds -> {
           Scheduler run = scheduler.share(ANNEALING_SHARE);
-          int fewer = sites().size() - 1;
+          int fewer = draft.sites().size() - 1;
           // Few sites are tried halfway to the greatest count that has failed.
-          int tried = Math.clamp((Math.max(failed.get(), leastSites) + fewer + 1) / 2, 1, fewer);
+          int tried =
+              Math.clamp((Math.max(failed.get(), draft.leastSites()) + fewer + 1) / 2, 1, fewer);
           CapacitySearch.Result found =
               fewer > MAX_SITES_FOR_FIXED_COUNTS
                   ? search.annealForRadius(
-                      CapacitySearch.someOf(sites(), Math.min(fewer, likely), random),
+                      CapacitySearch.someOf(draft.sites(), Math.min(fewer, likely), random),
                       aim * chord,
                       rounds,
                       run)
                   : search.anneal(
-                      CapacitySearch.someOf(sites(), tried, random), chord, false, rounds, run);
+                      CapacitySearch.someOf(draft.sites(), tried, random),
+                      chord,
+                      false,
+                      rounds,
+                      run);
           run.compute(loop ->
                   on.assignment(
                           found.cells(),
@@ -171,11 +155,8 @@ final class CapacitySitesStrategy implements PlanStrategy {
                           chord,
                           loop)
                       .byOpening(fewer))
-              .ifPresent(assigned -> {
-                best = new AssignedCut(on, assigned);
-                report();
-              });
-          if (sites().size() > tried) {
+              .ifPresent(assigned -> draft.offer(new AssignedCut(on, assigned)));
+          if (draft.sites().size() > tried) {
             failed.set(tried);
           }
         });
@@ -185,21 +166,20 @@ final class CapacitySitesStrategy implements PlanStrategy {
     scheduler.runAbortably(loop -> {
       packTowns(on);
       BoxBoundSearch search =
-          on.boundSearch(likelySites(), radius, weights -> offer(weights, on), loop);
-      GrowingRuns.run(
-          sites().size() > MAX_SITES_FOR_SEVERAL_RUNS ? GrowingRuns.UNLIMITED : FIRST_BOUND_ROUNDS,
-          scheduler,
-          rounds -> search.raiseSites(openRadius(), rounds, scheduler.share(1), loop));
+          on.boundSearch(
+              likelySites(), context.question().radius(), weights -> offer(weights, on), loop);
+      draft.raiseBound(() -> search, scheduler, loop);
     });
   }
 
   private void requireBound(CapacityCells on) {
-    if (2 * leastSites < sites().size()) {
+    if (2 * draft.leastSites() < draft.sites().size()) {
       packTowns(on);
       Scheduler untimed = context.untimedScheduler();
       untimed.runAbortably(loop ->
-          on.boundSearch(likelySites(), radius, weights -> offer(weights, on), loop)
-              .raiseSites(openRadius(), QUICK_BOUND_ROUNDS, untimed, loop));
+          on.boundSearch(
+                  likelySites(), context.question().radius(), weights -> offer(weights, on), loop)
+              .raiseSites(draft.openRadius(), QUICK_BOUND_ROUNDS, untimed, loop));
     }
   }
 
@@ -210,41 +190,15 @@ final class CapacitySitesStrategy implements PlanStrategy {
             context.fixed(),
             on.limits().capacities(),
             on.allowance().uncovered(),
-            openRadius()),
+            draft.openRadius()),
         on);
   }
 
-  /// An open ball of this radius holds the closed one that was asked for.
-  private double openRadius() {
-    return radius * (1 + Slack.CHECKABLE);
-  }
-
-  private Points sites() {
-    return Objects.requireNonNull(best).newSites();
-  }
-
   private int likelySites() {
-    return Math.max(1, (int) (GREEDY_SHARE * sites().size()));
-  }
-
-  private static int sitesProved(BoxBound proof, CapacityCells on) {
-    return (int) Math.ceil(proof.sitesAllowing(on.allowance().uncovered()));
+    return Math.max(1, (int) (GREEDY_SHARE * draft.sites().size()));
   }
 
   private void offer(BoxBound proof, CapacityCells on) {
-    int proved = sitesProved(proof, on);
-    if (proved > leastSites) {
-      bound = proof;
-      leastSites = proved;
-      report();
-    }
-  }
-
-  private synchronized void report() {
-    context
-        .progress()
-        .accept(
-            new PlanProgress(
-                context.deadline().secondsElapsed(), radius, 0, sites().size(), leastSites));
+    draft.offerBound(proof, SiteCountDraft.sitesProved(proof, on.allowance()));
   }
 }

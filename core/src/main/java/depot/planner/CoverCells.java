@@ -5,11 +5,9 @@ import depot.bound.boxes.BoxWeights;
 import depot.cut.BoxFetcher;
 import depot.cut.Cut;
 import depot.cut.DistanceQuantile;
-import depot.cut.VacatedSites;
 import depot.geometry.Points;
 import depot.plan.Coverage;
 import depot.plan.PartialCover;
-import depot.plan.Plan;
 import depot.search.Problem;
 import depot.search.Solution;
 import depot.search.cells.Allowance;
@@ -17,10 +15,7 @@ import depot.search.cells.CellBalls;
 import depot.search.cells.CellRefiner;
 import depot.search.schedule.ParallelLoop;
 import depot.solver.partial.PartialCoverSearch;
-import java.util.BitSet;
-import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /// The counted cells of one cut, and the searches that work on them.
 record CoverCells(StrategyContext context, Cut cut, CellBalls cells, Allowance allowance) {
@@ -31,6 +26,12 @@ record CoverCells(StrategyContext context, Cut cut, CellBalls cells, Allowance a
   /// Drops that arrive during the search raise what a share leaves out. The bound allows for this
   /// much more, at about a tenth of that in the bound.
   private static final double ARRIVALS_SHARE = 0.005;
+
+  record Sites(Points newSites, Coverage coverage, double radius) implements SitesOnCut {
+    Solution solution() {
+      return new Solution(newSites, radius);
+    }
+  }
 
   static CoverCells coarsest(StrategyContext context, CoverAudit audit, Cut cut) {
     CellBalls cells = new CellRefiner(new BoxFetcher(cut)).coarsest(context.space());
@@ -97,39 +98,11 @@ record CoverCells(StrategyContext context, Cut cut, CellBalls cells, Allowance a
   }
 
   /// Some new sites, with their exact radius on this cut.
-  Solution audited(Points sites, double guess) {
-    return new Solution(
+  Sites audited(Points sites, double guess) {
+    return new Sites(
         sites,
+        cut.coverage(),
         DistanceQuantile.of(cut, context.fixed().concat(sites), allowance.uncovered(), guess));
-  }
-
-  /// Those of some sites for an earlier cut that show no drop which has been removed since.
-  static Points surviving(Points sites, Coverage earlier, Cut cut) {
-    return sites.isEmpty() || cut.descendsFrom(earlier)
-        ? sites
-        : VacatedSites.since(earlier, sites, cut)
-            .map(vacated -> without(sites, vacated))
-            .orElse(Points.of(sites.space()));
-  }
-
-  /// The sites from which a question starts: those of a lost planner, an earlier plan or its own.
-  static Points givenSites(StrategyContext context, Cut cut) {
-    SearchDraft inherited = context.handover().inherited().orElse(null);
-    if (inherited != null) {
-      return surviving(inherited.sites(), inherited.cut(), cut);
-    }
-    Plan earlier = context.earlier();
-    if (earlier == null) {
-      return Objects.requireNonNullElse(context.question().from(), Points.of(context.space()));
-    }
-    BitSet gone =
-        cut.descendsFrom(earlier.coverage()) ? new BitSet() : VacatedSites.of(earlier, cut);
-    gone.set(0, earlier.fixedSites());
-    return without(earlier.sites(), gone);
-  }
-
-  private static Points without(Points sites, BitSet gone) {
-    return sites.select(IntStream.range(0, sites.size()).filter(site -> !gone.get(site)).toArray());
   }
 
   private Problem problem(int k) {

@@ -4,43 +4,29 @@ import depot.bound.boxes.BoxBoundSearch;
 import depot.bound.boxes.BoxWeights;
 import depot.cut.Cut;
 import depot.geometry.Points;
-import depot.geometry.Space;
-import depot.plan.Certificate;
 import depot.plan.Plan;
-import depot.plan.PlanProgress;
-import depot.plan.Question;
 import depot.plan.Siting;
 import depot.query.DropLookupQuery;
 import depot.search.Solution;
 import depot.search.schedule.GrowingRuns;
 import depot.search.schedule.Scheduler;
 import depot.solver.partial.PartialCoverSearch;
-import depot.spatial.Rounding;
-import depot.spatial.Slack;
 import java.util.ArrayList;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
-import org.jspecify.annotations.Nullable;
+import java.util.function.DoubleSupplier;
 
 /// Finds the smallest radius at which k sites cover enough, under [PartialCover].
 final class CoverRadiusStrategy implements PlanStrategy {
   private static final int FIRST_SITE_ROUNDS = 20;
-  private static final int FIRST_BOUND_ROUNDS = 60;
+
   private static final int QUICK_BOUND_ROUNDS = 4;
   private static final double BOUND_THREAD_SHARE = 0.67;
-
-  /// With more sites, each search has time for one run only.
-  private static final int MAX_SITES_FOR_SEVERAL_RUNS = 100;
 
   /// The bound starts at this share of the radius of greedy sites, or of good ones.
   private static final double GREEDY_BOUND_SHARE = 0.55;
 
   private static final double WARM_BOUND_SHARE = 0.8;
-
-  /// Neither search is more exact than this.
-  private static final double OPTIMAL_FACTOR = 1.002;
-
-  /// Sites that users have seen stay unless the radius falls to this share.
-  private static final double WARM_GAIN = 0.99;
 
   /// Late drops that raise the radius by this factor are worth a short search on the final cut.
   private static final double GROWTH_TO_REPAIR = 1.03;
@@ -48,34 +34,21 @@ final class CoverRadiusStrategy implements PlanStrategy {
   /// So is a removal that raises the factor by this much: the sites may suit drops that are gone.
   private static final double FACTOR_GROWTH_TO_REPAIR = 1.1;
 
-  private static final double REPAIR_SECONDS = 0.7;
-  private static final int MAX_REPAIRS = 2;
   private static final int MAX_FINENESS = 64;
 
   /// The search's last audit and the final one together take about this many audits of the radius.
   private static final int AUDITS_RESERVED = 3;
 
-  private static final double PUBLISHING_SHARE = 0.03;
-
   private final StrategyContext context;
   private final CoverAudit audit;
   private final int k;
-  private @Nullable CoverCells cells;
-  private volatile Solution best;
-  private volatile BoxWeights bound;
-
-  /// The sites that users have seen, while those are the best.
-  private boolean unchanged;
-
-  private boolean warm;
-  private int repairs;
+  private final RadiusDraft<CoverCells.Sites, BoxWeights> draft;
 
   CoverRadiusStrategy(StrategyContext context, CoverAudit audit) {
     this.context = context;
     this.audit = audit;
     this.k = context.question().k();
-    this.best = new Solution(Points.of(context.space()), Double.POSITIVE_INFINITY);
-    this.bound = BoxWeights.none(context.space());
+    this.draft = new RadiusDraft<>(context, BoxWeights.none(context.space()));
   }
 
   @Override
@@ -83,10 +56,9 @@ final class CoverRadiusStrategy implements PlanStrategy {
     CoverCells on = startOn(cut);
     double reserve =
         AUDITS_RESERVED * context.timer().charge("audit")
-            + Math.min(pinSeconds, 0.1)
-            + PUBLISHING_SHARE * Math.min(context.question().seconds(), Question.DEFAULT_SECONDS);
+            + context.secondsToPublishBoxes(pinSeconds);
     try {
-      improve(on, context.deadline().secondsLeft() - reserve);
+      improve(on, draft.isWarm(), context.deadline().secondsLeft() - reserve);
       requireBound(on);
     } finally {
       context.timer().charge("search");
@@ -95,7 +67,7 @@ final class CoverRadiusStrategy implements PlanStrategy {
 
   @Override
   public SiteEvaluation evaluate(Cut cut) {
-    return evaluate(cut, repairs < MAX_REPAIRS);
+    return evaluate(cut, draft.mayRepair());
   }
 
   @Override
@@ -105,48 +77,47 @@ final class CoverRadiusStrategy implements PlanStrategy {
 
   @Override
   public boolean meetsGuarantees(Plan plan) {
-    return plan.newSites().size() <= k
-        && plan.lowerBound() <= plan.radius()
-        && Double.isFinite(plan.factor());
+    return draft.meetsGuarantees(plan);
   }
 
   private SiteEvaluation evaluate(Cut cut, boolean mayRepair) {
-    if (cells == null || !cut.descendsFrom(cells.cut().coverage())) {
+    if (!draft.holdsOn(cut)) {
       double factorBefore = factor();
       CoverCells on = startOn(cut);
-      if (!warm) {
-        anneal(on, on.siteSearch(), FIRST_SITE_ROUNDS, context.untimedScheduler());
+      if (!draft.isWarm()) {
+        anneal(on, on.siteSearch(), false, FIRST_SITE_ROUNDS, context.untimedScheduler());
       }
       requireBound(on);
       if (mayRepair && factor() > FACTOR_GROWTH_TO_REPAIR * factorBefore) {
-        repairs++;
-        warm = false;
-        improve(on, REPAIR_SECONDS / context.valuesOfK());
+        improve(on, false, draft.beginRepair());
       }
     }
-    CoverAudit.Result found = audit.exact(cut, best.sites(), best.radius());
-    if (mayRepair && found.evaluation().radius() > GROWTH_TO_REPAIR * best.radius()) {
-      repairs++;
-      shrinkRadius(startOn(cut), context.scheduler(REPAIR_SECONDS / context.valuesOfK()));
-      found = audit.exact(cut, best.sites(), best.radius());
+    CoverAudit.Result found = audit.exact(cut, best().sites(), draft.radius());
+    if (mayRepair && found.evaluation().radius() > GROWTH_TO_REPAIR * draft.radius()) {
+      double seconds = draft.beginRepair();
+      CoverCells on = startOn(cut);
+      shrinkRadius(on, draft.isWarm(), context.scheduler(seconds));
+      found = audit.exact(cut, best().sites(), draft.radius());
     }
     if (found.evaluation().radius() > 0
-        && bound.sitesAllowing(found.allowance().uncovered()) <= k) {
-      Points audited = best.sites();
+        && draft.bound().sitesAllowing(found.allowance().uncovered()) <= k) {
+      Points audited = best().sites();
       requireBound(startOn(cut));
-      found = best.sites().equals(audited) ? found : audit.exact(cut, best.sites(), best.radius());
+      found =
+          best().sites().equals(audited) ? found : audit.exact(cut, best().sites(), draft.radius());
     }
-    SiteEvaluation evaluation = found.evaluation();
-    return evaluation.radius() == 0 ? evaluation : evaluation.withCertificate(bound.certificate());
+    return draft.withBound(found.evaluation());
   }
 
   /// Fetches a cut's cells, and carries over to it whatever sites and bound there are.
   private CoverCells startOn(Cut cut) {
     CoverCells on = CoverCells.coarsest(context, audit, cut).forSites(k + audit.fixed().size(), 1);
-    Points given = startingSites(cut);
+    Points given = draft.startingSitesOn(cut);
     Plan earlier = context.earlier();
     BoxWeights before =
-        bound.radius() == 0 && earlier != null ? BoxWeights.of(earlier.certificate()) : bound;
+        draft.bound().radius() == 0 && earlier != null
+            ? BoxWeights.of(earlier.certificate())
+            : draft.bound();
     context.timer().charge("summarise");
     PartialCoverSearch search = on.siteSearch();
     var again = new ArrayList<BoxWeights>();
@@ -162,13 +133,11 @@ final class CoverRadiusStrategy implements PlanStrategy {
               return search.resized(given, k, loop);
             });
     context.timer().charge("solve");
-    // Nothing changes until the last query has been answered, since an attempt may fail at any.
-    best = on.audited(standOnDrops(given, cut) ? given : guess.sites(), guess.radius());
-    bound = BoxWeights.none(context.space());
+    CoverCells.Sites first =
+        on.audited(standOnDrops(given, cut) ? given : guess.sites(), guess.radius());
+    draft.restart(given, Optional.of(first), first.newSites().equals(given));
+    draft.forgetBound();
     again.forEach(this::offer);
-    unchanged = cells == null && best.sites().equals(given);
-    warm = given.size() > 0.9 * k && given.size() < 1.1 * k;
-    cells = on;
     return on;
   }
 
@@ -179,61 +148,47 @@ final class CoverRadiusStrategy implements PlanStrategy {
         && cut.ask(new DropLookupQuery(sites)).cardinality() == k;
   }
 
-  private Points startingSites(Cut cut) {
-    if (cells != null) {
-      return CoverCells.surviving(best.sites(), cells.cut().coverage(), cut);
-    }
-    return CoverCells.givenSites(context, cut);
+  private Solution best() {
+    return draft.best().orElseThrow().solution();
   }
 
-  private void improve(CoverCells on, double seconds) {
-    double target = Math.max(OPTIMAL_FACTOR, context.question().factor() * (1 - Slack.CHECKABLE));
-    context
-        .scheduler(seconds)
-        .until(() -> best.radius() <= target * bound.radius())
+  /// @param warm whether the best sites are good already
+  private void improve(CoverCells on, boolean warm, double seconds) {
+    draft
+        .untilProved(seconds)
         .runSideBySide(
             BOUND_THREAD_SHARE,
-            sites -> shrinkRadius(on, sites),
-            proof -> raiseBound(on.withRoomForArrivals(audit.rule()), proof));
+            sites -> shrinkRadius(on, warm, sites),
+            proof -> raiseBound(on.withRoomForArrivals(audit.rule()), warm, proof));
   }
 
-  private void shrinkRadius(CoverCells on, Scheduler scheduler) {
+  private void shrinkRadius(CoverCells on, boolean warm, Scheduler scheduler) {
     PartialCoverSearch search = on.siteSearch();
-    Scheduler untilZero = scheduler.until(() -> best.radius() == 0);
+    Scheduler untilZero = scheduler.until(() -> draft.radius() == 0);
     GrowingRuns.run(
-        k > MAX_SITES_FOR_SEVERAL_RUNS && context.question().factor() == 1
-            ? GrowingRuns.UNLIMITED
-            : FIRST_SITE_ROUNDS,
+        draft.firstSiteRounds(FIRST_SITE_ROUNDS),
         untilZero,
-        rounds -> anneal(on, search, rounds, untilZero.share(1)));
+        rounds -> anneal(on, search, warm, rounds, untilZero.share(1)));
   }
 
-  private void anneal(CoverCells on, PartialCoverSearch search, int rounds, Scheduler scheduler) {
-    if (best.radius() == 0) {
+  private void anneal(
+      CoverCells on, PartialCoverSearch search, boolean warm, int rounds, Scheduler scheduler) {
+    if (draft.radius() == 0) {
       return;
     }
-    Solution guess = search.anneal(best, k, warm, rounds, scheduler);
-    offer(on.audited(guess.sites(), guess.radius()), on);
+    Solution guess = search.anneal(best(), k, warm, rounds, scheduler);
+    draft.offer(on.audited(guess.sites(), guess.radius()));
   }
 
-  private void raiseBound(CoverCells on, Scheduler scheduler) {
+  private void raiseBound(CoverCells on, boolean warm, Scheduler scheduler) {
     BoxBoundSearch search = on.boundSearch(k, this::offer);
-    double first = (warm ? WARM_BOUND_SHARE : GREEDY_BOUND_SHARE) * best.radius();
-    scheduler.runAbortably(loop -> {
-      search.proveOutOfReach(loop);
-      GrowingRuns.run(
-          k > MAX_SITES_FOR_SEVERAL_RUNS ? GrowingRuns.UNLIMITED : FIRST_BOUND_ROUNDS,
-          scheduler,
-          rounds ->
-              search.raiseRadius(
-                  bound.radius() > 0
-                      ? Math.max(bound.radius(), best.radius() / 2)
-                      : Math.min(first, best.radius()),
-                  () -> best.radius(),
-                  rounds,
-                  scheduler.share(1),
-                  loop));
-    });
+    double first = (warm ? WARM_BOUND_SHARE : GREEDY_BOUND_SHARE) * draft.radius();
+    DoubleSupplier start =
+        () ->
+            draft.bound().radius() > 0
+                ? Math.max(draft.bound().radius(), draft.radius() / 2)
+                : Math.min(first, draft.radius());
+    scheduler.runAbortably(loop -> draft.raiseBound(search, start, scheduler, loop));
   }
 
   /// Goes on until some bound is proved or the radius is 0. One of the two can be had once the
@@ -260,62 +215,29 @@ final class CoverRadiusStrategy implements PlanStrategy {
     untimed.runAbortably(loop -> {
       search.proveOutOfReach(loop);
       search.raiseRadius(
-          GREEDY_BOUND_SHARE * best.radius(),
-          () -> best.radius(),
-          QUICK_BOUND_ROUNDS,
-          untimed,
-          loop);
+          GREEDY_BOUND_SHARE * draft.radius(), draft::radius, QUICK_BOUND_ROUNDS, untimed, loop);
       if (lacksBound()) {
         Solution greedy = on.siteSearch().resized(Points.of(context.space()), k, loop);
-        offer(on.audited(greedy.sites(), greedy.radius()), on);
+        draft.offer(on.audited(greedy.sites(), greedy.radius()));
       }
       if (lacksBound()) {
-        search.proveAnyRadius(best.radius(), loop);
+        search.proveAnyRadius(draft.radius(), loop);
       }
     });
   }
 
   /// Infinite before the first search.
   private double factor() {
-    return best.radius() == 0 ? 1 : best.radius() / bound.radius();
+    return draft.radius() == 0 ? 1 : draft.radius() / draft.bound().radius();
   }
 
   private boolean lacksBound() {
-    return best.radius() > 0 && bound.radius() == 0;
+    return draft.radius() > 0 && draft.bound().radius() == 0;
   }
 
-  private synchronized void offer(Solution audited, CoverCells on) {
-    if (audited.radius() < (unchanged ? WARM_GAIN : 1) * best.radius()) {
-      best = audited;
-      unchanged = false;
-      Space space = context.space();
-      context
-          .handover()
-          .offer(
-              new SearchDraft(
-                  on.cut().coverage(),
-                  audited.sites(),
-                  audited.radius(),
-                  Points.of(space),
-                  Certificate.none(space)));
-      report();
+  private void offer(BoxWeights weights) {
+    if (weights.sites() > k) {
+      draft.offerBound(weights);
     }
-  }
-
-  private synchronized void offer(BoxWeights weights) {
-    if (weights.sites() > k && weights.radius() > bound.radius()) {
-      bound = weights;
-      report();
-    }
-  }
-
-  private void report() {
-    context
-        .progress()
-        .accept(
-            new PlanProgress(
-                context.deadline().secondsElapsed(),
-                Rounding.radiusUp(best.radius()),
-                bound.radius()));
   }
 }

@@ -1,27 +1,24 @@
 package depot.planner;
 
+import depot.bound.boxes.BoxBoundSearch;
 import depot.bound.boxes.BoxWeights;
 import depot.cut.Cut;
 import depot.cut.DistanceQuantile;
 import depot.geometry.Points;
-import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.search.Solution;
 import depot.search.schedule.GrowingRuns;
-import depot.search.schedule.ParallelLoop;
 import depot.search.schedule.Scheduler;
 import depot.solver.partial.PartialCoverSearch;
 import depot.spatial.Rounding;
-import depot.spatial.Slack;
 import java.util.ArrayList;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /// Finds the fewest new sites that cover enough within a radius, under [PartialCover], and proves a
 /// lower bound on their number.
 final class CoverSitesStrategy implements PlanStrategy {
   private static final int FIRST_SITE_ROUNDS = 20;
-  private static final int FIRST_BOUND_ROUNDS = 60;
+
   private static final int QUICK_BOUND_ROUNDS = 4;
   private static final int MAX_COMPLETION_ROUNDS = 40;
 
@@ -36,44 +33,33 @@ final class CoverSitesStrategy implements PlanStrategy {
 
   private static final double STEERED_RUN_TIME_SHARE = 0.93;
 
-  /// With more greedy sites, each search has time for one run only.
-  private static final int MAX_SITES_FOR_SEVERAL_RUNS = 250;
-
   /// A greedy cover has about this many times the sites of a good one.
   private static final int GREEDY_EXCESS = 2;
 
   private static final int AUDITS_RESERVED = 8;
-  private static final double PUBLISHING_SHARE = 0.03;
 
   private final StrategyContext context;
   private final CoverAudit audit;
   private final double radius;
-  private @Nullable CoverCells cells;
-  private volatile Points best;
-  private volatile BoxWeights bound;
+  private final SiteCountDraft<CoverCells.Sites, BoxWeights> draft;
 
   CoverSitesStrategy(StrategyContext context, CoverAudit audit) {
     this.context = context;
     this.audit = audit;
     this.radius = context.question().radius();
-    this.best = Points.of(context.space());
-    this.bound = BoxWeights.none(context.space());
+    this.draft = new SiteCountDraft<>(context, BoxWeights.none(context.space()));
   }
 
   @Override
   public void search(Cut cut, double pinSeconds) {
     CoverCells on = startOn(cut);
     context.timer().charge("solve");
-    var _ = excess(on, best);
+    var _ = excess(on, draft.sites());
     double reserve =
         AUDITS_RESERVED * context.timer().charge("audit")
-            + Math.min(pinSeconds, 0.1)
-            + PUBLISHING_SHARE * Math.min(context.question().seconds(), Question.DEFAULT_SECONDS);
+            + context.secondsToPublishBoxes(pinSeconds);
     try {
-      context
-          .scheduler(context.deadline().secondsLeft() - reserve)
-          .until(() -> best.size() <= leastSites(bound))
-          .runSideBySide(0.5, sites -> reduceSites(on, sites), proof -> raiseBound(on, proof));
+      draft.improve(reserve, sites -> reduceSites(on, sites), proof -> raiseBound(on, proof));
       requireBound(on);
     } finally {
       context.timer().charge("search");
@@ -82,22 +68,20 @@ final class CoverSitesStrategy implements PlanStrategy {
 
   @Override
   public SiteEvaluation evaluate(Cut cut) {
-    CoverCells searched = cells;
-    if (searched == null || !cut.descendsFrom(searched.cut().coverage())) {
+    if (!draft.holdsOn(cut)) {
       requireBound(startOn(cut));
     }
-    CoverAudit.Result found = audit.exact(cut, best, radius);
+    CoverAudit.Result found = audit.exact(cut, draft.sites(), radius);
     if (found.evaluation().radius() > Rounding.radiusUp(radius)) {
-      best = completed(cellsOf(cut), best).orElseThrow(this::unreachable);
-      found = audit.exact(cut, best, radius);
+      draft.replace(
+          covering(cut, completed(cellsOf(cut), draft.sites()).orElseThrow(this::unreachable)));
+      found = audit.exact(cut, draft.sites(), radius);
     }
-    int least = (int) Math.ceil(bound.sitesAllowing(found.allowance().uncovered()));
-    return least == 0
-        ? found.evaluation()
-        : found
-            .evaluation()
-            .withCertificate(bound.certificate().withBound(0))
-            .withLeastSites(least);
+    return draft.withBound(found.evaluation(), found.allowance());
+  }
+
+  private CoverCells.Sites covering(Cut cut, Points sites) {
+    return new CoverCells.Sites(sites, cut.coverage(), radius);
   }
 
   private CoverCells cellsOf(Cut cut) {
@@ -107,20 +91,18 @@ final class CoverSitesStrategy implements PlanStrategy {
   /// Fetches a cut's cells, and carries over to it whatever sites and bound there are.
   private CoverCells startOn(Cut cut) {
     CoverCells coarse = cellsOf(cut);
-    Points kept = cells == null ? best : CoverCells.surviving(best, cells.cut().coverage(), cut);
-    Points sites = completed(coarse, kept).orElseThrow(this::unreachable);
+    Points sites = completed(coarse, draft.startingSitesOn(cut)).orElseThrow(this::unreachable);
     CoverCells on =
         coarse.forSites(Math.ceilDiv(sites.size(), GREEDY_EXCESS) + audit.fixed().size(), 1);
     var again = new ArrayList<BoxWeights>();
-    if (bound.sites() > 0) {
+    if (draft.bound().sites() > 0) {
       context
           .untimedScheduler()
-          .runAbortably(loop -> on.boundSearch(1, again::add).proveAgain(bound, loop));
+          .runAbortably(loop -> on.boundSearch(1, again::add).proveAgain(draft.bound(), loop));
     }
-    best = sites;
-    bound = BoxWeights.none(context.space());
+    draft.replace(covering(cut, sites));
+    draft.replaceBound(BoxWeights.none(context.space()), 0);
     again.forEach(this::offer);
-    cells = on;
     return on;
   }
 
@@ -167,7 +149,7 @@ final class CoverSitesStrategy implements PlanStrategy {
 
   private void reduceSites(CoverCells on, Scheduler scheduler) {
     var runs = new Runs(on, scheduler);
-    if (best.size() <= MAX_SITES_FOR_SEVERAL_RUNS) {
+    if (!draft.hasManySites()) {
       GrowingRuns.run(FIRST_SITE_ROUNDS, scheduler, runs::next);
     } else if (!scheduler.isOver()) {
       runs.next(GrowingRuns.UNLIMITED);
@@ -182,7 +164,7 @@ final class CoverSitesStrategy implements PlanStrategy {
 
     /// Annealing would bring greedy sites to about this radius.
     private Solution last =
-        new Solution(best, radius / StrictMath.pow(GREEDY_EXCESS, 1 / SITES_EXPONENT));
+        new Solution(draft.sites(), radius / StrictMath.pow(GREEDY_EXCESS, 1 / SITES_EXPONENT));
 
     private boolean warm;
 
@@ -199,12 +181,13 @@ final class CoverSitesStrategy implements PlanStrategy {
           Math.max(
               1,
               Math.min(
-                  best.size() - 1,
+                  draft.sites().size() - 1,
                   Math.max(
-                      (int) suggested, Math.max(leastSites(bound), best.size() / GREEDY_EXCESS))));
+                      (int) suggested,
+                      Math.max(draft.leastSites(), draft.sites().size() / GREEDY_EXCESS))));
       Solution start = scheduler.compute(loop -> search.resized(last.sites(), count, loop));
       Solution guess =
-          best.size() > MAX_SITES_FOR_FIXED_COUNTS
+          draft.sites().size() > MAX_SITES_FOR_FIXED_COUNTS
               ? search.annealForRadius(
                   new Solution(start.sites(), radius),
                   rounds,
@@ -215,59 +198,33 @@ final class CoverSitesStrategy implements PlanStrategy {
                   warm,
                   rounds,
                   scheduler.share(RUN_TIME_SHARE));
-      last = on.audited(guess.sites(), guess.radius());
+      last = on.audited(guess.sites(), guess.radius()).solution();
       warm = rounds == GrowingRuns.UNLIMITED;
       if (last.radius() <= radius) {
-        offer(last.sites());
+        draft.offer(covering(on.cut(), last.sites()));
       } else {
-        completed(on, last.sites()).ifPresent(CoverSitesStrategy.this::offer);
+        completed(on, last.sites()).ifPresent(sites -> draft.offer(covering(on.cut(), sites)));
       }
     }
   }
 
   private void raiseBound(CoverCells on, Scheduler scheduler) {
-    scheduler.runAbortably(loop ->
-        GrowingRuns.run(
-            best.size() > MAX_SITES_FOR_SEVERAL_RUNS ? GrowingRuns.UNLIMITED : FIRST_BOUND_ROUNDS,
-            scheduler,
-            rounds -> raiseBound(on, rounds, scheduler.share(1), loop)));
+    scheduler.runAbortably(loop -> draft.raiseBound(() -> boundSearch(on), scheduler, loop));
   }
 
-  private void raiseBound(CoverCells on, int rounds, Scheduler scheduler, ParallelLoop loop) {
-    on.boundSearch(Math.max(1, best.size() / GREEDY_EXCESS), this::offer)
-        .raiseSites(radius * (1 + Slack.CHECKABLE), rounds, scheduler, loop);
+  private BoxBoundSearch boundSearch(CoverCells on) {
+    return on.boundSearch(Math.max(1, draft.sites().size() / GREEDY_EXCESS), this::offer);
   }
 
   private void requireBound(CoverCells on) {
-    if (bound.sites() == 0 && !best.isEmpty()) {
+    if (draft.leastSites() == 0 && !draft.sites().isEmpty()) {
       Scheduler untimed = context.untimedScheduler();
-      untimed.runAbortably(loop -> raiseBound(on, QUICK_BOUND_ROUNDS, untimed, loop));
+      untimed.runAbortably(loop ->
+          boundSearch(on).raiseSites(draft.openRadius(), QUICK_BOUND_ROUNDS, untimed, loop));
     }
   }
 
-  private static int leastSites(BoxWeights weights) {
-    return (int) Math.ceil(weights.sites());
-  }
-
-  private synchronized void offer(Points sites) {
-    if (sites.size() < best.size()) {
-      best = sites;
-      report();
-    }
-  }
-
-  private synchronized void offer(BoxWeights weights) {
-    if (weights.sites() > bound.sites()) {
-      bound = weights;
-      report();
-    }
-  }
-
-  private void report() {
-    context
-        .progress()
-        .accept(
-            new PlanProgress(
-                context.deadline().secondsElapsed(), radius, 0, best.size(), leastSites(bound)));
+  private void offer(BoxWeights weights) {
+    draft.offerBound(weights, weights.sites());
   }
 }

@@ -1,10 +1,7 @@
 package depot.planner;
 
-import static java.util.Objects.requireNonNullElse;
-
 import depot.audit.AuditResult;
 import depot.cut.Cut;
-import depot.cut.VacatedSites;
 import depot.geometry.Points;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
@@ -17,7 +14,6 @@ import depot.search.workingset.NetSizes;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.OptionalDouble;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// Keeps a strategy's draft of k sites, and makes it valid on each cut that it is wanted for.
@@ -56,10 +52,7 @@ final class DraftSource {
     this.earlier = context.earlier();
     this.forAnyCentre = Certificate.none(problem.space());
     this.exchange = new SiteExchange(problem, context.deadline().cancelled());
-    Points origin =
-        earlier != null
-            ? earlier.newSites()
-            : requireNonNullElse(context.question().from(), Points.of(problem.space()));
+    Points origin = new StartingSites(context).given();
     this.limit = new MoveLimit(origin, context.question().maxMoved(), exchange);
     this.inherited = context.handover().inherited().orElse(null);
     if (inherited != null) {
@@ -231,9 +224,7 @@ final class DraftSource {
     if (earlier == null || !maySiteBeVacated(earlier.coverage(), cut)) {
       return limit.origin();
     }
-    BitSet vacated = VacatedSites.of(earlier, cut);
-    Points left =
-        without(limit.origin(), vacated.get(earlier.fixedSites(), earlier.sites().size()));
+    Points left = new StartingSites(context).givenOn(cut);
     return problem.withFixed(left).isEmpty()
         ? DraftPlan.firstOf(DraftPlan.coarseNet(problem, context.nets(cut)), 1)
         : left;
@@ -241,8 +232,7 @@ final class DraftSource {
 
   /// Empty if no site is left, or if nothing tells any more which of them stood on drops.
   private static Optional<DraftPlan> withoutVacatedSites(DraftPlan last, Cut cut) {
-    return VacatedSites.since(last.source(), last.sites(), cut)
-        .map(vacated -> last.withSites(without(last.sites(), vacated)))
+    return Optional.of(last.withSites(StartingSites.surviving(last.sites(), last.source(), cut)))
         .filter(left -> !left.sites().isEmpty());
   }
 
@@ -251,10 +241,5 @@ final class DraftSource {
   /// purge.
   private boolean maySiteBeVacated(Coverage since, Cut cut) {
     return problem.siting() instanceof Siting.Anywhere && !cut.descendsFrom(since);
-  }
-
-  private static Points without(Points sites, BitSet unwanted) {
-    return sites.select(
-        IntStream.range(0, sites.size()).filter(site -> !unwanted.get(site)).toArray());
   }
 }

@@ -1,6 +1,7 @@
 package depot.planner;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 
 /// What one planner has measured of the work that follows its searches, so that the next can end in
@@ -58,7 +59,6 @@ public final class LastStepTimes {
     if (commits.isEmpty()) {
       return 0;
     }
-    double trips = COMMITS_TO_PUBLISH * commitSeconds();
     double[] needed =
         plans.stream()
             .filter(plan ->
@@ -67,11 +67,15 @@ public final class LastStepTimes {
             .mapToDouble(TimedPlan::neededSeconds)
             .sorted()
             .toArray();
+    if (needed.length == 0) {
+      // Most commits before a first plan waited for a backfill or a start, which is over.
+      double fastest = Math.min(Collections.min(commits), MAX_TYPICAL_SECONDS);
+      return COMMITS_TO_PUBLISH * fastest
+          + Math.min(MAX_OVERRUN_SECONDS, FIRST_PLAN_SHARE * askedSeconds);
+    }
+    double trips = COMMITS_TO_PUBLISH * commitSeconds();
     // The lower median: cold plans, and those that met a failure, come several in a row.
-    double overrun =
-        needed.length == 0
-            ? FIRST_PLAN_SHARE * askedSeconds
-            : needed[(needed.length - 1) / 2] - trips;
+    double overrun = needed[(needed.length - 1) / 2] - trips;
     return trips
         + Math.clamp(overrun, 0, Math.min(MAX_OVERRUN_SECONDS, MAX_OVERRUN_SHARE * askedSeconds));
   }

@@ -5,7 +5,6 @@ import depot.cut.Cut;
 import depot.geometry.Points;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
-import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.search.Deadline;
 import depot.search.schedule.Scheduler;
@@ -84,21 +83,12 @@ final class MinSitesStrategy implements PlanStrategy {
       Points sites = cover.completed(cover.covering(net));
       evaluatedSites = null;
       bounds =
-          new SiteCountBounds(sites, cover.witnesses(net, sites), counts -> report(cut, counts));
+          new SiteCountBounds(
+              sites,
+              cover.witnesses(net, sites),
+              counts -> context.reportSites(counts.sites().size(), counts.leastSites()));
     }
     source = cut.coverage();
     return bounds;
-  }
-
-  private void report(Cut cut, SiteCountBounds counts) {
-    context
-        .progress()
-        .accept(
-            new PlanProgress(
-                cut.clock().secondsElapsed(),
-                question.radius(),
-                0,
-                counts.sites().size(),
-                counts.leastSites()));
   }
 }

@@ -3,12 +3,10 @@ package depot.planner;
 import static depot.geometry.RoadGraph.UNREACHABLE;
 
 import depot.cut.Cut;
-import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.ByRoad;
 import depot.plan.Certificate;
 import depot.plan.Plan;
-import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.roads.SnappedPlaces;
 import depot.roads.StopDemand;
@@ -20,7 +18,6 @@ import depot.search.schedule.Scheduler;
 import depot.spatial.Rounding;
 import java.math.BigDecimal;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -136,17 +133,10 @@ final class RoadStrategy implements PlanStrategy {
 
   private Draft first(SnappedDrops drops, SnappedSites places) {
     Plan earlier = context.earlier();
-    if (earlier != null) {
-      return new Draft(
-          drops,
-          places,
-          places.near(earlier.newSites()),
-          earlier.radius(),
-          earlier.certificate(),
-          0);
-    }
-    Points from = Objects.requireNonNullElse(question.from(), Points.of(Space.GEO));
-    return new Draft(drops, places, places.near(from), 0, Certificate.none(Space.GEO), 0);
+    int[] sites = places.near(new StartingSites(context).given());
+    return earlier == null
+        ? new Draft(drops, places, sites, 0, Certificate.none(Space.GEO), 0)
+        : new Draft(drops, places, sites, earlier.radius(), earlier.certificate(), 0);
   }
 
   /// The rows of an earlier certificate, as clients. It still holds if each row's stop has a drop
@@ -267,15 +257,12 @@ final class RoadStrategy implements PlanStrategy {
   }
 
   private void report(RoadSolution solution) {
-    double seconds = context.deadline().secondsElapsed();
     RoadSolution.Packing packing = solution.packing();
-    context
-        .progress()
-        .accept(
-            question.kind() == Question.Kind.PLAN
-                ? new PlanProgress(seconds, solution.radius() / 1000.0, packing.bound() / 1000.0)
-                : new PlanProgress(
-                    seconds, question.radius(), 0, solution.sites().length, packing.sites()));
+    if (question.kind() == Question.Kind.PLAN) {
+      context.reportRadius(solution.radius() / 1000.0, packing.bound() / 1000.0);
+    } else {
+      context.reportSites(solution.sites().length, packing.sites());
+    }
   }
 
   /// Its time is over only if the question is withdrawn.

@@ -27,6 +27,8 @@ record StrategyContext(
     Consumer<PlanProgress> progress,
     DraftHandover handover,
     int valuesOfK) {
+  private static final double PUBLISHING_SHARE = 0.03;
+
   /// For one of the question's values of k, and its share of the time.
   StrategyContext forOneK(Question one, Deadline share) {
     return new StrategyContext(
@@ -39,6 +41,21 @@ record StrategyContext(
 
   Points fixed() {
     return question.fixedIn(space());
+  }
+
+  void reportRadius(double radius, double lowerBound) {
+    progress.accept(new PlanProgress(deadline.secondsElapsed(), radius, lowerBound));
+  }
+
+  void reportSites(int sites, int leastSites) {
+    progress.accept(
+        new PlanProgress(deadline.secondsElapsed(), question.radius(), 0, sites, leastSites));
+  }
+
+  /// The time to keep for the final pin, and for publishing a certificate of boxes.
+  double secondsToPublishBoxes(double pinSeconds) {
+    return Math.min(pinSeconds, 0.1)
+        + PUBLISHING_SHARE * Math.min(question.seconds(), Question.DEFAULT_SECONDS);
   }
 
   /// Nets that are brought up to the cut.

@@ -4,10 +4,11 @@ import depot.geometry.Points;
 import depot.index.Segment;
 import depot.spatial.CellBoxes;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /// A query about the drops in some boxes, whose result is [CellBoxes] inside those.
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
-interface BoxQuery extends PartitionQuery<CellBoxes> {
+interface BoxQuery extends RoutableQuery<CellBoxes> {
   int BOX_BYTES = CellBoxes.STRIDE * Double.BYTES;
   int CELL_BYTES = Integer.BYTES + Long.BYTES + BOX_BYTES;
 
@@ -34,6 +35,31 @@ interface BoxQuery extends PartitionQuery<CellBoxes> {
         .map(this::answer)
         .reduce(this::combine)
         .orElseGet(this::emptyResult);
+  }
+
+  @Override
+  default int boxCount() {
+    return corners().size() / 2;
+  }
+
+  @Override
+  default Points lows() {
+    return CellBoxes.lowsOf(corners());
+  }
+
+  /// This query as a part of another.
+  ///
+  /// @param boxes the index there of each of its boxes
+  default Part<CellBoxes> asPart(int[] boxes) {
+    return new Part<>(
+        this,
+        boxes.length,
+        cells ->
+            new CellBoxes(
+                cells.space(),
+                cells.corners(),
+                cells.weights(),
+                Arrays.stream(cells.parents()).map(parent -> boxes[parent]).toArray()));
   }
 
   @Override

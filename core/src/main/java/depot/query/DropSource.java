@@ -6,6 +6,7 @@ import depot.plan.FormatLevel;
 import depot.plan.Plan;
 import depot.search.Deadline;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
@@ -67,6 +68,11 @@ public interface DropSource {
   default <R> CoveredResult<R> ask(
       Coverage cut, PartitionQuery<R> query, Deadline retryUntil, Deadline deadline) {
     return ask(cut, query, retryUntil);
+  }
+
+  /// A cut's partitions, in groups that one node each would answer for. Only a hint as to cost.
+  default List<Coverage> byNode(Coverage cut) {
+    return List.of(cut);
   }
 
   /// Says that a plan waits for nothing but its queries on this cut. On a cluster they then go

@@ -7,6 +7,7 @@ import depot.index.Segment;
 import depot.spatial.CellBoxes;
 import depot.spatial.NestedGrid;
 import java.nio.ByteBuffer;
+import java.util.function.UnaryOperator;
 
 /// Asks for all the drops, as the largest cells of the [NestedGrid] that hold at most one of some
 /// pivots. With a pivot from each of an earlier cut's cells, that gives those cells again, and new
@@ -35,6 +36,22 @@ public record PivotCellsQuery(Points pivots) implements BoxQuery {
   @Override
   public CellBoxes combine(CellBoxes left, CellBoxes right) {
     return PivotCells.merge(pivots, left, right);
+  }
+
+  @Override
+  public int boxCount() {
+    return pivots.size();
+  }
+
+  @Override
+  public Points lows() {
+    return pivots;
+  }
+
+  @Override
+  public Part<CellBoxes> partFor(CellBoxes extent) {
+    Points near = PivotCells.pivotsFor(pivots, extent);
+    return new Part<>(new PivotCellsQuery(near), near.size(), UnaryOperator.identity());
   }
 
   /// An estimate: few drops arrive between the cells.

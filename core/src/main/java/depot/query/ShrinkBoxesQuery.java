@@ -31,6 +31,13 @@ public record ShrinkBoxesQuery(Points corners, long[] wanted) implements BoxQuer
   }
 
   @Override
+  public Part<CellBoxes> partFor(CellBoxes extent) {
+    int[] boxes = extent.touchedAmong(corners.coordinates());
+    long[] own = Arrays.stream(boxes).mapToLong(box -> wanted[box]).toArray();
+    return new ShrinkBoxesQuery(CellBoxes.cornersOf(corners, boxes), own).asPart(boxes);
+  }
+
+  @Override
   public long maxCells() {
     return wanted.length;
   }

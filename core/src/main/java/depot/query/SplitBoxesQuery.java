@@ -34,6 +34,16 @@ public record SplitBoxesQuery(Points corners, byte[] halvings) implements BoxQue
   }
 
   @Override
+  public Part<CellBoxes> partFor(CellBoxes extent) {
+    int[] boxes = extent.touchedAmong(corners.coordinates());
+    var own = new byte[boxes.length];
+    for (int i = 0; i < boxes.length; i++) {
+      own[i] = halvings[boxes[i]];
+    }
+    return new SplitBoxesQuery(CellBoxes.cornersOf(corners, boxes), own).asPart(boxes);
+  }
+
+  @Override
   public long maxCells() {
     return maxCells(halvings);
   }

@@ -3,13 +3,14 @@ package depot.query;
 import depot.audit.TripAudit;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.spatial.CellBoxes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 
 /// Asks for a [TripAudit].
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
-public record TripQuery(TripAudit audit) implements PartitionQuery<TripAudit.Result> {
+public record TripQuery(TripAudit audit) implements RoutableQuery<TripAudit.Result> {
   private static final int COUNT_BYTES = Integer.BYTES + Long.BYTES;
 
   @Override
@@ -25,6 +26,39 @@ public record TripQuery(TripAudit audit) implements PartitionQuery<TripAudit.Res
   @Override
   public TripAudit.Result combine(TripAudit.Result left, TripAudit.Result right) {
     return left.merge(right);
+  }
+
+  @Override
+  public int boxCount() {
+    return audit.boxStarts().length - 1;
+  }
+
+  @Override
+  public Points lows() {
+    return CellBoxes.lowsOf(audit.corners());
+  }
+
+  /// It has only the sites of its own boxes.
+  @Override
+  public Part<TripAudit.Result> partFor(CellBoxes extent) {
+    int[] boxes = extent.touchedAmong(audit.corners().coordinates());
+    int[] starts = audit.boxStarts();
+    var ownStarts = new int[boxes.length + 1];
+    for (int i = 0; i < boxes.length; i++) {
+      ownStarts[i + 1] = ownStarts[i] + starts[boxes[i] + 1] - starts[boxes[i]];
+    }
+    int[] rowSites =
+        Arrays.stream(boxes)
+            .flatMap(box -> Arrays.stream(audit.rowSites(), starts[box], starts[box + 1]))
+            .toArray();
+    int[] sites = Arrays.stream(rowSites).sorted().distinct().toArray();
+    var own =
+        new TripAudit(
+            audit.sites().select(sites),
+            CellBoxes.cornersOf(audit.corners(), boxes),
+            ownStarts,
+            Arrays.stream(rowSites).map(site -> Arrays.binarySearch(sites, site)).toArray());
+    return new Part<>(new TripQuery(own), boxes.length, result -> result.renumbered(boxes, sites));
   }
 
   @Override

@@ -8,6 +8,9 @@ import java.util.function.LongSupplier;
 /// ticks when it is read, which makes a search's work independent of the machine's speed.
 public record Deadline(
     LongSupplier clock, long startNanos, long endNanos, BooleanSupplier cancelled) {
+  /// Its clock stands still.
+  public static final Deadline NEVER = after(1, () -> 0);
+
   public static Deadline after(double seconds, LongSupplier nanoClock) {
     long now = nanoClock.getAsLong();
     return new Deadline(nanoClock, now, now + nanos(seconds), () -> false);

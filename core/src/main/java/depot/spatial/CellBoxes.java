@@ -3,6 +3,7 @@ package depot.spatial;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -20,6 +21,9 @@ public record CellBoxes(Space space, double[] corners, long[] weights, int[] par
   /// Where its greatest corner begins among them.
   public static final int HIGH = 2;
 
+  /// The coarsest level whose cells span neither the equator nor the prime meridian.
+  public static final int QUADRANT_LEVEL = 2;
+
   /// One box that holds every drop, of unknown weight.
   public static CellBoxes everywhere(Space space) {
     double[] box = {-space.limit(0), -space.limit(1), space.limit(0), space.limit(1)};
@@ -34,6 +38,17 @@ public record CellBoxes(Space space, double[] corners, long[] weights, int[] par
     }
     return new CellBoxes(
         lows.space(), corners.build().coordinates(), new long[lows.size()], new int[lows.size()]);
+  }
+
+  /// Both corners of each of some boxes.
+  public static Points cornersOf(Points corners, int[] boxes) {
+    return corners.select(
+        IntStream.range(0, 2 * boxes.length).map(i -> 2 * boxes[i / 2] + i % 2).toArray());
+  }
+
+  /// The least corner of each box.
+  public static Points lowsOf(Points corners) {
+    return corners.select(IntStream.range(0, corners.size() / 2).map(i -> 2 * i).toArray());
   }
 
   /// Whether each box is well formed, and ends in Z-order before the next begins.
@@ -80,7 +95,7 @@ public record CellBoxes(Space space, double[] corners, long[] weights, int[] par
   }
 
   public Points lows() {
-    return new Points(space, corners).select(IntStream.range(0, size()).map(i -> 2 * i).toArray());
+    return lowsOf(new Points(space, corners));
   }
 
   public Points highs() {
@@ -93,6 +108,56 @@ public record CellBoxes(Space space, double[] corners, long[] weights, int[] par
     var some = new Builder(space);
     IntStream.range(0, size()).filter(kept).forEach(box -> some.add(this, box, box));
     return some.build();
+  }
+
+  /// The indexes of those of some other boxes, which are in order, that share a point with any of
+  /// these.
+  public int[] touchedAmong(double[] others) {
+    int count = others.length / STRIDE;
+    var touched = new BitSet();
+    for (int at = 0; at < corners.length; at += STRIDE) {
+      int first = firstEndingAtOrAfter(others, corners, at, 0, count);
+      int last =
+          Math.min(count - 1, firstEndingAtOrAfter(others, corners, at + HIGH, first, count));
+      for (int other = first; other <= last; other++) {
+        if (overlap(at, others, STRIDE * other) && overlap(at + 1, others, STRIDE * other + 1)) {
+          touched.set(other);
+        }
+      }
+    }
+    return touched.stream().toArray();
+  }
+
+  /// On one axis.
+  private boolean overlap(int at, double[] others, int otherAt) {
+    return corners[at] <= others[otherAt + HIGH] && others[otherAt] <= corners[at + HIGH];
+  }
+
+  /// Unites the boxes of each of the largest cells of the grid in which all have one label. Each
+  /// has as its parent the first box that it holds.
+  public CellBoxes unitedBy(int[] labels) {
+    var united = new Builder(space);
+    for (int from = 0, to = 0; from < size(); from = to) {
+      while (to < size() && labels[to] == labels[from]) {
+        to++;
+      }
+      for (int box = from, first = from; box < to; box++) {
+        int level = Math.max(levelBetween(box, from - 1), levelBetween(box, to));
+        first = levelBetween(box, first) > level ? first : box;
+        united.unite(corners, STRIDE * box, STRIDE * box + HIGH, weights[box], first, level);
+      }
+    }
+    return united.build();
+  }
+
+  /// The coarsest level that separates a box from another, if there is such, and from other
+  /// quadrants.
+  private int levelBetween(int box, int other) {
+    return other < 0 || other == size()
+        ? QUADRANT_LEVEL
+        : Math.max(
+            QUADRANT_LEVEL,
+            NestedGrid.splitLevel(corners, STRIDE * box, corners, STRIDE * other, 2));
   }
 
   /// The same boxes, claiming no more than a weight each.

@@ -20,6 +20,7 @@ import depot.plan.Scope;
 import depot.plan.ServiceRules;
 import depot.plan.SiteColumns;
 import depot.plan.Siting;
+import depot.query.PivotCellsQuery;
 import depot.search.schedule.WorkClock;
 import depot.workload.Workload;
 import java.util.ArrayList;
@@ -163,6 +164,26 @@ class CapacityTest {
             .isLessThan(late.size() == 50 ? 0.6 : 1);
       }
     }
+  }
+
+  @Test
+  void noRepairIsBegunThatWouldEndAfterTheRefusal() {
+    Points late = square(4, 50, 50, 50.01);
+    var drops = new GrowingDrops(COUNTRY, Segment.of(COUNTRY), 1);
+    drops.saveDuringNextSearch(late);
+    Plan plan =
+        PartialCoverTest.ask(drops, Question.sites(8).withCapacity("1.5x"), drops.clock, null);
+
+    assertThat(KCenter.verify(plan, COUNTRY.concat(late))).isEmpty();
+    assertThat(drops.queries.stream().dropWhile(query -> !(query instanceof PivotCellsQuery)))
+        .hasSizeBetween(3, 4);
+  }
+
+  @Test
+  void anAssignmentListsFarFewerBoxesThanDrops() {
+    Plan plan = solve(Question.of(4, 0).withCapacity("2x"), COUNTRY);
+
+    assertThat(assignment(plan).sites().length).isLessThan(COUNTRY.size() / 4);
   }
 
   @Test

@@ -24,6 +24,12 @@ class LastStepTimesTest {
   }
 
   @Test
+  void theSlowCommitsOfABackfillTakeNoTimeFromTheFirstPlan() {
+    DoubleStream.of(0.3, 1.2, 0.9, 0.02, 0.8).forEach(times::noteCommit);
+    assertThat(times.marginSeconds(10)).isCloseTo(0.04 + 0.4, within(1e-9));
+  }
+
+  @Test
   void laterPlansGoBySimilarOnesButNotByASingleSlowOne() {
     times.noteCommit(0.05);
     times.notePlan(100, 0.9);

@@ -54,6 +54,15 @@ class PartialCoverTest {
   }
 
   @Test
+  void aSeedGivesTheSameBoundOnEveryRun() {
+    var solver = KCenter.of(Workload.named("courier", 4_000, 1, 3).partition(0)).reproducible(1);
+    Question question = Question.of(6, 0).withCover(0.99);
+
+    assertThat(IntStream.range(0, 20).mapToObj(_ -> solver.solve(question).lowerBound()).distinct())
+        .hasSize(1);
+  }
+
+  @Test
   void aSmallShareGetsCellsAsFineAsItsRadius() {
     Points drops = Workload.named("courier", 20_000, 1, 1).partition(0);
 

@@ -358,6 +358,17 @@ class SolidDiscPlansTest {
   }
 
   @Test
+  void aSuccessorWithLittleTimeRaisesTheBoundOfAnEarlyProof() {
+    SearchDraft last = lastDraft();
+    Certificate early = last.certificate().withBound(last.radius() / 1.11);
+    var draft = new SearchDraft(last.cut(), last.sites(), last.radius(), last.spareSites(), early);
+
+    Plan plan = withDiscs(takenOver(QUESTION.withSeconds(0.2), draft, 0.14));
+
+    assertThat(plan.lowerBound()).isGreaterThan(early.lowerBound());
+  }
+
+  @Test
   void aSuccessorWithdrawsTheDiscsOfBatchesThatWereLostAndReplaced() {
     SearchDraft draft = lastDraft();
     batches.set(1, List.of(where(square(PATCH.size() * 2, 3), drop -> !isInPatch(drop))));

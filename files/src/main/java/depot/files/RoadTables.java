@@ -98,7 +98,10 @@ public final class RoadTables {
       throws IOException {
     String start = new String(peek(text), UTF_8);
     text.skipNBytes(start.startsWith("\uFEFF") ? 3 : 0);
-    String header = start.strip().lines().findFirst().orElse("");
+    List<String> lines = start.replace("\uFEFF", "").lines().toList();
+    int titleLines = titleLines(source, lines, required);
+    String header =
+        lines.stream().skip(titleLines).filter(line -> !line.isBlank()).findFirst().orElse("");
     char separator =
         Stream.of(',', ';', '\t', '|')
             .max(Comparator.comparingLong(mark -> header.chars().filter(it -> it == mark).count()))
@@ -114,7 +117,8 @@ public final class RoadTables {
             .ofCsvRecord(text, ISO_8859_1)) {
       List<String> fields = record.getFields();
       try {
-        if (fields.stream().allMatch(String::isBlank)) {
+        if (record.getStartingLineNumber() <= titleLines
+            || fields.stream().allMatch(String::isBlank)) {
           continue;
         } else if (names.isEmpty()) {
           names = names(fields, required);
@@ -133,6 +137,32 @@ public final class RoadTables {
       }
     }
     return rows;
+  }
+
+  /// How many lines stand above the header, such as a title or Excel's `sep=;`.
+  private static int titleLines(String source, List<String> lines, List<String> required) {
+    boolean hasRowAbove = false;
+    for (int line = 0; line < lines.size(); line++) {
+      List<String> fields = List.of(lines.get(line).replace("\"", "").split("[,;\t|]", -1));
+      if (fields.stream().map(ColumnHeader::canonicalName).toList().containsAll(required)) {
+        if (hasRowAbove) {
+          throw new BadInputException(
+              source,
+              line + 1L,
+              "a line above this header reads as a row; put the header first",
+              BadInputException.Fault.OTHER);
+        }
+        return line;
+      }
+      hasRowAbove |=
+          fields.stream().filter(field -> !field.isBlank()).count() >= required.size()
+              && fields.stream().anyMatch(field -> Double.isFinite(decimal(field.strip())));
+    }
+    return 0;
+  }
+
+  private static double decimal(String text) {
+    return CsvRowParser.parseDecimal(text.toCharArray(), 0, text.length());
   }
 
   private static List<String> names(List<String> header, List<String> required) {
@@ -176,8 +206,7 @@ public final class RoadTables {
     }
 
     double number(String name) {
-      char[] text = (allowsDecimalComma ? text(name).replace(',', '.') : text(name)).toCharArray();
-      double value = CsvRowParser.parseDecimal(text, 0, text.length);
+      double value = decimal(allowsDecimalComma ? text(name).replace(',', '.') : text(name));
       if (!Double.isFinite(value)) {
         throw fault(name, "is not a number");
       }
@@ -192,8 +221,8 @@ public final class RoadTables {
 
     boolean isStop() {
       return switch (names.contains("stop") ? text("stop").toLowerCase(Locale.ROOT) : "1") {
-        case "1", "true", "yes" -> true;
-        case "0", "false", "no" -> false;
+        case "1", "1.0", "true", "yes" -> true;
+        case "0", "0.0", "false", "no" -> false;
         default -> throw fault("stop", "is none of 1, 0, true, false, yes and no");
       };
     }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,11 +28,16 @@ public final class PeriodicTask implements AutoCloseable {
   /// Runs a round now, on a virtual thread, and then on multiples of the period, so that a node's
   /// tasks wake together.
   public PeriodicTask(String name, Duration period, Round round) {
-    this(
-        Threads.virtual(name),
-        Duration.ZERO,
-        () -> period.toNanos() - Math.floorMod(System.nanoTime(), period.toNanos()),
-        round);
+    this(name, () -> period, round);
+  }
+
+  /// The same for a period that may change.
+  public PeriodicTask(String name, Supplier<Duration> period, Round round) {
+    this(Threads.virtual(name), Duration.ZERO, () -> nanosToNextMultiple(period.get()), round);
+  }
+
+  private static long nanosToNextMultiple(Duration period) {
+    return period.toNanos() - Math.floorMod(System.nanoTime(), period.toNanos());
   }
 
   /// Runs a round after `firstDelay`, and then `delay` after the end of each.

@@ -128,6 +128,9 @@ public final class Timing {
 
     /// The same for a connection on which a call has timed out, whose peer may only be slow.
     public static final Duration DEAD_CONNECTION = Duration.ofSeconds(3);
+
+    /// The most that this grows to, under TLS on a starved machine.
+    public static final Duration MAX_DEAD_CONNECTION = Duration.ofSeconds(10);
   }
 
   /// A replica's recovery, and its background work while it runs.
@@ -334,9 +337,12 @@ public final class Timing {
     /// Listing the plans to count their copies. The status waits for it, so it is short.
     public static final Duration COUNT_TIMEOUT = Duration.ofSeconds(3);
 
-    /// How often each node reads the clock of the catalog's leader. It costs one call and no
-    /// commit.
-    public static final Duration LEADER_CLOCK_PERIOD = Duration.ofSeconds(2);
+    /// How often a node reads the clock of the catalog's leader. It costs one call and no commit.
+    /// Other nodes can ask the planners, so among hundreds they read it less often, though before
+    /// their connection to the leader would close.
+    public static Duration leaderClockPeriod(boolean planner, int nodes) {
+      return Duration.ofSeconds(planner ? 2 : Math.clamp(nodes / 25, 2, 16));
+    }
 
     /// How often the catalog records the partitions' versions without a plan. A loss of changes
     /// that are newer than the last record goes unnoticed.

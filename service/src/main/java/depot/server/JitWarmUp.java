@@ -76,6 +76,9 @@ final class JitWarmUp implements AutoCloseable {
   private void run() {
     boolean planner = topology.self().has(NodeRole.PLANNER);
     try {
+      while (topology.self().has(NodeRole.DATA) && topology.isSettling()) {
+        Thread.sleep(POLL_INTERVAL);
+      }
       if (!planner || Runtime.getRuntime().availableProcessors() < MIN_CORES_TO_START_AT_ONCE) {
         awaitDrops();
       }

@@ -194,6 +194,9 @@ public final class Node implements AutoCloseable {
             directory.storedCluster(),
             directory.storedMap(),
             directory.hadOtherSeeds(settings.seeds()));
+    if (bootstrap.isOfLargeCluster()) {
+      transport.keepSlowHandshakes();
+    }
     problem = () -> Optional.of(bootstrap.waitingFor());
     UUID cluster = bootstrap.identify();
     directory.claim(cluster, settings.seeds());

@@ -213,6 +213,11 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   }
 
   @Override
+  public boolean recordLoss(int partition) {
+    return planning.records().recordLoss(partition);
+  }
+
+  @Override
   public void host(int partition, Function<StateMachine, Replica> replicate) {
     partitions.host(partition, replicate);
   }

@@ -155,7 +155,11 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
             "recording-versions", Timing.Archive.RECORD_PERIOD, () -> recordVersions(topology));
     catalogWatch =
         new PeriodicTask(
-            "catalog-clock", Timing.Archive.LEADER_CLOCK_PERIOD, () -> watchCatalog(topology));
+            "catalog-clock",
+            () ->
+                Timing.Archive.leaderClockPeriod(
+                    topology.self().has(NodeRole.PLANNER), topology.map().members().size()),
+            () -> watchCatalog(topology));
   }
 
   /// Every member of the catalog does it, so one does whenever the catalog can take it.

@@ -430,9 +430,9 @@ public final class PartitionStore implements AutoCloseable {
     return new PartitionImage(contents.manifest(), contents.runs.live(), digests, openImages);
   }
 
-  /// The version of the latest removal, or 0.
+  /// See [Remover#latest].
   public synchronized long lastRemoval() {
-    return contents.removals.latestUpTo(contents.version());
+    return closed ? 0 : remover.latest();
   }
 
   /// Keeps a chunk of the image that a restore brings, if it is the next of its file. Returns how

@@ -1,5 +1,6 @@
 package depot.store;
 
+import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
@@ -123,6 +124,21 @@ final class Remover {
   /// Has no effect before [#beginRecording].
   void record(UnaryOperator<UnpurgedPlaces> change) {
     contents.unpurged = contents.unpurged.map(change);
+  }
+
+  /// The version of the latest removal, or 0. An expiry that took nothing counts too, and so does
+  /// such an erasure until the next purge.
+  long latest() {
+    long erasure =
+        contents.unpurged.map(places -> places.latestErasureUpTo(contents.version())).orElse(0L);
+    long expiry =
+        contents.expiredBefore == Days.NONE
+            ? 0
+            : contents
+                .find(Expiry.key(contents.expiredBefore).id())
+                .map(BatchReceipt::version)
+                .orElse(0L);
+    return Math.max(contents.removals.latestUpTo(contents.version()), Math.max(erasure, expiry));
   }
 
   RemovedPlaces removedPlaces() {

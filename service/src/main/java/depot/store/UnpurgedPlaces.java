@@ -59,6 +59,14 @@ record UnpurgedPlaces(long forgottenUpTo, NavigableMap<Long, RemovedPlaces> bySe
     return new UnpurgedPlaces(Math.max(forgottenUpTo, seal), bySeal.tailMap(seal, false));
   }
 
+  /// Its version, or 0.
+  long latestErasureUpTo(long version) {
+    return bySeal.values().stream()
+        .flatMap(places -> places.erased().values().stream())
+        .filter(erasure -> erasure <= version)
+        .reduce(0L, Math::max);
+  }
+
   RemovedPlaces all() {
     return bySeal.values().stream().reduce(RemovedPlaces.NONE, RemovedPlaces::union);
   }

@@ -47,6 +47,13 @@ class ReleaseIT {
   }
 
   @Test
+  void itHoldsThePythonPackage() {
+    assertThat(directory.resolve("opt/python/pyproject.toml")).isRegularFile();
+    assertThat(directory.resolve("opt/python/README.md")).isRegularFile();
+    assertThat(directory.resolve("opt/python/src/depot/__init__.py")).isRegularFile();
+  }
+
+  @Test
   void itRunsAClusterThatHasTheMetricsOfTheExampleAlerts()
       throws IOException, InterruptedException {
     Path cluster = directory.resolve("cluster");

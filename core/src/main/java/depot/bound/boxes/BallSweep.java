@@ -13,7 +13,6 @@ import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.ForkJoinTask;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -243,9 +242,8 @@ final class BallSweep {
         Rectangle region, CellPrices.@Nullable Reach priced, int from, int to, int insideCount) {
       Search lower = copy(from, to, insideCount);
       Search upper = copy(from, to, insideCount);
-      ForkJoinTask.invokeAll(
-          ForkJoinTask.adapt(() -> lower.run(region.half(false), priced)),
-          ForkJoinTask.adapt(() -> upper.run(region.half(true), priced)));
+      loop.both(
+          () -> lower.run(region.half(false), priced), () -> upper.run(region.half(true), priced));
       found.addAll(lower.found);
       found.addAll(upper.found);
       mended++;

@@ -42,10 +42,6 @@ public final class ParallelLoop {
     this.random = new SplittableRandom(scheduler.seed());
   }
 
-  Scheduler scheduler() {
-    return scheduler;
-  }
-
   public int threads() {
     return scheduler.threads();
   }
@@ -102,6 +98,17 @@ public final class ParallelLoop {
     ForkJoinTask.invokeAll(shares);
     failure.rethrow();
     return states;
+  }
+
+  /// Runs two tasks, on one thread in this order. The thread that waits for the pool may take a
+  /// forked task, and the result would then differ from run to run.
+  public void both(Runnable first, Runnable second) {
+    if (threads() == 1) {
+      first.run();
+      second.run();
+    } else {
+      ForkJoinTask.invokeAll(ForkJoinTask.adapt(first), ForkJoinTask.adapt(second));
+    }
   }
 
   /// The results of the task for every index below `count`, in order.

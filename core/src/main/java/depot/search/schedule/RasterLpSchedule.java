@@ -17,6 +17,16 @@ public final class RasterLpSchedule {
   /// The work of a first stage that is only a safeguard.
   private static final double SAFEGUARD_WORK = 0.7;
 
+  /// A safeguard whose generation takes this many times as long as was planned for all of it has
+  /// met cold code, a new map of holes or a busy machine. See journal/bugs/cold-safeguard.md.
+  private static final double OVERDUE_RATIO = 2;
+
+  /// The next stage is then planned as if it were this many times as slow.
+  private static final double SLOWDOWN = 2.5;
+
+  /// But it keeps the work with which every round prices all rows.
+  private static final double MIN_WORK_WHEN_SLOW = 1.5;
+
   /// A map of holes that has just been fetched has computed nothing yet, and the code may be cold.
   private static final double MIN_WORK_TO_SWITCH = 0.9;
 
@@ -82,6 +92,7 @@ public final class RasterLpSchedule {
   private Scheduler stage;
   private boolean safeguarded;
   private boolean converging;
+  private Optional<Scheduler> safeguardLimit = Optional.empty();
   private double stageSeconds;
   private double roundSeconds;
   private double proofSeconds;
@@ -170,8 +181,10 @@ public final class RasterLpSchedule {
   public double beginStage(double previousWork, boolean hasDiscs, boolean weighted) {
     double left = Math.max(MIN_WORK, workLeft());
     double work = STAGE_RATIO * Math.max(previousWork, hasDiscs ? 1 : 0);
+    safeguardLimit = Optional.empty();
     if (work == 0 && left >= MIN_WORK_FOR_TWO_STAGES) {
       work = SAFEGUARD_WORK;
+      safeguardLimit = Optional.of(scheduler.forSeconds(OVERDUE_RATIO * work * minStageSeconds));
     } else if (work == 0 || left < STAGE_RATIO * work / 2) {
       work = left;
     }
@@ -182,6 +195,16 @@ public final class RasterLpSchedule {
     stage = scheduler.forSeconds(stageSeconds);
     overtime.grant(!safeguarded);
     return work;
+  }
+
+  /// Whether this stage is a safeguard that is far behind its time, while a full one still fits.
+  public boolean isSafeguardOverdue() {
+    return safeguardLimit.filter(Scheduler::isOver).isPresent() && hasTimeForFullStage();
+  }
+
+  /// What the stage after an overdue safeguard can expect to do of its work.
+  public static double workWhenSlow(double work) {
+    return Math.min(work, Math.max(MIN_WORK_WHEN_SLOW, work / SLOWDOWN));
   }
 
   /// Runs a round, and estimates from its time how long the next and a proof would take.

@@ -36,7 +36,7 @@ public final class Scheduler {
 
   /// For work that is small and ends by itself.
   public static Scheduler unlimited(int threads, long seed) {
-    return new Scheduler(threads, Deadline.after(1, () -> 0), seed);
+    return new Scheduler(threads, Deadline.NEVER, seed);
   }
 
   public int threads() {

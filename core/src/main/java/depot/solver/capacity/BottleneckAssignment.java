@@ -3,6 +3,7 @@ package depot.solver.capacity;
 import depot.geometry.Points;
 import depot.search.IntList;
 import depot.search.cells.CellBalls;
+import depot.search.schedule.AssignmentSchedule;
 import depot.search.schedule.ParallelLoop;
 import depot.solver.capacity.CellFlow.Cell;
 import depot.solver.capacity.CellFlow.Station;
@@ -34,6 +35,10 @@ public final class BottleneckAssignment {
   private static final int OPERATIONS_PER_VISIT = 200;
   private static final byte HALVINGS = 3;
 
+  /// More cells at once are halved once less. Most of their parts prove needless, and would use up
+  /// the room for those that matter.
+  private static final int MAX_CELLS_SPLIT_FINELY = 2_000;
+
   /// Cells are split until their parts in reach should weigh this many times what is unserved.
   private static final double SPLIT_WEIGHT_PER_UNSERVED = 3;
 
@@ -52,6 +57,8 @@ public final class BottleneckAssignment {
 
   private double chord;
   private long visits;
+  private AssignmentSchedule schedule = AssignmentSchedule.UNTIMED;
+  private int maxCells;
 
   /// @param chord the least that is tried
   public BottleneckAssignment(
@@ -59,8 +66,18 @@ public final class BottleneckAssignment {
     this.problem = problem;
     this.loop = loop;
     this.chord = chord;
+    maxCells = problem.maxCells();
     depots = new Depots(problem, newSites);
     cells = IntStream.range(0, start.size()).mapToObj(cell -> flow.addCell(start, cell)).toList();
+  }
+
+  /// Limits the work. Past either limit the chord is less exact, or more sites are opened.
+  ///
+  /// @param mostCells the most into which the drops are split
+  public BottleneckAssignment within(int mostCells, AssignmentSchedule timing) {
+    maxCells = Math.min(mostCells, problem.maxCells());
+    schedule = timing;
+    return this;
   }
 
   /// Begins with as much as still fits of an assignment of another cut to the same sites.
@@ -139,7 +156,7 @@ public final class BottleneckAssignment {
         return true;
       }
     }
-    double least = visits > VISITS_PER_DOUBLING ? chord * (1 + tolerance() / 2) : chord;
+    double least = doublings() > 1 ? chord * (1 + tolerance() / 2) : chord;
     chord =
         Math.max(
             least,
@@ -155,9 +172,12 @@ public final class BottleneckAssignment {
     return opener.open(maxSites) || (depots.newSites() < maxSites && split(opener.partlyInReach()));
   }
 
+  private double doublings() {
+    return visits / VISITS_PER_DOUBLING + schedule.doublings();
+  }
+
   private double tolerance() {
-    return Math.min(
-        MAX_TOLERANCE, FIRST_TOLERANCE * StrictMath.pow(2, visits / VISITS_PER_DOUBLING));
+    return Math.min(MAX_TOLERANCE, FIRST_TOLERANCE * StrictMath.pow(2, doublings()));
   }
 
   private void count(long cellsVisited) {
@@ -198,7 +218,7 @@ public final class BottleneckAssignment {
 
   /// Replaces as many of some cells as there is room for by their parts. Says whether it did any.
   private boolean split(List<Cell> wanted) {
-    int room = Math.max(0, problem.maxCells() - cells.size()) >> HALVINGS;
+    int room = Math.max(0, maxCells - cells.size()) >> HALVINGS;
     var chosen = new HashSet<>(wanted.subList(0, Math.min(room, wanted.size())));
     if (chosen.isEmpty()) {
       return false;
@@ -209,7 +229,7 @@ public final class BottleneckAssignment {
     IntStream.of(positions)
         .forEach(at -> boxes.add(cells.get(at).source.boxes(), cells.get(at).index, at));
     var halvings = new byte[positions.length];
-    Arrays.fill(halvings, HALVINGS);
+    Arrays.fill(halvings, positions.length > MAX_CELLS_SPLIT_FINELY ? HALVINGS - 1 : HALVINGS);
     var parts = new CellBalls(problem.refiner().source().split(boxes.build(), halvings));
     visits += VISITS_PER_QUERY;
     var all = new ArrayList<Cell>(cells.size() + parts.size());

@@ -48,7 +48,7 @@ public final class CapacitySearch {
 
   /// @param cells finer where that matters for these sites
   /// @param chord an estimate of their radius
-  public record Result(Points sites, CellBalls cells, double chord) {}
+  public record Result(Points sites, CellBalls cells, double chord, int rounds) {}
 
   private final CapacityProblem problem;
   private final CellBalls cells;
@@ -210,7 +210,7 @@ public final class CapacitySearch {
           retry++) {
         freeze(annealer, false, MIN_ROUNDS, scheduler, loop);
       }
-      return new Result(annealer.sites(), annealer.cells(), annealer.radius());
+      return new Result(annealer.sites(), annealer.cells(), annealer.radius(), annealer.rounds());
     });
   }
 }

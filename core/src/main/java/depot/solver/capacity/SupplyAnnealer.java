@@ -111,6 +111,7 @@ final class SupplyAnnealer {
   private final RimDrops rimDrops;
   private boolean settled;
   private double radius;
+  private int rounds;
   private int unsortedRounds;
   private double lastProgress;
   private boolean relocates = true;
@@ -163,6 +164,10 @@ final class SupplyAnnealer {
   /// As a chord.
   double radius() {
     return radius;
+  }
+
+  int rounds() {
+    return rounds;
   }
 
   CellBalls cells() {
@@ -227,6 +232,7 @@ final class SupplyAnnealer {
         (Math.clamp((progress - lastProgress) * USUAL_COOLING_ROUNDS, MIN_PACE, MAX_PACE) - pace)
             * PACE_GAIN;
     lastProgress = progress;
+    rounds++;
     // Coarser cells forget their prices, so freezing puts up with longer lists.
     coarsen(progress < 1 ? radius : radius / 2);
     if (balancedFor == 0 || (progress < 1 && Math.abs(radius - balancedFor) > balancedFor / 4)) {

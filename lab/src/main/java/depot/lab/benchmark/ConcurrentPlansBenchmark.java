@@ -42,6 +42,9 @@ public final class ConcurrentPlansBenchmark implements Callable<Integer> {
   @Option(names = "--planners")
   private int planners = 50;
 
+  // 100 s of it took one-second what-ifs from a mean factor of 1.80 to 1.64. Off, so that runs
+  // compare with earlier ones. Turn it on to measure a cluster that has been up for a while. See
+  // journal/decisions/searches-without-queries.md.
   @Option(
       names = "--rest",
       description = "Seconds after the ingest, in which the planners rehearse.")

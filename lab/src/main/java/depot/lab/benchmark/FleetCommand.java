@@ -48,6 +48,18 @@ public final class FleetCommand {
       description = "Holds the plans, and what was sent beside them.")
   Path record = Path.of("record");
 
+  @Option(
+      names = "--only",
+      split = ",",
+      paramLabel = "ID",
+      scope = ScopeType.INHERIT,
+      description = "The plans to hold against the drops (default: all).")
+  private List<Long> only = List.of();
+
+  boolean isSelected(Plan plan) {
+    return only.isEmpty() || only.contains(plan.id());
+  }
+
   Workload workload() {
     return Workload.named(workload, points, partitions, seed);
   }

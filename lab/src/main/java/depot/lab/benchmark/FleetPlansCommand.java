@@ -91,6 +91,8 @@ final class FleetPlansCommand implements Callable<Integer> {
                 List.of(new PartitionClient(writer)),
                 new TrafficGenerator(fleet.workload(), dropsPerSecond, seed))) {
       var _ = new PartitionClient(reader).shape();
+      // A connection that has never reached a node gives up early.
+      var _ = new PartitionClient(writer).shape();
       var newPlaces =
           new NewPlaceTraffic(
               new PartitionClient(writer), fleet.workload(), fleet.workload().k(), seed);
@@ -131,15 +133,20 @@ final class FleetPlansCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static void timeStatus(ClusterConnection cluster) throws IOException {
+  private static void timeStatus(ClusterConnection cluster) {
     long startNanos = System.nanoTime();
-    String state = ClusterStatus.fetch(cluster).state();
+    String state;
+    try {
+      state = ClusterStatus.fetch(cluster).state();
+    } catch (IOException failure) {
+      state = failure.toString();
+    }
     System.out.printf(
         Locale.ROOT, "status: %s in %.2f s%n", state, (System.nanoTime() - startNanos) / 1e9);
   }
 
   /// Returns whether it got a plan.
-  private boolean ask(ClusterConnection cluster, String asked) throws IOException {
+  private boolean ask(ClusterConnection cluster, String asked) {
     double seconds = secondsOf(asked);
     var question =
         new HashMap<String, Object>(
@@ -173,12 +180,13 @@ final class FleetPlansCommand implements Callable<Integer> {
       askedNanos.put(plan.id(), startNanos);
       print(plan, waited);
       return true;
-    } catch (ClusterException refusal) {
+    } catch (IOException failure) {
+      // The run goes on, since no later plan could be verified without its record of the traffic.
       System.out.printf(
           Locale.ROOT,
           "refused after %.2f s: %s%n",
           (System.nanoTime() - startNanos) / 1e9,
-          refusal.problem());
+          failure instanceof ClusterException refusal ? refusal.problem() : failure);
       return false;
     }
   }

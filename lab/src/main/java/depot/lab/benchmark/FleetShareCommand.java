@@ -47,7 +47,7 @@ final class FleetShareCommand implements Callable<Integer> {
             0,
             0);
     List<TrafficRecord> traffic = share.number() == 1 ? fleet.trafficRecords() : List.of();
-    for (Plan plan : fleet.plans()) {
+    for (Plan plan : fleet.plans().stream().filter(fleet::isSelected).toList()) {
       long startNanos = System.nanoTime();
       Path file =
           ShareFile.write(

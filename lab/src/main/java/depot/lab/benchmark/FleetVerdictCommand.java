@@ -38,7 +38,9 @@ final class FleetVerdictCommand implements Callable<Integer> {
     boolean allTrue = !plans.isEmpty();
     for (Plan plan : plans) {
       Map<Integer, Long> versions = FleetCommand.versionsOf(plan);
-      VerificationResult verdict = verify(plan);
+      boolean selected = fleet.isSelected(plan);
+      VerificationResult verdict =
+          selected ? verify(plan) : new VerificationResult(plan.coverage().drops(), 0, List.of());
       var faults = new ArrayList<>(verdict.faults());
       overlooked(plan, versions, trafficRecords)
           .limit(3)
@@ -49,9 +51,10 @@ final class FleetVerdictCommand implements Callable<Integer> {
         }
       });
       allTrue &= faults.isEmpty();
+      String passed = selected ? "verified" : "its versions are sound; its drops were not checked";
       System.out.printf(
           "plan %d, %,d drops, missing %s: %s%n",
-          plan.id(), verdict.drops(), plan.missing(), faults.isEmpty() ? "verified" : faults);
+          plan.id(), verdict.drops(), plan.missing(), faults.isEmpty() ? passed : faults);
     }
     return allTrue ? 0 : 1;
   }

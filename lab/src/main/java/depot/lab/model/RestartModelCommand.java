@@ -27,6 +27,9 @@ public final class RestartModelCommand implements Callable<Integer> {
   @Option(names = "--seed", description = "Of the first schedule.")
   private long firstSeed = 0;
 
+  // Gains schedules close to known failures; how much sooner they find one was not measured. Off,
+  // because they explore less. Turn it on after mending a protocol, beside a plain run. See
+  // journal/decisions/in-sync-replicas.md.
   @Option(
       names = "--nearby",
       description = "Begins each schedule of a protocol like one that breaks a variant of it.")

@@ -64,9 +64,14 @@ public final class RoadsBenchmark implements Callable<Integer> {
   @Option(names = "--seconds", split = ",", description = "A plan is made for each.")
   private List<Double> seconds = List.of(10.0);
 
+  // Gains the figures of a nightly plan, which goes on from the last one's sites. Off, because the
+  // plans then depend on their order. Turn it on to measure a series of plans. See
+  // journal/decisions/plans-by-road.md.
   @Option(names = "--warm", description = "Start each plan from the sites of the one before.")
   private boolean warm;
 
+  // Gains a check of the figures. Off, because on the national map it takes longer than the plan.
+  // Turn it on for any figure that is published. See journal/decisions/plans-by-road.md.
   @Option(names = "--verify", description = "Verify the last plan against every drop.")
   private boolean verify;
 

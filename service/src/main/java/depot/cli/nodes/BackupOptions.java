@@ -17,6 +17,9 @@ final class BackupOptions {
   private static final int MAX_HOURS = 24 * 366;
   private static final int MAX_KEPT = 100;
 
+  // Gains a way back from the loss of the whole cluster: a day's backup of a billion drops took 7
+  // s. Off, because it needs a store of yours. Turn it on for any cluster whose drops you cannot
+  // send again. See journal/decisions/cluster-backups.md.
   @Option(
       names = "--backup-store",
       paramLabel = "URL|DIR",

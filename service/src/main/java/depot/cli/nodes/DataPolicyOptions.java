@@ -19,6 +19,8 @@ final class DataPolicyOptions {
   private static final int MAX_RETENTION_DAYS = 36_500;
   private static final int MAX_RETENTION_MONTHS = 1_200;
 
+  // Gains the refusal of bad geocodes, each of which can take a whole depot. Off, because only you
+  // know the area. Turn it on if all real drops lie in one. See journal/decisions/removals.md.
   @Option(
       names = "--allowed-area",
       paramLabel = "GEOJSON",
@@ -26,6 +28,8 @@ final class DataPolicyOptions {
           "Refuses a batch that has a drop outside these polygons. Give it to every node.")
   private @Nullable Path allowedArea;
 
+  // Gains an end to the growth of the archive. Off, because a deleted plan is gone for good. Turn
+  // it on if plans, which show drops, may be kept only so long. See journal/decisions/removals.md.
   @Option(
       names = "--plan-retention-days",
       paramLabel = "DAYS",
@@ -33,6 +37,8 @@ final class DataPolicyOptions {
           "Deletes named plans this long after they were published (default: never). Give it to every planner.")
   private @Nullable Double retentionDays;
 
+  // Gains disks that stop growing. Off, because expired drops are gone for good, from the backup
+  // store too. Turn it on once no question reaches further back. See journal/decisions/dates.md.
   @Option(
       names = "--drop-retention-months",
       paramLabel = "MONTHS",

@@ -32,6 +32,8 @@ final class NodeSecretOptions {
           "The token that only reads the schedule's plans and the map (default: $$DEPOT_READ_TOKEN).")
   private @Nullable Path readFile;
 
+  // Gains what-ifs that readers can see. Off, because a plan can show any drop. Turn it on for a
+  // name whose askers you trust with that. See journal/bugs/plans-show-drops.md.
   @Option(
       names = "--readable-name",
       split = ",",

@@ -35,7 +35,7 @@ final class ExpectedQuestion {
       names = "--sites",
       paramLabel = "anywhere|drops|FILE",
       description =
-          "This and the next four are as for 'depot plan'. The plan is rejected unless it was asked with the same.")
+          "This and the options down to --capacity are as for 'depot plan'. The plan is rejected unless it was asked with the same.")
   private @Nullable String sites;
 
   @Option(names = "--fixed", paramLabel = "FILE", description = "The depots that exist already.")
@@ -172,12 +172,11 @@ final class ExpectedQuestion {
     if (service.scope().isEmpty() && !asked.scope().exclude().isEmpty()) {
       options.add("--exclude");
     }
-    if (ownScope.window().equals(DateWindow.ALL_TIME) && asked.scope().window().filters()) {
-      options.add("the options of its window");
+    if (ownScope.window().equals(DateWindow.ALL_TIME)) {
+      options.addAll(WindowOptions.namesFor(asked.scope().window()));
     }
-    if (service.rules(asked.rules()).equals(ServiceRules.DEFAULT)
-        && !asked.rules().equals(ServiceRules.DEFAULT)) {
-      options.add("the options for " + RuleJson.text(asked.rules()));
+    if (service.rules(asked.rules()).equals(ServiceRules.DEFAULT)) {
+      options.addAll(ServiceOptions.namesFor(asked.rules()));
     }
     return options;
   }

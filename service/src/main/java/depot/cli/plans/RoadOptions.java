@@ -40,6 +40,9 @@ final class RoadOptions {
       description = "By road: whether vans drive from the sites or to them (default: from).")
   private @Nullable String direction;
 
+  // Gains a plan when some drops are far from every road. Off, because those then go unserved. Turn
+  // it on once you know that they are bad geocodes, or not reached by van. See
+  // journal/decisions/plans-by-road.md.
   @Option(
       names = "--off-map",
       paramLabel = "skip",

@@ -17,6 +17,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -28,6 +29,9 @@ final class ServiceOptions {
 
   @Mixin private RoadOptions roads = new RoadOptions();
 
+  // 5% took about a third off the courier's mean distance. Off, because the radius was then 8 to
+  // 10% above the default's. Turn it on when the typical trip matters too. See
+  // journal/decisions/shorter-trips.md.
   @Option(
       names = "--shorten-trips",
       paramLabel = "SHARE",
@@ -73,6 +77,21 @@ final class ServiceOptions {
           });
     }
     return lines;
+  }
+
+  /// The options that ask for these rules.
+  static List<String> namesFor(ServiceRules rules) {
+    return rules.all().stream()
+        .flatMap(rule ->
+            switch (rule) {
+              case ByRoad _ -> Stream.of("--roads");
+              case Capacity _ -> Stream.of("--capacity");
+              case NearestSite _ -> Stream.<String>empty();
+              case PartialCover partial ->
+                  Stream.of(partial.share() < 1 ? "--cover" : "--leave-out");
+              case ShorterTrips _ -> Stream.of("--shorten-trips");
+            })
+        .toList();
   }
 
   static String percent(double share) {

@@ -69,6 +69,9 @@ public final class VerifyCommand implements Callable<Integer> {
           "Read only share I of the drops, from 1 to N, and save the findings for --join. Give every share the same files or cluster.")
   private @Nullable String share;
 
+  // Gains a verdict with no reading of drops, which the shares have done side by side. Off, because
+  // it needs all their files, and trusts their machines. Turn it on once every share has ended. See
+  // journal/decisions/verifying-in-shares.md.
   @Option(
       names = "--join",
       description =
@@ -302,7 +305,7 @@ public final class VerifyCommand implements Callable<Integer> {
     List<String> options = expected.missingFor(plan.question());
     if (!options.isEmpty()) {
       terminal.result(
-          "Not checked: that the plan's question is yours. Give your own files with "
+          "Not checked: that the plan's question is yours. Give your own "
               + String.join(", ", options));
     }
     return plan.complete() ? ExitCode.DONE : ExitCode.PARTIAL;

@@ -2,6 +2,7 @@ package depot.cli.plans;
 
 import depot.plan.DateWindow;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -39,6 +40,17 @@ final class WindowOptions {
       description =
           "Whether drops without a date count (default: a window is refused if there are any).")
   private @Nullable String undated;
+
+  /// The options that ask for a plan's window.
+  static List<String> namesFor(DateWindow window) {
+    return Stream.of(
+            window.since() == null ? "" : "--since",
+            window.until() == null ? "" : "--until",
+            window.months().isEmpty() ? "" : "--months",
+            window.undated() == DateWindow.Undated.UNSTATED ? "" : "--undated")
+        .filter(name -> !name.isEmpty())
+        .toList();
+  }
 
   DateWindow window() {
     return new DateWindow(

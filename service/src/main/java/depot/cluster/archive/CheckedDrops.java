@@ -117,6 +117,11 @@ public final class CheckedDrops implements DropSource {
     drops.expectFinalAudit(cut);
   }
 
+  @Override
+  public List<Coverage> byNode(Coverage cut) {
+    return drops.byNode(cut);
+  }
+
   private Check checkOf(Coverage cut) {
     Check check = last;
     if (check == null || !Marks.of(check.cut()).equals(Marks.of(cut))) {

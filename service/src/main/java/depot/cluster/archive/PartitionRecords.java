@@ -81,11 +81,6 @@ public final class PartitionRecords {
             restores);
   }
 
-  /// Whether a restore was ever begun in this cluster.
-  boolean anyRestore() {
-    return !restores.isEmpty();
-  }
-
   /// Whether a plan may be published.
   ///
   /// @param compared null if its planner did not know that the cluster keeps records

@@ -53,7 +53,7 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
 
   private Optional<Coverage> skipPast(Mark mark) {
     try {
-      return partitions.skipTo(mark.partition(), mark.version() + 1, Timing.CLIENT_COMMIT)
+      return partitions.leaders().skipTo(mark.partition(), mark.version() + 1, Timing.CLIENT_COMMIT)
           ? partitions.pin(mark.partition(), Timing.CLIENT_COMMIT)
           : Optional.empty();
     } catch (InterruptedException _) {
@@ -111,7 +111,10 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
         records.submit(
             new RecordCommand.AbandonRestore(List.copyOf(unfinished)), Timing.CLIENT_COMMIT);
     for (OpenLoad load : found.openRestores()) {
-      if (partitions.abandonRestore(load.partition(), load.id(), Timing.CLIENT_COMMIT).kind()
+      if (partitions
+              .leaders()
+              .abandonRestore(load.partition(), load.id(), Timing.CLIENT_COMMIT)
+              .kind()
           != PartitionReply.Kind.DONE) {
         throw unavailable("partition " + load.partition());
       }

@@ -112,6 +112,27 @@ public final class RecordCheck {
     }
   }
 
+  /// Records that a partition lacks changes whose versions are not known, and returns whether the
+  /// catalog has confirmed that.
+  public boolean recordLoss(int partition) {
+    Mark loss = Mark.ofLoss(partition);
+    try {
+      while (true) {
+        Snapshot records = submit(new RecordCommand.Read(partition), Timeouts.CALL);
+        if (records.marks().list().contains(loss)) {
+          return true;
+        }
+        log.warn("Partition {} goes on without its latest entries", partition);
+        var _ =
+            submit(
+                new RecordCommand.Advance(records.serial(), new Marks(List.of(loss))),
+                Timeouts.CALL);
+      }
+    } catch (ArchiveUnavailableException _) {
+      return false;
+    }
+  }
+
   /// For the status.
   ///
   /// @param hasLeader a partition without one is not waited for

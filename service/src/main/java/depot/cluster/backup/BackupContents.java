@@ -52,8 +52,13 @@ record BackupContents(
     return with(needed, level);
   }
 
+  /// 0 if it lacks that partition.
+  long versionOf(int partition) {
+    return partition < partitions.size() ? partitions.get(partition).version() : 0;
+  }
+
   /// 0 if it has none, or lacks that partition.
-  long lastRemovalIn(int partition) {
+  private long lastRemovalIn(int partition) {
     return partition < partitions.size() ? partitions.get(partition).lastRemoval() : 0;
   }
 

@@ -155,7 +155,7 @@ final class BackupCoordinator {
             cluster
                 .transfers()
                 .lastRemoval(new Marks.Mark(partition, 0, 0))
-                .filter(last -> last > stored.lastRemovalIn(partition))
+                .filter(last -> last > stored.versionOf(partition))
                 .ifPresent(_ -> behind.add(partition)));
     return behind.isEmpty()
         ? Optional.empty()

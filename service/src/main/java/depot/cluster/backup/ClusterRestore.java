@@ -59,6 +59,7 @@ final class ClusterRestore {
               PartitionTransfers.requireDone(
                   cluster
                       .partitions()
+                      .leaders()
                       .openLoad(partition, loadOf(partition), Timing.CLIENT_COMMIT));
         });
     // Before the partitions, so that the schedule finds its map.
@@ -168,6 +169,7 @@ final class ClusterRestore {
     return !PartitionTransfers.requireDone(
             cluster
                 .partitions()
+                .leaders()
                 .listLoads(partition, new LoadQuery("", id, "", ""), Timing.CLIENT_COMMIT))
         .loads()
         .isEmpty();

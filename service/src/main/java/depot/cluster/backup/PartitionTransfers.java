@@ -35,8 +35,14 @@ final class PartitionTransfers {
   private static final RpcMethod<Marks.Mark, Long> LAST_REMOVAL =
       RpcMethod.of("backup.last-removal", Marks.Mark.class, Long.class);
 
-  private static final RpcMethod<Claim, Boolean> LACKS_CLAIM =
-      RpcMethod.of("backup.lacks-claim", Claim.class, Boolean.class);
+  private static final RpcMethod<Claim, Sight> SEES_CLAIM =
+      RpcMethod.of("backup.sees-claim", Claim.class, Sight.class);
+
+  enum Sight {
+    THIS_STORE,
+    ANOTHER_STORE,
+    NO_STORE
+  }
 
   /// Each holds a block or two on the heap.
   private static final int AT_ONCE =
@@ -62,7 +68,12 @@ final class PartitionTransfers {
     this.topology = topology;
     this.peers = peers;
     this.images = images;
-    peers.serve(LACKS_CLAIM, (claim, _) -> store.isPresent() && !claim.isIn(store.get()));
+    peers.serve(
+        SEES_CLAIM,
+        (claim, _) ->
+            store.isEmpty()
+                ? Sight.NO_STORE
+                : claim.isIn(store.get()) ? Sight.THIS_STORE : Sight.ANOTHER_STORE);
     var tasks = new PolledTasks("backup-transfer", AT_ONCE);
     peers.serve(
         UPLOAD,
@@ -81,19 +92,30 @@ final class PartitionTransfers {
         (mark, _) -> images.lastRemoval(mark.partition(), mark.version()).orElse(-1L));
   }
 
-  /// Checks that no other member of the catalog sees another store. An empty one may be a mount
-  /// point.
+  /// Checks that no member of the catalog sees another store, since an empty one may be a mount
+  /// point. Most must have this one, since half of them can say that the cluster has none.
   void requireShared(Claim claim) throws IOException {
-    for (String node : peers.detector().unsuspected(replicas(GroupAssignment.CATALOG, ""))) {
-      if (peers.tryCall(node, LACKS_CLAIM, claim, BackupTiming.POLL_TIMEOUT).orElse(false)) {
+    List<String> members = replicas(GroupAssignment.CATALOG, "");
+    int sharing = 0;
+    for (String node : peers.detector().unsuspected(members)) {
+      Sight sight =
+          peers.tryCall(node, SEES_CLAIM, claim, BackupTiming.POLL_TIMEOUT).orElse(Sight.NO_STORE);
+      if (sight == Sight.ANOTHER_STORE) {
         throw new IOException(
             "%s does not see what %s writes to the backup store; give every node the same store"
                 .formatted(node, topology.self().id()));
       }
+      sharing += sight == Sight.THIS_STORE ? 1 : 0;
+    }
+    if (2 * sharing <= members.size()) {
+      throw new IOException(
+          "only %s of the catalog's %s members answer and have the backup store; give --backup-store to every node"
+              .formatted(sharing, members.size()));
     }
   }
 
-  /// The version of a partition's latest removal, by a replica that has reached a version.
+  /// The version of a partition's latest removal, even one that took nothing, by a replica that has
+  /// reached a version.
   Optional<Long> lastRemoval(Marks.Mark reached) {
     return peers
         .select(() -> replicas(reached.partition(), ""))

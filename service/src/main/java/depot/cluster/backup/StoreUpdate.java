@@ -49,7 +49,7 @@ final class StoreUpdate {
     var _ = Claim.readIndex(store).requireWritableBy(owner);
     claim = Claim.take(store);
     index = Claim.readIndex(store).requireWritableBy(owner);
-    if (index.backups().isEmpty()) {
+    if (index.backups().isEmpty() || !owner.equals(cluster.identity())) {
       cluster.transfers().requireShared(claim);
     }
     sizes = store.list(Claim.DATA);

@@ -19,13 +19,15 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/// Finds the catalog's leader, and submits commands to it.
+/// Finds the catalog's leader, and submits commands to it. In a large cluster, data nodes keep to a
+/// [CatalogBackOff], and spare the members that are not [reserved][Member#reservedForCatalog].
 public final class CatalogClient implements Catalog {
   private static final RpcMethod<byte[], Answer> SUBMIT =
       new RpcMethod<>("catalog.submit", MessageCodec.LOG_ENTRY, MessageCodec.json(Answer.class));
@@ -40,6 +42,9 @@ public final class CatalogClient implements Catalog {
       RpcMethod.of("catalog.relay-read-clock", Answer.class);
 
   private static final MapChange NO_CHANGE = new MapChange.Founded(List.of());
+
+  /// For a new connection and a commit, across zones.
+  private static final double ROUND_SECONDS = 1;
 
   /// How a [MapChange] ended.
   public sealed interface Outcome {
@@ -63,6 +68,8 @@ public final class CatalogClient implements Catalog {
   private final CatalogState state;
   private final Function<Member, RpcEndpoint> endpoints;
   private final Supplier<Optional<Replica>> local;
+  private final CatalogBackOff backOff =
+      new CatalogBackOff(this::spacing, System::nanoTime, new Random());
 
   private volatile String likelyLeader = "";
   private volatile KnownLeader successor = new KnownLeader("", System.nanoTime());
@@ -230,16 +237,19 @@ public final class CatalogClient implements Catalog {
       Q request,
       Deadline deadline)
       throws InterruptedException {
-    ReplicaSelector selector = peers.select(this::likeliestFirst);
+    ReplicaSelector selector = peers.select(() -> round(deadline));
     do {
+      boolean asked = false;
       for (String member : selector) {
         if (deadline.passed() || Thread.currentThread().isInterrupted()) {
           break;
         }
+        asked = true;
         Optional<Answer> answer = ask(member, method, request, deadline);
         Optional<byte[]> verdict = answer.flatMap(Answer::verdict);
         if (verdict.isPresent()) {
           likelyLeader = member;
+          backOff.noteAnswer(member);
           return verdict;
         }
         if (answer.isEmpty() && likelyLeader.equals(member)) {
@@ -250,13 +260,60 @@ public final class CatalogClient implements Catalog {
           verdict =
               relay.flatMap(it -> ask(member, it, request, deadline)).flatMap(Answer::verdict);
           if (verdict.isPresent()) {
+            backOff.noteAnswer(leader.get());
             return verdict;
           }
         }
-        leader.ifPresent(selector::tryNext);
+        leader.filter(it -> !isHandingOver(it, member)).ifPresent(selector::tryNext);
+      }
+      if (asked) {
+        backOff.noteFailedRound();
       }
     } while (selector.awaitNextRound(retryPause(deadline), deadline));
     return Optional.empty();
+  }
+
+  /// Zero for the catalog's own members and for nodes with no data, since they are few.
+  private Duration spacing() {
+    boolean few = !cache.self().has(NodeRole.DATA) || local.get().isPresent();
+    return few ? Duration.ZERO : cache.map().callSpacing();
+  }
+
+  private List<String> round(Deadline deadline) {
+    return spacing().isZero() ? likeliestFirst() : pacedRound(deadline);
+  }
+
+  /// Empty unless a round is due. A call that is about to end leaves that to the next.
+  ///
+  /// If no contact seems alive, any majority has a member that knows the leader.
+  private List<String> pacedRound(Deadline deadline) {
+    if (deadline.secondsLeft() < Math.min(deadline.secondsElapsed(), ROUND_SECONDS)
+        || !backOff.tryRound()) {
+      return List.of();
+    }
+    CatalogMap map = cache.map();
+    List<String> contacts = map.catalogContacts().stream().map(Member::id).toList();
+    List<String> live = peers.detector().unsuspected(contacts);
+    List<Member> members = map.replicas(GroupAssignment.CATALOG);
+    Stream<String> majority =
+        Stream.concat(contacts.stream(), members.stream().map(Member::id))
+            .distinct()
+            .limit(members.size() / 2 + 1);
+    return Stream.concat(
+            map.member(likelyLeader).map(Member::id).stream(),
+            live.isEmpty() ? majority : live.stream())
+        .toList();
+  }
+
+  private boolean isHandingOver(String leader, String follower) {
+    return spacing().isPositive()
+        && isReserved(follower)
+        && !isReserved(leader)
+        && !backOff.hasKeptTheLead(leader);
+  }
+
+  private boolean isReserved(String node) {
+    return cache.map().member(node).filter(Member::reservedForCatalog).isPresent();
   }
 
   private <Q> Optional<Answer> ask(
@@ -267,6 +324,7 @@ public final class CatalogClient implements Catalog {
         method,
         request,
         Timeouts.within(deadline, Timeouts.CALL),
+        spacing(),
         () -> isReplaced(member, startNanos, deadline));
   }
 
@@ -287,7 +345,7 @@ public final class CatalogClient implements Catalog {
     long due = nextSearchNanos.get();
     if (now - due >= 0
         && nextSearchNanos.compareAndSet(due, now + Timeouts.PARTITION_RETRY_PAUSE.toNanos())) {
-      likeliestFirst().stream()
+      round(deadline).stream()
           .filter(other -> !other.equals(member) && !deadline.passed() && leads(other, deadline))
           .findFirst()
           .ifPresent(leader -> {

@@ -1,7 +1,9 @@
 package depot.cluster.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import depot.cluster.rpc.Timeouts;
 import depot.geometry.Space;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -235,6 +237,19 @@ public final class CatalogMap implements ClusterMap {
   @Override
   public int copiesToSave() {
     return config.replicas() / 2 + 1;
+  }
+
+  @Override
+  public Duration callSpacing() {
+    return Timeouts.callSpacing(Math.max(nodeRecords.size(), config.nodesToForm()));
+  }
+
+  /// The catalog's members that a large cluster's nodes turn to: those that are reserved for it, if
+  /// any are. The others may be on the smallest machines.
+  List<Member> catalogContacts() {
+    List<Member> members = replicas(GroupAssignment.CATALOG);
+    List<Member> reserved = members.stream().filter(Member::reservedForCatalog).toList();
+    return reserved.isEmpty() ? members : reserved;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package depot.cluster.catalog;
 
 import depot.geometry.Space;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -36,6 +37,12 @@ public interface ClusterMap {
   /// The copies that are promised: three where two make a majority, and otherwise one.
   default int copiesToKeep() {
     return 2 * copiesToSave() - 1;
+  }
+
+  /// How far apart one node's calls must be, if every node may be making them to the same few. Zero
+  /// in a small cluster.
+  default Duration callSpacing() {
+    return Duration.ZERO;
   }
 
   /// The nodes, in order of id. Some may be down.

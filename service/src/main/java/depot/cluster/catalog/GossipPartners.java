@@ -1,5 +1,6 @@
 package depot.cluster.catalog;
 
+import depot.cluster.rpc.Timeouts;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -35,9 +36,8 @@ public final class GossipPartners {
 
   /// Call it about once a second, from one thread.
   public void round() {
-    if (cache.takeRefreshRequest()
-        && !exchangeWithOneOf(cache.map().replicas(GroupAssignment.CATALOG))) {
-      exchangeWithOneOf(cache.map().members());
+    if (cache.takeRefreshRequest()) {
+      refresh(cache.map());
     }
     CatalogMap map = cache.map();
     if (map.epoch() > newestEpoch) {
@@ -50,6 +50,17 @@ public final class GossipPartners {
       partnersToUpdate = Math.max(0, partnersToUpdate - 1);
       turn = (turn + 1) % partners.size();
       exchangeWith(partners.get(turn));
+    }
+  }
+
+  /// Every node doubts its map in an outage. In a large cluster only some then ask the catalog, and
+  /// the rest hear from them.
+  private void refresh(CatalogMap map) {
+    boolean small = map.callSpacing().isZero();
+    if ((small || random.nextInt(map.nodeRecords().size()) < Timeouts.MAX_SMALL_CLUSTER_NODES)
+        && !exchangeWithOneOf(
+            small ? map.replicas(GroupAssignment.CATALOG) : map.catalogContacts())) {
+      exchangeWithOneOf(map.members());
     }
   }
 

@@ -6,15 +6,18 @@ import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.RpcTransport;
 import depot.cluster.rpc.Timeouts;
+import depot.search.Deadline;
 import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -31,6 +34,9 @@ public final class MapCache implements Topology {
   private static final RpcMethod<Offer, Offer> EXCHANGE =
       RpcMethod.of("map.exchange", Offer.class, Offer.class);
 
+  /// Each node takes up to twice as long, so that a machine's nodes do not all resume at once.
+  private static final Duration MIN_SETTLING = Duration.ofSeconds(150);
+
   /// @param epoch the sender's; 0 if it has no map
   record Offer(long epoch, Optional<CatalogMap.Update> update) {}
 
@@ -40,6 +46,7 @@ public final class MapCache implements Topology {
   private final AtomicReference<@Nullable CatalogMap> map = new AtomicReference<>();
   private final AtomicBoolean refreshRequested = new AtomicBoolean(true);
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private final Deadline settled;
   private long savedEpoch;
   private volatile MapConfirmation confirmation =
       new MapConfirmation(() -> false, System::nanoTime);
@@ -50,6 +57,12 @@ public final class MapCache implements Topology {
     this.file = file;
     read(file).ifPresent(this::adopt);
     savedEpoch = epoch();
+    long seconds = MIN_SETTLING.toSeconds();
+    settled =
+        Timeouts.after(
+            known().filter(stored -> stored.callSpacing().isPositive()).isPresent()
+                ? MIN_SETTLING.plusSeconds(ThreadLocalRandom.current().nextLong(seconds))
+                : Duration.ZERO);
     transport.serve(EXCHANGE, (offer, _) -> answer(offer));
   }
 
@@ -125,6 +138,11 @@ public final class MapCache implements Topology {
   @Override
   public void refreshPartitions() {
     confirmation.confirmUnlessFailing();
+  }
+
+  @Override
+  public boolean isSettling() {
+    return !settled.passed();
   }
 
   /// The listener runs after each change, on any thread, and must not block.

@@ -27,6 +27,13 @@ public interface Topology {
   /// failed to answer.
   default void refreshPartitions() {}
 
+  /// Whether this node has restarted in a large cluster within the last few minutes. All may have,
+  /// and a complete plan then waits for the slowest machine. So work that can wait does, and slow
+  /// answers prove little. See journal/bugs/catalog-stampede.md.
+  default boolean isSettling() {
+    return false;
+  }
+
   /// Why something that needs this format level is refused, if the cluster has not reached it. The
   /// map may only be old, so a newer one is then asked for.
   default Optional<String> objectionToFormatLevel(int needed) {

@@ -261,6 +261,7 @@ public final class BackgroundPlanner {
     dropsWereRemoved |= before != null && showsRemoval(now, before);
     if (before == null) {
       // This node has just joined, or is back: its replicas' recovery goes first.
+      memory.setCold(true);
       nextSurvey = nextSurvey.endingAfter(STANDBY_DELAY_REHEARSALS * sizes.seconds());
       return Optional.empty();
     } else if (now.drops() > before.drops() * (1 + BACKFILL_GROWTH_PER_SECOND * seconds)) {
@@ -352,6 +353,9 @@ public final class BackgroundPlanner {
     } finally {
       rehearsals += stop.getAsBoolean() ? full.fraction() : 1;
       settled = rehearsals >= MAX_REHEARSALS;
+      if (rehearsals >= 1) {
+        memory.setCold(false);
+      }
     }
     if (outcome instanceof PlanOutcome.Issued(Plan plan)
         && !stop.getAsBoolean()

@@ -129,6 +129,11 @@ public final class PlanJobRunner implements PlanJobServer.Work {
   }
 
   @Override
+  public boolean isCold() {
+    return memory.isCold() && lastPlans.isEmpty();
+  }
+
+  @Override
   public PlanJobServer.Attempts begin(
       String request,
       Requester requester,

@@ -78,6 +78,11 @@ public final class PlanJobServer {
     default Reach reach() {
       return Reach.FULL;
     }
+
+    /// Whether it has only just started, so that another idle planner would make a better plan.
+    default boolean isCold() {
+      return false;
+    }
   }
 
   /// The attempts at one question, which share its search. The [AttemptLoop] makes them.
@@ -444,7 +449,7 @@ public final class PlanJobServer {
     boolean welcome =
         poll.action() == Action.START
             || (!work.reach().isImpaired()
-                && (open.isEmpty()
+                && ((open.isEmpty() && !work.isCold())
                     || (standby.holds(poll.request())
                         && capacity.hasSlotFor(asked.seconds(), asked.requester()))));
     if (full || !welcome) {

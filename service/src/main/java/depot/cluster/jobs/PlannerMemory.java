@@ -20,6 +20,16 @@ final class PlannerMemory {
   private NetCache summaries = new NetCache();
   private Optional<PreparedAnswer> prepared = Optional.empty();
   private final AtomicLong purges = new AtomicLong();
+  private volatile boolean cold;
+
+  /// Whether the planner has joined a large cluster, and has yet to rehearse there.
+  boolean isCold() {
+    return cold;
+  }
+
+  void setCold(boolean isCold) {
+    cold = isCold;
+  }
 
   synchronized NetCache summaries() {
     return summaries;

@@ -18,6 +18,7 @@ import depot.cluster.rpc.Timeouts;
 import depot.raft.Replica;
 import depot.raft.ReplicaStatus.Phase;
 import depot.runtime.Timing;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -74,6 +75,7 @@ public final class Bootstrap {
   private final List<RpcEndpoint> groupPeers;
   private final boolean seedsChanged;
   private final boolean hasStoredMap;
+  private final Duration callSpacing;
   private volatile Optional<Survivor> survivor = Optional.empty();
 
   /// The addresses at which a version below [FormatLevels#OLDEST_SERVED] has answered.
@@ -109,6 +111,11 @@ public final class Bootstrap {
       boolean seedsChanged) {
     this.seedsChanged = seedsChanged;
     this.hasStoredMap = storedMap.isPresent();
+    this.callSpacing =
+        storedMap
+            .map(CatalogMap::callSpacing)
+            .or(() -> config.map(it -> Timeouts.callSpacing(it.nodesToForm())))
+            .orElse(Duration.ZERO);
     this.transport = transport;
     this.self = self;
     this.seeds = seeds;
@@ -164,6 +171,11 @@ public final class Bootstrap {
         .toList();
   }
 
+  /// As far as its disk or its options tell.
+  public boolean isOfLargeCluster() {
+    return callSpacing.isPositive();
+  }
+
   /// Why [#identify] or [#findMap] has not returned.
   public String waitingFor() {
     return waitingFor;
@@ -177,7 +189,7 @@ public final class Bootstrap {
   public UUID identify() throws InterruptedException {
     for (int round = 0; ; round++) {
       if (worthPolling(round)) {
-        IdentityPoll poll = poll();
+        IdentityPoll poll = poll(round);
         refuseRollingUpgrade(poll);
         switch (seedsChanged ? poll.decideWithNewSeeds() : poll.decide()) {
           case IdentityPoll.Join(UUID cluster) -> {
@@ -258,7 +270,7 @@ public final class Bootstrap {
     refreshStoredMap(cluster, cache);
     for (int round = 0; cache.known().isEmpty(); round++) {
       if (worthPolling(round)) {
-        IdentityPoll poll = poll();
+        IdentityPoll poll = poll(round);
         Optional<Member> source =
             poll.others().stream()
                 .filter(node -> node.belongsTo(cluster) && node.map().isPresent())
@@ -324,12 +336,17 @@ public final class Bootstrap {
             .isPresent();
   }
 
-  private IdentityPoll poll() throws InterruptedException {
+  /// A large cluster's nodes may all be starting, and some of the catalog's members be on small
+  /// machines. So those that are not seeds are asked only if the answers of others have not
+  /// sufficed, or seldom.
+  private IdentityPoll poll(int round) throws InterruptedException {
+    boolean needed = round > 0 && (!lastAnswers.isEmpty() || round % ROUNDS_BETWEEN_POLLS == 0);
+    List<RpcEndpoint> members = needed || !isOfLargeCluster() ? catalogMembers : List.of();
     Stream<RpcEndpoint> caller = survivor.filter(_ -> seedsBlank).map(Survivor::endpoint).stream();
     List<RpcEndpoint> asked =
         Stream.concat(
                 seeds.stream(),
-                Stream.concat(Stream.concat(catalogMembers.stream(), groupPeers.stream()), caller)
+                Stream.concat(Stream.concat(members.stream(), groupPeers.stream()), caller)
                     .map(Bootstrap::anyNodeAt))
             .distinct()
             .toList();
@@ -377,7 +394,8 @@ public final class Bootstrap {
 
   private void pause(int round) throws InterruptedException {
     long longestMillis = catalogMembers.isEmpty() ? 5000 : 1000;
-    Thread.sleep(isSeed ? 100 : Math.min(100 + 50L * round, longestMillis));
+    long spreadMillis = ThreadLocalRandom.current().nextLong(callSpacing.toMillis() + 1);
+    Thread.sleep(isSeed ? 100 : Math.min(100 + 50L * round, longestMillis) + spreadMillis);
   }
 
   /// Takes a step towards founding the catalog, and returns what is still lacking.

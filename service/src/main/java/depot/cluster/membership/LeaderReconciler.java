@@ -146,16 +146,14 @@ final class LeaderReconciler {
         inBackground(one, () -> transferLeadership(map, one, relief.get()));
       } else if (awaitsReturnInVain(map, one) || livesOnSurplusMembers(map, one)) {
         inBackground(one, () -> aimAtPresentMembers(map, one));
+      } else if (!partition
+          && !cache.self().reservedForCatalog()
+          && successorIn(map, one).isPresent()) {
+        inBackground(one, () -> handOverCatalog(map, one));
       } else if (!one.matchesMap()) {
         inBackground(one, () -> move(map, one));
       } else if (partition && !isFull(map, preferred) && mayTransfer(one, preferred)) {
         inBackground(one, () -> transferLeadership(map, one, preferred));
-      } else if (!partition && !cache.self().reservedForCatalog()) {
-        one.group().replicas().stream()
-            .filter(node -> map.requireNode(node).member().reservedForCatalog())
-            .filter(node -> map.requireNode(node).usable() && mayTransfer(one, node))
-            .findFirst()
-            .ifPresent(node -> inBackground(one, () -> transferLeadership(map, one, node)));
       }
     }
     List<Integer> unfounded =
@@ -170,6 +168,23 @@ final class LeaderReconciler {
     for (MapChange.MarkAway report : replacementTimer.review(map, silences(led))) {
       log.warn("{} stays silent: asking for its replacement", report.node());
       catalog.change(report, Timing.Membership.BACKGROUND_COMMIT);
+    }
+  }
+
+  private Optional<String> successorIn(CatalogMap map, LedGroup catalog) {
+    return catalog.group().target().stream()
+        .filter(node -> map.requireNode(node).member().reservedForCatalog())
+        .filter(node -> map.requireNode(node).usable() && mayTransfer(catalog, node))
+        .findFirst();
+  }
+
+  /// This comes before any move: an election usually follows the loss of a member, and the group
+  /// may then differ from the map for as long as a zone is away.
+  private void handOverCatalog(CatalogMap map, LedGroup led) {
+    boolean handedOver =
+        successorIn(map, led).filter(node -> transferLeadership(map, led, node)).isPresent();
+    if (!handedOver && !led.matchesMap()) {
+      move(map, led);
     }
   }
 
@@ -380,16 +395,18 @@ final class LeaderReconciler {
   }
 
   /// The two nodes exchange maps first, so that they do not transfer leadership back and forth.
-  private void transferLeadership(CatalogMap map, LedGroup led, String node) {
+  private boolean transferLeadership(CatalogMap map, LedGroup led, String node) {
     int group = led.group().group();
     Member successor = map.requireNode(node).member();
     boolean fit =
         cache.exchange(successor.endpoint())
             && cache.map().assignment(group).filter(led.group()::equals).isPresent()
             && reports.of(successor, group).filter(led::isAppliedBy).isPresent();
-    if (fit) {
-      lastTransferNanos.put(group, nanoClock.getAsLong());
-      led.replica().transferLeadership(node, Timing.Membership.HANDOVER_TIMEOUT).join();
+    if (!fit) {
+      return false;
     }
+    lastTransferNanos.put(group, nanoClock.getAsLong());
+    return led.replica().transferLeadership(node, Timing.Membership.HANDOVER_TIMEOUT).join()
+        instanceof RaftReply.Done;
   }
 }

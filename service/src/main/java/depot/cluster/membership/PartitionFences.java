@@ -20,21 +20,28 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// The catalog as one partition's [FenceRegistry].
 ///
 /// @param repairDelay how long a node may be silent before it is replaced
+/// @param lossRecorder see [PartitionLifecycle#recordLoss]
 record PartitionFences(
-    int partition, FenceClient fences, MapCache cache, CatalogClient catalog, Duration repairDelay)
+    int partition,
+    FenceClient fences,
+    MapCache cache,
+    CatalogClient catalog,
+    Duration repairDelay,
+    IntPredicate lossRecorder)
     implements FenceRegistry {
   private static final Logger log = LoggerFactory.getLogger(PartitionFences.class);
 
   /// With fewer, the faults that fencing is for would stop the catalog as well.
   private static final int MIN_MACHINES = 5;
 
-  /// A last copy waits only this part of the repair delay.
+  /// A last copy waits only this part of the repair delay, unless its node is settling.
   private static final int LAST_COPY_DELAY_DIVISOR = 10;
 
   @Override
@@ -96,13 +103,19 @@ record PartitionFences(
         .map(group -> LocalReplicas.peers(map, group.hosts()));
   }
 
+  @Override
+  public boolean recordLoss() {
+    return lossRecorder.test(partition);
+  }
+
   /// Each call takes one step: it assigns the replacements, or it returns them. It also reports the
   /// silent nodes, which no leader is left to do, but no sooner than a leader would.
   @Override
   public Optional<List<RaftMember>> membersToRebuildWith(List<String> silent, Duration silence) {
     List<NodeRecord> records = silent.stream().map(cache.map()::requireNode).toList();
     boolean removed = records.stream().noneMatch(record -> record.standing().member());
-    if (!removed && silence.compareTo(repairDelay.dividedBy(LAST_COPY_DELAY_DIVISOR)) < 0) {
+    Duration delay = repairDelay.dividedBy(cache.isSettling() ? 1 : LAST_COPY_DELAY_DIVISOR);
+    if (!removed && silence.compareTo(delay) < 0) {
       return Optional.empty();
     }
     if (removed || silence.compareTo(repairDelay) >= 0) {

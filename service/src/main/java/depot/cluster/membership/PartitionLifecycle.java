@@ -48,4 +48,8 @@ public interface PartitionLifecycle {
   ///
   /// @param hasLeader a partition without one is passed over
   List<MissingPartitions> missing(IntPredicate hasLeader) throws IOException;
+
+  /// Makes a partition missing until an operator accepts a loss in it. Returns whether the catalog
+  /// has confirmed that.
+  boolean recordLoss(int partition);
 }

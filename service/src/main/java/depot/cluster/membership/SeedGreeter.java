@@ -16,7 +16,8 @@ final class SeedGreeter {
   /// The catalog's members greet in every round, and about this many other nodes.
   private static final int GREETERS_PER_ROUND = 8;
 
-  /// While no seed knows its cluster, a node greets at least once in about this many rounds.
+  /// While no seed knows its cluster, a node greets at least once in about this many rounds, unless
+  /// that would be more greetings than a small cluster has nodes.
   private static final int MAX_ROUNDS_UNCONFIRMED = 10;
 
   private final RpcTransport transport;
@@ -37,8 +38,11 @@ final class SeedGreeter {
   void round() {
     CatalogMap map = cache.map();
     int rounds = Math.ceilDiv(map.nodeRecords().size(), GREETERS_PER_ROUND);
+    int roundsUnconfirmed =
+        Math.max(
+            MAX_ROUNDS_UNCONFIRMED, map.nodeRecords().size() / Timeouts.MAX_SMALL_CLUSTER_NODES);
     if (map.replicas(GroupAssignment.CATALOG).contains(cache.self())
-        || random.nextInt(confirmed ? rounds : Math.min(rounds, MAX_ROUNDS_UNCONFIRMED)) == 0) {
+        || random.nextInt(confirmed ? rounds : Math.min(rounds, roundsUnconfirmed)) == 0) {
       confirmed = false;
       seeds.forEach(seed -> Thread.startVirtualThread(() -> greet(seed)));
     }

@@ -32,6 +32,11 @@ public record Marks(List<Mark> list) {
     public static Mark of(Coverage.Entry entry) {
       return new Mark(entry.partition(), entry.version(), entry.digest());
     }
+
+    /// One from which nothing descends, since the digest of version 0 is 0.
+    public static Mark ofLoss(int partition) {
+      return new Mark(partition, 0, -1);
+    }
   }
 
   public Marks {

@@ -31,7 +31,7 @@ public record PartitionOpener(
     }
     int before = Integer.MAX_VALUE;
     for (int partition = 0; partition < map.partitions() && before != Days.NONE; partition++) {
-      PartitionReply latest = host.latestExpiry(partition, Timing.CLIENT_READ);
+      PartitionReply latest = host.leaders().latestExpiry(partition, Timing.CLIENT_READ);
       requireDone(partition, latest);
       before = Math.min(before, (int) latest.drops());
     }
@@ -39,7 +39,8 @@ public record PartitionOpener(
         partition < map.plannedPartitions() && before != Days.NONE;
         partition++) {
       requireDone(
-          partition, host.expire(partition, Days.yearMonth(before), false, Timing.CLIENT_COMMIT));
+          partition,
+          host.leaders().expire(partition, Days.yearMonth(before), false, Timing.CLIENT_COMMIT));
     }
     catalog.change(
         new MapChange.OpenPartitions(map.plannedPartitions()), Timing.Membership.BACKGROUND_COMMIT);

@@ -53,7 +53,7 @@ final class SummaryUpkeep implements AutoCloseable {
 
   /// The purge of an earlier release, to which this node might yet return, knows no such files.
   private void update() throws IOException {
-    if (topology.map().formatLevel() >= FormatLevels.RELEASE_0_2) {
+    if (topology.map().formatLevel() >= FormatLevels.RELEASE_0_2 && !topology.isSettling()) {
       summaries.update(
           hosted.entrySet().stream()
               .filter(here -> here.getValue().replica().status().phase().running())

@@ -75,7 +75,9 @@ public final class DropRetention {
     int confirmed = 0;
     for (int partition : cut.partitions()) {
       PartitionReply reply =
-          partitions.expire(partition, Days.yearMonth(before), false, Timing.CLIENT_COMMIT);
+          partitions
+              .leaders()
+              .expire(partition, Days.yearMonth(before), false, Timing.CLIENT_COMMIT);
       confirmed += reply.kind() == PartitionReply.Kind.DONE ? 1 : 0;
     }
     if (topology.confirmPartitions() && confirmed == topology.map().plannedPartitions()) {

@@ -52,7 +52,7 @@ final class PartitionRemovals implements PlanPurge.Removals {
     List<Long> seals =
         ofEachPartition(
             topology.map().partitions(),
-            partition -> partitions.sealRemovedPlaces(partition, Timing.CLIENT_COMMIT));
+            partition -> partitions.leaders().sealRemovedPlaces(partition, Timing.CLIENT_COMMIT));
     // One at a time, since each may be megabytes.
     for (int partition = 0; partition < seals.size(); partition++) {
       found.add(partition, read(new Request(partition, seals.get(partition))));
@@ -66,8 +66,9 @@ final class PartitionRemovals implements PlanPurge.Removals {
         ofEachPartition(
             seals.size(),
             partition ->
-                partitions.forgetRemovedPlaces(
-                    partition, seals.get(partition), Timing.CLIENT_COMMIT));
+                partitions
+                    .leaders()
+                    .forgetRemovedPlaces(partition, seals.get(partition), Timing.CLIENT_COMMIT));
   }
 
   private RemovedPlaces read(Request request) throws IOException {

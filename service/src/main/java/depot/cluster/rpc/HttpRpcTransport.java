@@ -7,6 +7,7 @@ import depot.cluster.rpc.RpcException.Kind;
 import depot.formats.RequestIntegrity;
 import depot.raft.SecretProof;
 import depot.runtime.Threads;
+import depot.runtime.Timing;
 import depot.search.Deadline;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -27,8 +28,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
@@ -89,7 +92,10 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
   private final Optional<String> secret;
   private final Map<String, Handler<byte[], byte[]>> handlers = new ConcurrentHashMap<>();
   private final ExecutorService threads = Threads.virtualPerTask("rpc");
-  private final HttpClient client;
+  private final Optional<SSLContext> tls;
+  private final SlowHandshakes slowHandshakes = new SlowHandshakes();
+  private volatile HttpClient client;
+  private volatile boolean keepsHandshakes;
   private volatile String identity = "";
 
   /// Present if there is a secret, and no TLS to protect it.
@@ -104,15 +110,29 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
     this.self = self;
     this.secret = secret;
     this.proofs = secret.filter(_ -> tls.isEmpty()).map(SecretProof::new);
-    this.client =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY)
-            .connectTimeout(Timeouts.SLOW_CALL)
-            .sslContext(tls.orElseGet(NoTls::new))
-            .sslParameters(new SSLParameters())
-            .executor(threads)
-            .build();
+    this.tls = tls;
+    this.client = newClient(Timeouts.SLOW_CALL);
+  }
+
+  /// For a node of a large cluster, before its first call: [SlowHandshakes] get as long as the
+  /// callee allows. That delays the first call over a link that has healed, by up to four seconds.
+  public void keepSlowHandshakes() {
+    if (tls.isPresent()) {
+      client.shutdownNow();
+      client = newClient(Timing.Http.HEADER_TIMEOUT);
+      keepsHandshakes = true;
+    }
+  }
+
+  private HttpClient newClient(Duration connectTimeout) {
+    return HttpClient.newBuilder()
+        .version(HttpClient.Version.HTTP_1_1)
+        .proxy(HttpClient.Builder.NO_PROXY)
+        .connectTimeout(connectTimeout)
+        .sslContext(tls.orElseGet(NoTls::new))
+        .sslParameters(new SSLParameters())
+        .executor(threads)
+        .build();
   }
 
   @Override
@@ -198,22 +218,62 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
         throw new RpcException(Kind.UNREACHABLE, call + ": not served yet");
       }
       Deadline deadline = Timeouts.forCallee(timeout);
-      return await(
-          call, threads.submit(() -> handler.answer(request, deadline)), timeout, Kind.FAILED);
+      Future<byte[]> answer = threads.submit(() -> handler.answer(request, deadline));
+      return await(call, answer, timeout, Kind.FAILED, () -> Duration.ZERO);
     }
-    // The request's own timeout would not cover a reply that stalls half way.
-    Future<HttpResponse<byte[]>> sent = threads.submit(() -> post(node, method, request, timeout));
-    HttpResponse<byte[]> response = await(call, sent, timeout, Kind.NO_REPLY);
+    HttpResponse<byte[]> response =
+        sendRemote(call, node, method, request, awaitTurn(call, node, timeout));
     if (knowsNoProofs(response)) {
       throw new RpcException.NoProofs(call);
     }
     return bodyOf(call, response);
   }
 
-  private HttpResponse<byte[]> post(RpcEndpoint node, String method, byte[] body, Duration timeout)
+  /// Returns what is left of the timeout.
+  private Duration awaitTurn(String call, RpcEndpoint node, Duration timeout) throws RpcException {
+    Future<Boolean> turn = slowHandshakes.turn(node.address());
+    if (turn.isDone()) {
+      return timeout;
+    }
+    Deadline deadline = Timeouts.after(timeout);
+    await(call, turn, timeout, Kind.NO_REPLY, () -> Duration.ZERO);
+    return deadline.timeLeft();
+  }
+
+  private HttpResponse<byte[]> sendRemote(
+      String call, RpcEndpoint node, String method, byte[] body, Duration timeout)
+      throws RpcException {
+    SlowHandshakes.Attempt attempt = slowHandshakes.attempt(node.address());
+    // The request's own timeout would not cover a reply that stalls half way.
+    var sent =
+        new FutureTask<>(() -> post(node, method, body, timeout, attempt)) {
+          @Override
+          protected void done() {
+            attempt.end();
+          }
+        };
+    threads.execute(sent);
+    return await(
+        call,
+        sent,
+        timeout,
+        Kind.NO_REPLY,
+        () ->
+            keepsHandshakes && attempt.holdOthersIfConnecting()
+                ? Timing.Http.HEADER_TIMEOUT
+                : Timeouts.SLOW_CALL);
+  }
+
+  private HttpResponse<byte[]> post(
+      RpcEndpoint node,
+      String method,
+      byte[] body,
+      Duration timeout,
+      SlowHandshakes.Attempt attempt)
       throws IOException, InterruptedException {
     URI uri = URI.create("%s/wire/%s/%s".formatted(url(node), node.node(), method));
-    var request = HttpRequest.newBuilder(uri).POST(BodyPublishers.ofByteArray(body));
+    var request =
+        HttpRequest.newBuilder(uri).POST(attempt.watching(BodyPublishers.ofByteArray(body)));
     request.header(CLUSTER_HEADER, cluster + "/" + identity);
     request.header(CHECKSUM_HEADER, checksum(body));
     request.header(TIMEOUT_HEADER, Long.toString(timeout.toMillis()));
@@ -311,14 +371,17 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
   /// channel that it is using. A remote request is cancelled, which closes its connection. But one
   /// with a short timeout is left for a while: across zones, a first handshake may outlast every
   /// such call, and each would begin another. See journal/bugs/handshakes-after-a-failure.md.
-  private static <T> T await(String call, Future<T> reply, Duration timeout, Kind ifThrown)
+  ///
+  /// @param lifetime of a request that has timed out, from its beginning
+  private static <T> T await(
+      String call, Future<T> reply, Duration timeout, Kind ifThrown, Supplier<Duration> lifetime)
       throws RpcException {
     boolean remote = ifThrown == Kind.NO_REPLY;
     Duration grace = Duration.ZERO;
     try {
       return reply.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
     } catch (TimeoutException e) {
-      grace = Timeouts.SLOW_CALL.minus(timeout);
+      grace = lifetime.get().minus(timeout);
       throw new RpcException(
           Kind.NO_REPLY, "%s: no reply in %s ms".formatted(call, timeout.toMillis()));
     } catch (InterruptedException e) {

@@ -81,13 +81,24 @@ public final class Peers {
   public <Q, R> R callUnless(
       String node, RpcMethod<Q, R> method, Q request, Duration timeout, BooleanSupplier abandon)
       throws RpcException {
+    return callUnless(node, method, request, timeout, Duration.ZERO, abandon);
+  }
+
+  private <Q, R> R callUnless(
+      String node,
+      RpcMethod<Q, R> method,
+      Q request,
+      Duration timeout,
+      Duration spacing,
+      BooleanSupplier abandon)
+      throws RpcException {
     var call = new FutureTask<>(() -> call(node, method, request, timeout));
     Thread.startVirtualThread(call);
     try {
       Deadline leftAlone = Timeouts.after(Timeouts.UNSUSPECTED_ABANDON_CHECK);
       for (Duration wait = Timeouts.PING_AFTER; ; wait = Timeouts.ABANDON_CHECK) {
         try {
-          return call.get(wait.toNanos(), TimeUnit.NANOSECONDS);
+          return call.get(Math.max(wait.toNanos(), spacing.toNanos()), TimeUnit.NANOSECONDS);
         } catch (TimeoutException slow) {
           detector.probeIfQuiet(node);
           // To look for a better node costs calls, which a starved cluster cannot spare.
@@ -124,7 +135,18 @@ public final class Peers {
   /// The same as [#callUnless]; empty if it fails or is abandoned.
   public <Q, R> Optional<R> tryCallUnless(
       String node, RpcMethod<Q, R> method, Q request, Duration timeout, BooleanSupplier abandon) {
-    return replyOf(() -> callUnless(node, method, request, timeout, abandon));
+    return tryCallUnless(node, method, request, timeout, Duration.ZERO, abandon);
+  }
+
+  /// @param spacing the least time between the pings of a slow node, and between uses of `abandon`
+  public <Q, R> Optional<R> tryCallUnless(
+      String node,
+      RpcMethod<Q, R> method,
+      Q request,
+      Duration timeout,
+      Duration spacing,
+      BooleanSupplier abandon) {
+    return replyOf(() -> callUnless(node, method, request, timeout, spacing, abandon));
   }
 
   private interface Call<R> {

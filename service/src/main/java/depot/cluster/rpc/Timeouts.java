@@ -60,7 +60,16 @@ public final class Timeouts {
   private static final long QUESTION_BYTES_PER_MILLISECOND = 4_000;
   private static final int SLOW_TRANSFER_FACTOR = 8;
 
+  /// One core can answer this many nodes, however often they ask.
+  public static final int MAX_SMALL_CLUSTER_NODES = 64;
+
   private Timeouts() {}
+
+  /// The interval at which all the nodes together make a thousand calls a second. Zero in a small
+  /// cluster.
+  public static Duration callSpacing(int nodes) {
+    return nodes <= MAX_SMALL_CLUSTER_NODES ? Duration.ZERO : Duration.ofMillis(nodes);
+  }
 
   /// The time after which moving a plan's body counts as slow, and another node is tried.
   public static Duration transfer(long bytes) {

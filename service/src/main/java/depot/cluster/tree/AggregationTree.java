@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -399,6 +400,17 @@ public final class AggregationTree {
           });
       var operation = new TreeOperation.Query<>(query, query.encode());
       return run(operation, tasksFor(cut.entries(), true), retryUntil, deadline);
+    }
+
+    @Override
+    public List<Coverage> byNode(Coverage cut) {
+      var byFirstReplica = new LinkedHashMap<Optional<String>, List<Coverage.Entry>>();
+      for (PartitionTask task : tasksFor(cut.entries(), true)) {
+        byFirstReplica
+            .computeIfAbsent(task.nodes().stream().findFirst(), _ -> new ArrayList<>())
+            .add(task.entry());
+      }
+      return byFirstReplica.values().stream().map(Coverage::new).toList();
     }
 
     @Override

@@ -11,6 +11,7 @@ import depot.cluster.rpc.Timeouts;
 import depot.search.Deadline;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
@@ -105,12 +106,17 @@ final class CutOffDetector {
   void check(Set<Integer> absent) throws InterruptedException {
     var doubted = new TreeSet<>(stalled);
     stalled.removeAll(doubted);
-    doubted.addAll(absent);
-    if (reach.isCutOff()) {
+    if (reach.isCutOff() && topology.map().callSpacing().isPositive()) {
+      // Among hundreds of busy partitions some pin always fails, so this state would never end.
+      doubted.clear();
+      doubted.addAll(reach.unreached());
+    } else if (reach.isCutOff()) {
       // No plan is running that would notice an outage.
       IntStream.range(0, topology.map().partitions()).forEach(doubted::add);
     }
-    Reach found = doubted.isEmpty() && lackedLately.passed() ? Reach.FULL : examine(doubted);
+    doubted.addAll(absent);
+    boolean skipped = topology.isSettling() || (doubted.isEmpty() && lackedLately.passed());
+    Reach found = skipped ? Reach.FULL : examine(doubted);
     if (found.isCutOff() && !reach.isCutOff()) {
       log.warn("Questions go to other planners: {}", found.complaint(topology.self().id()));
     } else if (reach.isCutOff() && !found.isCutOff()) {
@@ -130,6 +136,11 @@ final class CutOffDetector {
       Duration timeout =
           Timeouts.within(Timeouts.after(MAX_OWN_PIN_TIMEOUT), failures.stretch(OWN_PIN_TIMEOUT));
       lacking.removeAll(pin.apply(doubted, Timeouts.after(timeout)));
+      // One slow node of a deep tree loses its whole branch. The witnesses are next asked only for
+      // the few that are lacking, so this planner gets the same chance.
+      if (topology.map().callSpacing().isPositive() && !Collections.disjoint(up, lacking)) {
+        lacking.removeAll(pin.apply(new TreeSet<>(lacking), Timeouts.after(timeout)));
+      }
     }
     if (mute && isMute()) {
       lackedLately = lacking.isEmpty() ? lackedLately : Timeouts.after(ISOLATION_MEMORY);

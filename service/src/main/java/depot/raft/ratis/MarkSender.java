@@ -24,6 +24,8 @@ import org.slf4j.LoggerFactory;
 /// caught up. If it stays away, the witness is asked to omit it, so that writes no longer need the
 /// catalog. That is put off, since a start can then not rely on that member's answer, and a power
 /// cut does not reach all machines at once.
+///
+/// Each list of members is marked too, once it is committed. The next change waits for that.
 final class MarkSender {
   private static final Logger LOG = LoggerFactory.getLogger(MarkSender.class);
   private static final Duration SYNC_POLL_INTERVAL = Duration.ofNanos(200_000);
@@ -118,6 +120,7 @@ final class MarkSender {
   private boolean isRecordOutdated(CommitQuorum.Tally tally) {
     return recorded
         .filter(it -> it.omitted().equals(toOmit) && (it.adopted() || !tally.allSwitched()))
+        .filter(it -> it.markIndex() >= tally.committedListIndex())
         .isEmpty();
   }
 

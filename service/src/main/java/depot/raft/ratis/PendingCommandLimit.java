@@ -5,7 +5,9 @@ import java.util.concurrent.atomic.AtomicLong;
 /// Bounds the commands that a group's leader has taken and not yet applied.
 final class PendingCommandLimit {
   private static final long MAX_GROUP_BYTES = 8 << 20;
-  private static final int MAX_GROUP_COMMANDS = 1024;
+
+  /// With a zone away, each of a thousand partitions has a command in the catalog.
+  private static final int MAX_GROUP_COMMANDS = 2048;
 
   /// Reads and other small commands are exempt from the limits on bytes, so large batches cannot
   /// block them.

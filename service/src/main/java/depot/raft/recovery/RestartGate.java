@@ -107,24 +107,40 @@ public record RestartGate(
   /// this start, and the forgotten reply is not counted.
   private boolean mayMissOne() {
     List<RaftMember> voters = voters();
-    LogPosition last = target().entry();
     boolean threeDisks =
         record.isPresent()
-            ? reachesMark(last)
-            : allStates()
-                .filter(it -> it.last().equals(last) && it.voters().equals(voters))
-                .flatMap(it -> it.switched().stream())
-                .anyMatch(it -> it.shortestList() >= PeerState.MIN_LIST_FOR_THREE_DISKS);
+            ? record.get().adopted()
+                && !isShortOfMark()
+                && listsAtLeast(PeerState.MIN_LIST_BESIDE_A_WITNESS)
+            : listsAtLeast(PeerState.MIN_LIST_FOR_THREE_DISKS);
     return firstRun
         && threeDisks
         && ids(voters).contains(self)
-        && others(voters).anyMatch(this::vouches)
         && others(voters).filter(id -> !vouches(id)).count() <= 1;
   }
 
-  private boolean reachesMark(LogPosition last) {
-    WitnessRecord witness = witness().orElse(WitnessRecord.FIRST);
-    return witness.adopted() && witness.isReachedBy(last.term(), last.index());
+  /// Whether each list that the voters come from has so many members.
+  private boolean listsAtLeast(int size) {
+    List<RaftMember> voters = voters();
+    LogPosition last = target().entry();
+    return allStates()
+        .filter(it -> it.last().equals(last) && it.voters().equals(voters))
+        .flatMap(it -> it.switched().stream())
+        .anyMatch(it -> it.shortestList() >= size);
+  }
+
+  /// Whether the witness has committed an entry that none of these logs has.
+  public boolean isShortOfMark() {
+    LogPosition last = target().entry();
+    return !witness().orElse(WitnessRecord.FIRST).isReachedBy(last.term(), last.index());
+  }
+
+  /// Whether the entries beyond the target are gone, once every node has answered. An outsider need
+  /// not have heard every voter. A peer that knows of its damage may yet be mended, and otherwise
+  /// gives them up in its own start.
+  public boolean givesUpWhatItLacks() {
+    return ids(voters()).contains(self)
+        && (lostEntries(self) || others(voters()).noneMatch(this::lostEntries));
   }
 
   private boolean vouches(String id) {

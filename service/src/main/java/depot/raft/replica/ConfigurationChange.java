@@ -153,7 +153,10 @@ final class ConfigurationChange {
     } catch (IOException e) {
       return new RaftReply.Unavailable(e.toString());
     }
-    return setMembers(members, with(members, newcomer));
+    // Ratis would fail half way over a second sender, and take no more changes in this term.
+    return replica.adapter().senders().containsKey(newcomer.id())
+        ? new RaftReply.Unavailable("an earlier change has yet to add or remove " + newcomer.id())
+        : setMembers(members, with(members, newcomer));
   }
 
   /// Ratis accepts a change to the same members only once they are committed. The command that

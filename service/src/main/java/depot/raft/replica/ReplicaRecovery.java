@@ -195,10 +195,38 @@ final class ReplicaRecovery {
     if (!gate.damagedMajority().isEmpty()) {
       return waitingForOperator(gate.damagedMajority());
     }
+    Optional<Blocked> behind =
+        !forgotNothing && gate.isShortOfMark() ? accountForMarkedEntries(gate) : Optional.empty();
+    if (behind.isPresent()) {
+      return behind.get();
+    }
     beginRepair(gate);
     long term = Math.max(gate.target().term(), remembered.map(RecoveryTarget::term).orElse(0L));
     boolean skips = !forgotNothing && gate.skipsLostMember();
     return catchUp(gate, new RecoveryTarget(firstTerm(term, skips), target));
+  }
+
+  /// The entries that no log has may have added other members, so every node that has the group
+  /// must answer. If they are then given up, the registry hears of it first.
+  private Optional<Blocked> accountForMarkedEntries(RestartGate gate) {
+    Optional<List<RaftMember>> hosts = startRecord.confirmHosts();
+    if (hosts.isEmpty()) {
+      return Optional.of(waiting("the catalog, to learn which nodes have the group"));
+    }
+    List<String> silent =
+        ids(hosts.get()).stream()
+            .filter(id -> !id.equals(self) && !gate.answers().containsKey(id))
+            .filter(gate.lost().negate())
+            .toList();
+    if (!silent.isEmpty()) {
+      return Optional.of(
+          waiting(
+              silent
+                  + ", since the catalog has witnessed entries that no other log has. Start each, or declare it lost"));
+    }
+    return !gate.givesUpWhatItLacks() || startRecord.recordLoss()
+        ? Optional.empty()
+        : Optional.of(waiting("the catalog, to record that entries were lost"));
   }
 
   /// Nobody that has answered may know the terms that an earlier start skipped to. The epoch, which
@@ -253,6 +281,7 @@ final class ReplicaRecovery {
     var known = new ArrayList<>(knownMembers);
     known.addAll(own.referrals());
     known.addAll(successors());
+    known.addAll(startRecord.hosts());
     losses().standIns().values().forEach(known::addAll);
     if (promise.isBeforeRebuild(own.last())) {
       known.addAll(promise.rebuild().orElseThrow().members());
@@ -296,6 +325,7 @@ final class ReplicaRecovery {
             && round.awaitedUnlisted().isEmpty()
             && gate.awaitedIfOutside().isEmpty()
             && !gate.isOlderThan(stored.leftAt())
+            && !gate.isShortOfMark()
             && !promise.isBeforeRebuild(gate.target().entry())
             && (stored.replicaDir().retiredState().isEmpty()
                 || gate.awaitedAfterLeaving().isEmpty())

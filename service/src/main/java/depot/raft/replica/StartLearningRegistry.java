@@ -48,4 +48,9 @@ record StartLearningRegistry(FenceRegistry registry, StartTable starts) implemen
   public Optional<List<RaftMember>> confirmedHosts() {
     return registry.confirmedHosts();
   }
+
+  @Override
+  public boolean recordLoss() {
+    return registry.recordLoss();
+  }
 }

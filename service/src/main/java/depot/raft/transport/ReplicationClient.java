@@ -91,9 +91,16 @@ public final class ReplicationClient implements AutoCloseable {
       long sinceReplyNanos = System.nanoTime() - repliedAtNanos;
       return (failure == Status.Code.UNAVAILABLE
               && sinceReplyNanos > Timing.Raft.RECONNECT_AFTER.toNanos())
-          || (failure == Status.Code.DEADLINE_EXCEEDED
-              && sinceReplyNanos > Timing.Raft.DEAD_CONNECTION.toNanos());
+          || (failure == Status.Code.DEADLINE_EXCEEDED && sinceReplyNanos > deadAfterNanos());
     }
+  }
+
+  /// On starved machines a TLS handshake may outlast the usual time, and each would begin another.
+  private long deadAfterNanos() {
+    Duration usual = Timing.Raft.DEAD_CONNECTION;
+    return Math.min(
+        (settings.tls().isPresent() ? adaptiveTimeout.stretchForFailover(usual) : usual).toNanos(),
+        Timing.Raft.MAX_DEAD_CONNECTION.toNanos());
   }
 
   public ReplicationClient(Replication.Settings settings, NettyResources network) {

@@ -14,7 +14,6 @@ import depot.server.http.HttpReply;
 import depot.server.http.ProblemException;
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /// A page of a partition's drops as a reply, and the cursor that leads to the next.
@@ -63,7 +62,7 @@ final class DropPages {
     var text = new StringBuilder(String.join(",", page.space().axisNames())).append(",drops");
     text.append(page.isWeighted() ? ",weight" : "").append(page.isDated() ? ",date\n" : "\n");
     for (int row = 0; row < page.size(); row++) {
-      text.append(coordinates(page, row)).append(',').append(page.count(row));
+      appendPlace(text, page, row).append(',').append(page.count(row));
       if (page.isWeighted()) {
         text.append(',').append(Weights.decimal(page.weight(row)));
       }
@@ -78,12 +77,16 @@ final class DropPages {
   private static Optional<String> lastOfFull(Drops page) {
     return page.size() < DropExporter.PAGE_PLACES
         ? Optional.empty()
-        : Optional.of(coordinates(page, page.size() - 1));
+        : Optional.of(appendPlace(new StringBuilder(), page, page.size() - 1).toString());
   }
 
-  private static String coordinates(Drops page, int row) {
-    return Arrays.stream(page.places().at(row))
-        .mapToObj(Double::toString)
-        .collect(Collectors.joining(","));
+  /// A stream for each row takes three to five times as long, in a JVM that has just started.
+  private static StringBuilder appendPlace(StringBuilder text, Drops page, int row) {
+    double[] place = page.places().at(row);
+    text.append(place[0]);
+    for (int axis = 1; axis < place.length; axis++) {
+      text.append(',').append(place[axis]);
+    }
+    return text;
   }
 }

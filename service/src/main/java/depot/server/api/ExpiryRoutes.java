@@ -24,7 +24,7 @@ public record ExpiryRoutes(PartitionHost host, PartitionRoutes batches, InstantS
 
   private HttpReply latest(HttpCall call) throws InterruptedException {
     int partition = batches.partition(call);
-    PartitionReply latest = host.latestExpiry(partition, Timing.CLIENT_READ);
+    PartitionReply latest = host.leaders().latestExpiry(partition, Timing.CLIENT_READ);
     if (latest.kind() != PartitionReply.Kind.DONE) {
       throw new ProblemException(
           503, "partition %s is unavailable: %s".formatted(partition, latest.text()));
@@ -55,6 +55,6 @@ public record ExpiryRoutes(PartitionHost host, PartitionRoutes batches, InstantS
     return RemovalRoutes.reply(
         partition,
         "the restored backup has another expiry before " + before,
-        host.expire(partition, before, dryRun, Timing.CLIENT_COMMIT));
+        host.leaders().expire(partition, before, dryRun, Timing.CLIENT_COMMIT));
   }
 }

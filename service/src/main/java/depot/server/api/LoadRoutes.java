@@ -91,7 +91,7 @@ public final class LoadRoutes {
     if (manifest.restore()) {
       records.skipIds();
     }
-    PartitionReply answer = host.openLoad(partition, manifest, Timing.CLIENT_COMMIT);
+    PartitionReply answer = host.leaders().openLoad(partition, manifest, Timing.CLIENT_COMMIT);
     return HttpReply.json(200, LoadJson.write(loads(partition, answer).getFirst()));
   }
 
@@ -105,7 +105,8 @@ public final class LoadRoutes {
             id,
             !RestoreId.matches(id),
             batch -> position(call, batch).batchId(),
-            batch -> host.save(partition, batch, position(call, batch), Timing.CLIENT_COMMIT));
+            batch ->
+                host.leaders().save(partition, batch, position(call, batch), Timing.CLIENT_COMMIT));
     return batches.replyToBatch(
         call, partition, "batch %s of load '%s'".formatted(call.path("n"), id), outcome);
   }
@@ -123,7 +124,7 @@ public final class LoadRoutes {
         .anyMatch(load -> load.manifest().restore())) {
       return finishRestore(call, partition);
     }
-    PartitionReply answer = host.closeLoad(partition, id(call), Timing.CLIENT_COMMIT);
+    PartitionReply answer = host.leaders().closeLoad(partition, id(call), Timing.CLIENT_COMMIT);
     if (answer.kind() == PartitionReply.Kind.REJECTED) {
       throw new ProblemException(404, answer.text());
     }
@@ -146,7 +147,7 @@ public final class LoadRoutes {
     }
     requireAdministrator(call);
 
-    PartitionReply answer = host.finishRestore(partition, id(call), Timing.CLIENT_COMMIT);
+    PartitionReply answer = host.leaders().finishRestore(partition, id(call), Timing.CLIENT_COMMIT);
     return closed(loads(partition, answer).getFirst());
   }
 
@@ -182,7 +183,9 @@ public final class LoadRoutes {
     int partition = batches.partition(call);
 
     var _ =
-        loads(partition, host.restore(partition, id(call), receipts, loads, Timing.CLIENT_COMMIT));
+        loads(
+            partition,
+            host.leaders().restore(partition, id(call), receipts, loads, Timing.CLIENT_COMMIT));
     return HttpReply.json(200, Map.of("partition", partition));
   }
 
@@ -254,7 +257,7 @@ public final class LoadRoutes {
 
   private List<Load> page(HttpCall call, int partition, LoadQuery query) {
     try {
-      PartitionReply answer = host.listLoads(partition, query, Timing.CLIENT_READ);
+      PartitionReply answer = host.leaders().listLoads(partition, query, Timing.CLIENT_READ);
       return loads(
           partition,
           answer.kind() == PartitionReply.Kind.UNKNOWN

@@ -133,7 +133,7 @@ public final class PartitionRoutes {
             id,
             true,
             batch -> batch.key().id(),
-            batch -> host.save(partition, batch, Timing.CLIENT_COMMIT));
+            batch -> host.leaders().save(partition, batch, Timing.CLIENT_COMMIT));
     return replyToBatch(call, partition, "batch '%s'".formatted(id), outcome);
   }
 
@@ -175,11 +175,11 @@ public final class PartitionRoutes {
       Function<Batch, Digest> receiptId,
       BatchChange change)
       throws InterruptedException {
-    Optional<PartitionReply> noLeader = host.awaitLeader(partition, Timing.CLIENT_COMMIT);
+    Optional<PartitionReply> noLeader = host.leaders().awaitLeader(partition, Timing.CLIENT_COMMIT);
     if (noLeader.isPresent()) {
       throw tryAgain(503, partition, noLeader.get());
     }
-    Optional<PartitionReply> refusal = host.earlyRefusal(partition);
+    Optional<PartitionReply> refusal = host.leaders().earlyRefusal(partition);
     if (refusal.isPresent()) {
       throw tryAgain(429, partition, refusal.get());
     }
@@ -385,7 +385,8 @@ public final class PartitionRoutes {
                   .formatted(partition, version));
       case DropExporter.Outcome.Silent() ->
           throw new ProblemException(
-              503, "no replica of partition %s answers".formatted(partition));
+              503,
+              "no replica of partition %s answers for version %s".formatted(partition, version));
       case DropExporter.Outcome.Unavailable() -> {
         long current = pin(partition);
         throw new ProblemException(

@@ -64,12 +64,13 @@ public final class RemovalRoutes {
             false,
             batch -> batch.key().id(),
             batch ->
-                host.retract(
-                    partition,
-                    batch,
-                    Optional.empty(),
-                    isDryRetraction(call),
-                    Timing.CLIENT_COMMIT));
+                host.leaders()
+                    .retract(
+                        partition,
+                        batch,
+                        Optional.empty(),
+                        isDryRetraction(call),
+                        Timing.CLIENT_COMMIT));
     if (outcome.kind() == PartitionReply.Kind.DONE && outcome.version() == 0) {
       throw new ProblemException(
           404,
@@ -89,12 +90,13 @@ public final class RemovalRoutes {
             false,
             batch -> LoadRoutes.position(call, batch).batchId(),
             batch ->
-                host.retract(
-                    partition,
-                    batch,
-                    Optional.of(LoadRoutes.position(call, batch)),
-                    isDryRetraction(call),
-                    Timing.CLIENT_COMMIT));
+                host.leaders()
+                    .retract(
+                        partition,
+                        batch,
+                        Optional.of(LoadRoutes.position(call, batch)),
+                        isDryRetraction(call),
+                        Timing.CLIENT_COMMIT));
     return reply(
         partition,
         "batch %s of load '%s' was saved with other drops"
@@ -109,7 +111,8 @@ public final class RemovalRoutes {
     return reply(
         partition,
         "erasure '%s' was made with other polygons".formatted(id),
-        host.erase(partition, id, polygons, isDryRun(call, "dryRun"), Timing.CLIENT_COMMIT));
+        host.leaders()
+            .erase(partition, id, polygons, isDryRun(call, "dryRun"), Timing.CLIENT_COMMIT));
   }
 
   private HttpReply beginPurge(HttpCall call) throws InterruptedException {
@@ -118,7 +121,8 @@ public final class RemovalRoutes {
     requireFormatLevel();
     return HttpReply.json(
         200,
-        host.beginPurge(partition, Timing.CLIENT_COMMIT)
+        host.leaders()
+            .beginPurge(partition, Timing.CLIENT_COMMIT)
             .orElseThrow(() ->
                 new ProblemException(
                     503,

@@ -28,8 +28,11 @@ import org.slf4j.LoggerFactory;
 
 /// A [Router] on a port, with a virtual thread for each request.
 public final class HttpServer implements AutoCloseable {
-  /// With those of other nodes.
-  static final int MAX_CONNECTIONS = 4096;
+  private static final int MAX_CLIENT_CONNECTIONS = 4096;
+
+  /// With those of other nodes. Each of 4,000 nodes keeps one to the catalog's leader, and opens up
+  /// to three more when a replica is late.
+  static final int MAX_CONNECTIONS = 4 * MAX_CLIENT_CONNECTIONS;
 
   /// About the most that a caller can make one connection hold: buffers, headers and a TLS session.
   private static final int CONNECTION_BYTES = 128 << 10;
@@ -50,7 +53,7 @@ public final class HttpServer implements AutoCloseable {
   /// a planner's.
   public static int clientConnectionsFor(long heapBytes, boolean planner) {
     long share = heapBytes / 8 * (planner ? 1 : 3);
-    return Math.clamp(share / CONNECTION_BYTES, 1, MAX_CONNECTIONS);
+    return Math.clamp(share / CONNECTION_BYTES, 1, MAX_CLIENT_CONNECTIONS);
   }
 
   /// Starts the server, accepting only local host names.
@@ -61,7 +64,7 @@ public final class HttpServer implements AutoCloseable {
       Router router,
       PrometheusRegistry metrics)
       throws IOException {
-    this(address, credentials, AllowedHosts.LOCAL, MAX_CONNECTIONS, tls, router, metrics);
+    this(address, credentials, AllowedHosts.LOCAL, MAX_CLIENT_CONNECTIONS, tls, router, metrics);
   }
 
   /// Starts the server.
@@ -182,7 +185,7 @@ public final class HttpServer implements AutoCloseable {
     connector.setHost(address.getAddress().getHostAddress());
     connector.setPort(address.getPort());
     connector.setIdleTimeout(Timing.Http.IDLE_TIMEOUT.toMillis());
-    connector.setAcceptQueueSize(MAX_CONNECTIONS);
+    connector.setAcceptQueueSize(MAX_CLIENT_CONNECTIONS);
     return connector;
   }
 

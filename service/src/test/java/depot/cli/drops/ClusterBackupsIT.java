@@ -23,6 +23,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -216,6 +217,12 @@ class ClusterBackupsIT {
       save(cluster, 2, "private", PRIVATE);
       depot(cluster, "erase", "--id=once", "--within", area()).exits(0);
       assertThat(list(cluster).backups()).allMatch(backup -> backup.partitions() == 3);
+      save(cluster, 1, "before", MANY.select(4));
+      String tookNothing = "/v1/partitions/1/erasures/over-http";
+      cluster.send("node-00", "PUT", tookNothing, AROUND_PRIVATE);
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> list(cluster).backups().getLast().drops() == 4);
 
       loseEverything(cluster);
       depot(cluster, "admin", "add-partitions", 2).exits(0);
@@ -223,7 +230,9 @@ class ClusterBackupsIT {
       save(cluster, 2, "private", PRIVATE);
       save(cluster, 0, "later", PRIVATE.select(0));
       depot(cluster, "erase", "--id=once", "--within", area()).exits(0);
-      assertThat(depot(cluster, "backups", "take").exits(0).out()).contains("Backup 3 has 4 drops");
+      save(cluster, 1, "later", PRIVATE.select(0));
+      cluster.send("node-00", "PUT", tookNothing, AROUND_PRIVATE);
+      assertThat(depot(cluster, "backups", "take").exits(0).out()).contains("Backup 3 has 6 drops");
     }
   }
 
@@ -237,6 +246,34 @@ class ClusterBackupsIT {
       cluster.kill("node-01");
       assertThat(cluster.send("node-02", "PUT", "/v1/admin/backup-jobs/b", job).statusCode())
           .isEqualTo(503);
+    }
+  }
+
+  /// Once that member was down, the others would say that the cluster keeps no backups.
+  @Test
+  void aMinorityOfTheCatalogTakesNoBackup() throws IOException {
+    Path store = Files.createDirectory(directory.resolve("store"));
+    try (var cluster = TestCluster.up(directory.resolve("cluster"), 3, 1)) {
+      save(cluster, 0, "private", PRIVATE);
+      var command = new ArrayList<>(cluster.node("node-02").command());
+      command.add("--backup-store=" + store);
+      cluster.kill("node-02");
+      Process node =
+          new ProcessBuilder(command)
+              .redirectErrorStream(true)
+              .redirectOutput(directory.resolve("log").toFile())
+              .start();
+      try {
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .ignoreExceptions()
+            .until(() -> cluster.send("node-02", "GET", "/readyz", "").statusCode() == 200);
+        assertThat(
+                CommandRun.depot("backups", "take", "--url", cluster.url("node-02")).exits(1).err())
+            .contains("only 1 of the catalog's 3 members");
+      } finally {
+        node.destroyForcibly().onExit().join();
+      }
     }
   }
 

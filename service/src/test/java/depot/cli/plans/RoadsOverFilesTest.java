@@ -95,7 +95,8 @@ class RoadsOverFilesTest {
             .exits(0)
             .out();
     assertThat(said).contains("LEFT OUT as off the map: 1 drop", "drive times to the sites");
-    byRoad("verify", out(), drops, "--sites", candidates).exits(0);
+    assertThat(byRoad("verify", out(), drops, "--sites", candidates).exits(0).out())
+        .contains("Give your own --fixed, --within, --since\n");
     byRoad("verify", out(), drops, "--direction=from").exits(1);
 
     Path assigned = directory.resolve("assigned.csv");
@@ -136,6 +137,27 @@ class RoadsOverFilesTest {
     byRoad("plan", DROPS, "-k", first.k(), "--from", out(), "--seconds=0", "--out", next).exits(0);
     byRoad("verify", next, DROPS).exits(0);
     assertThat(PlanFiles.read(next).radius()).isLessThanOrEqualTo(first.radius());
+  }
+
+  @Test
+  void aComparisonAddsUpTimes() {
+    byRoad("score", DEPOTS, DROPS, "--out", out()).exits(0);
+
+    assertThat(
+            byRoad("compare", out(), out(), DROPS, "--out", directory.resolve("compared"))
+                .exits(0)
+                .out())
+        .containsPattern("Total time +14,4\\d\\d min");
+  }
+
+  @Test
+  void verifyNamesTheOptionsOfRulesThatItWasNotGiven() {
+    depot("score", DEPOTS, DROPS, "--leave-out=5", "--capacity=2x", "--out", out()).exits(0);
+
+    assertThat(depot("verify", out(), DROPS).exits(0).out())
+        .contains("Give your own --fixed, --capacity, --leave-out\n");
+    assertThat(depot("verify", out(), DROPS, "--leave-out=5", "--capacity=2x").exits(0).out())
+        .doesNotContain("--capacity", "--leave-out");
   }
 
   @Test

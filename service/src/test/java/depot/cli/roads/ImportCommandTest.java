@@ -84,6 +84,18 @@ class ImportCommandTest {
   }
 
   @Test
+  void aTitleAboveTheHeaderIsPassedOverButARowThereIsRefused() throws IOException {
+    String clean = tables(VERTICES, ARCS).exits(0).out();
+
+    String vertices =
+        "Stops; by the \"fleet\" office\nExported,2026\n\n" + VERTICES.replace(",1\n", ",1.0\n");
+    String arcs = "sep=;\r\n" + ARCS.replace(',', ';').replace("from", "\"From\"");
+    assertThat(tables(vertices, arcs).exits(0).out()).isEqualTo(clean);
+    tables(VERTICES, "Arcs\nc,b,1\n" + ARCS).complains("a.csv:3", "put the header first");
+    tables(VERTICES, "c;b;1,5\n" + ARCS).complains("a.csv:2", "put the header first");
+  }
+
+  @Test
   void aBadRowIsNamed() throws IOException {
     tables(VERTICES + "b,3,3,1\n", ARCS).complains("v.csv:5", "'b' is that of an earlier vertex");
     tables(VERTICES + "d,91,3,1\n", ARCS).complains("v.csv:5", "91");

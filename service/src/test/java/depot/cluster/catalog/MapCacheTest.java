@@ -20,6 +20,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MapCacheTest {
   @TempDir Path directory;
@@ -72,6 +74,23 @@ class MapCacheTest {
   }
 
   @Test
+  void fewOfAThousandNodesThatDoubtTheirMapsAskTheCatalog() {
+    List<Member> nodes = TestClusterMaps.nodes(1000);
+    CatalogMap map = TestClusterMaps.formed(nodes, 3);
+    List<MapCache> caches = nodes.stream().map(this::cache).toList();
+    caches.forEach(cache -> cache.adopt(map));
+    var random = new Random(1);
+
+    caches.forEach(MapCache::doubt);
+    caches.forEach(cache -> new GossipPartners(cache, random).round());
+
+    List<Member> catalog = map.replicas(GroupAssignment.CATALOG);
+    assertThat(links)
+        .filteredOn(link -> catalog.stream().anyMatch(it -> link.endsWith(" " + it.id())))
+        .hasSizeBetween(30, 120);
+  }
+
+  @Test
   void aNodeWithoutAMapIsGivenOneByWhoeverCallsIt() {
     MapCache emptied = cache(TestClusterMaps.node(0, 0));
     MapCache other = cache(TestClusterMaps.node(1, 1));
@@ -93,6 +112,18 @@ class MapCacheTest {
     bytes[bytes.length / 2] ^= 1;
     Files.write(directory.resolve("n0"), bytes);
     assertThat(cache(cache.self()).known()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"64, false", "65, true"})
+  void onlyANodeThatRestartsInALargeClusterIsSettling(int nodes, boolean settling)
+      throws IOException {
+    MapCache first = cache(TestClusterMaps.node(0, 0));
+    first.adopt(TestClusterMaps.formed(TestClusterMaps.nodes(nodes), 2));
+    first.save();
+
+    assertThat(first.isSettling()).isFalse();
+    assertThat(cache(first.self()).isSettling()).isEqualTo(settling);
   }
 
   @Test

@@ -74,6 +74,16 @@ class BackgroundPlannerTest {
   }
 
   @Test
+  void oneThatJoinsALargeClusterIsColdUntilItHasRehearsed() throws Exception {
+    cluster.save(DROPS);
+    assertThat(piecesOfWorkIn(1)).isZero();
+    assertThat(memory.isCold()).isTrue();
+
+    assertThat(piecesOfWorkIn(60)).isPositive();
+    assertThat(memory.isCold()).isFalse();
+  }
+
+  @Test
   void itWaitsForTheEndOfABackfill() throws Exception {
     for (int second = 0; second < 40; second++) {
       cluster.save(DROPS / 10);

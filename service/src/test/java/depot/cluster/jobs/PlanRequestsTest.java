@@ -12,6 +12,7 @@ import depot.cluster.FakeNetwork;
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.FakeCatalog;
 import depot.cluster.archive.PlanArchive;
+import depot.cluster.archive.Requester;
 import depot.cluster.archive.SamplePlans;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
@@ -43,6 +44,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -52,6 +54,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.eclipse.jetty.server.Handler;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -78,6 +81,7 @@ class PlanRequestsTest {
   private final List<PlanJobServer> servers = new ArrayList<>();
   private final List<PlanRequests> nodes = new ArrayList<>();
   private final Map<String, Job> jobs = new ConcurrentHashMap<>();
+  private final Set<String> cold = ConcurrentHashMap.newKeySet();
   private volatile boolean ended;
   private volatile long skippedNanos;
   private volatile long skippedNanosOnPlanners;
@@ -127,6 +131,17 @@ class PlanRequestsTest {
 
     network.setFormatLevel(level);
     assertThat(start(4, "a", LONG)).isInstanceOf(RequestState.Working.class);
+  }
+
+  @Test
+  void aColdPlannerGetsAQuestionOnlyIfNoWarmOneIsIdle() throws Exception {
+    cold.addAll(List.of("n0", "n1"));
+
+    start(4, "a", LONG);
+    job("a on n2");
+    start(4, "b", LONG);
+
+    await().until(() -> jobs.containsKey("b on n0") || jobs.containsKey("b on n1"));
   }
 
   @Test
@@ -894,11 +909,26 @@ class PlanRequestsTest {
   }
 
   private PlanJobServer.Work workOn(String node) {
-    return (request, _, question, deadline, _, progress, handover) -> {
-      var job = new Job(question.threads(), deadline, handover, new CompletableFuture<>());
-      jobs.put(request + " on " + node, job);
-      progress.accept(PROGRESS);
-      return () -> Optional.of(ended ? PUBLISHED : job.outcome().join());
+    return new PlanJobServer.Work() {
+      @Override
+      public PlanJobServer.Attempts begin(
+          String request,
+          Requester requester,
+          Question question,
+          Deadline deadline,
+          long heapBytes,
+          Consumer<PlanProgress> progress,
+          DraftHandover handover) {
+        var job = new Job(question.threads(), deadline, handover, new CompletableFuture<>());
+        jobs.put(request + " on " + node, job);
+        progress.accept(PROGRESS);
+        return () -> Optional.of(ended ? PUBLISHED : job.outcome().join());
+      }
+
+      @Override
+      public boolean isCold() {
+        return cold.contains(node);
+      }
     };
   }
 

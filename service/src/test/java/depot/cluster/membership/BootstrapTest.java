@@ -33,14 +33,7 @@ class BootstrapTest {
   private final UUID cluster = new UUID(1, 2);
   private final Member seed = network.members().getFirst();
   private final Member joiner = network.members().getLast();
-  private final CatalogMap map =
-      new MapChange.Join(joiner)
-          .applyTo(
-              new MapChange.Found(
-                      cluster.toString(),
-                      new ClusterConfig(Space.GEO, 1, 3, 3),
-                      network.members().subList(0, 3))
-                  .firstMap());
+  private final CatalogMap map = mapOf(3);
   private final List<RaftMember> located = new ArrayList<>();
   @TempDir Path directory;
 
@@ -95,6 +88,26 @@ class BootstrapTest {
     answerGreetings(earlier(seed), mapAtLevel3());
 
     assertThat(answerGreetings(joiner, map).identify()).isEqualTo(cluster);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, false", "3000, true"})
+  void aStartInALargeClusterSparesTheCatalogsOtherMembers(int nodes, boolean onlySeed)
+      throws InterruptedException {
+    CatalogMap stored = mapOf(nodes);
+    answerGreetings(seed, stored);
+
+    assertThat(answerGreetings(joiner, stored).identify()).isEqualTo(cluster);
+
+    assertThat(network.sent.stream().allMatch(it -> it.to().equals("n0"))).isEqualTo(onlySeed);
+  }
+
+  private CatalogMap mapOf(int nodes) {
+    var config = new ClusterConfig(Space.GEO, 1, 3, nodes);
+    return new MapChange.Join(joiner)
+        .applyTo(
+            new MapChange.Found(cluster.toString(), config, network.members().subList(0, 3))
+                .firstMap());
   }
 
   private CatalogMap mapAtLevel3() {

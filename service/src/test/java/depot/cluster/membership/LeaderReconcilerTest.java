@@ -94,6 +94,37 @@ class LeaderReconcilerTest {
     assertThat(handedTo).containsExactly("n2");
   }
 
+  /// As after the loss of the last leader's zone.
+  @Test
+  void theCatalogIsHandedOverThoughItHasDroppedAMember() {
+    reserveN2WithN4Dropped(Phase.FOLLOWING);
+
+    reconcile(CATALOG, "0123");
+
+    assertThat(handedTo).containsExactly("n2");
+  }
+
+  @Test
+  void aSuccessorThatIsNotReadyHoldsUpNoMoveOfTheCatalog() {
+    reserveN2WithN4Dropped(Phase.WAITING);
+
+    reconcile(CATALOG, "0123");
+
+    assertThat(handedTo).isEmpty();
+    assertThat(askedFor).containsExactly(peers("01234"));
+  }
+
+  private void reserveN2WithN4Dropped(Phase phase) {
+    phases.put("n2", phase);
+    followers =
+        peers("123").stream()
+            .map(peer -> new ReplicaStatus.Follower(peer, 0, Duration.ZERO, false))
+            .toList();
+    change(
+        new MapChange.Join(
+            new Member("n2", "nowhere", 1, 2, "m2", List.of(NodeRole.CATALOG), List.of())));
+  }
+
   /// Until the map has the new members, it sees no majority and repairs nothing.
   @Test
   void aRebuildIsRecordedThoughANewMemberHasDiedSince() {

@@ -171,6 +171,20 @@ class RecordedCutsTest {
   }
 
   @Test
+  void aLossThatOnlyTheWitnessKnowsOfIsMissingUntilItIsAccepted() throws Exception {
+    saveFirstBatches();
+    for (int drops = 3; drops <= 4; drops++) {
+      assertThat(records().recordLoss(0)).isTrue();
+      save(0, drops);
+      records().recordAll();
+      assertRefused(UNSEARCHED, "partition 0 went on from a replica that was behind", 0);
+
+      assertThat(administration().acceptLosses(Set.of(0, 1))).containsExactly(0);
+      assertThat(plan(UNSEARCHED).missing()).isEmpty();
+    }
+  }
+
+  @Test
   void theSameBatchesSentAgainMendALoss() throws Exception {
     Path old = saveFirstBatches();
     save(0, 3);
@@ -200,12 +214,13 @@ class RecordedCutsTest {
     groups.getFirst().frozen.add("n0");
     save(0, 30);
     records().recordAll();
-    hosts.getFirst().retract(0, batch(1), Optional.empty(), false, TIMEOUT);
+    hosts.getFirst().leaders().retract(0, batch(1), Optional.empty(), false, TIMEOUT);
     records().recordAll();
     var west =
         new Polygon(List.of(Points.of(Space.EUCLIDEAN_2, -1, -1, 0.5, -1, 0.5, 2, -1, 2, -1, -1)));
-    assertThat(hosts.getFirst().erase(0, "e", List.of(west), false, TIMEOUT).drops()).isPositive();
-    PurgePoint point = hosts.getFirst().beginPurge(0, TIMEOUT).orElseThrow();
+    assertThat(hosts.getFirst().leaders().erase(0, "e", List.of(west), false, TIMEOUT).drops())
+        .isPositive();
+    PurgePoint point = hosts.getFirst().leaders().beginPurge(0, TIMEOUT).orElseThrow();
     await()
         .atMost(TIMEOUT)
         .until(() -> hosts.get(1).purge(point), Optional.of("its checkpoint")::equals);
@@ -302,7 +317,7 @@ class RecordedCutsTest {
   @Test
   void anOpenRestoreIsMissingThoughTheCatalogWasNotToldAndCanBeAbandoned() throws Exception {
     save(1, 2);
-    hosts.getFirst().openLoad(0, RESTORE, TIMEOUT);
+    hosts.getFirst().leaders().openLoad(0, RESTORE, TIMEOUT);
     assertRefused(UNSEARCHED, "a restore has not finished partitions [0]", 0);
     assertThat(missing())
         .singleElement()
@@ -373,7 +388,7 @@ class RecordedCutsTest {
   }
 
   private void save(int partition, int drops) throws InterruptedException {
-    assertThat(hosts.getFirst().save(partition, batch(drops), TIMEOUT).kind())
+    assertThat(hosts.getFirst().leaders().save(partition, batch(drops), TIMEOUT).kind())
         .isEqualTo(PartitionReply.Kind.DONE);
   }
 

@@ -2,6 +2,7 @@ package depot.cluster.tls;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import depot.cli.CommandRun;
 import depot.cli.Shell;
@@ -14,6 +15,7 @@ import depot.raft.RaftMember;
 import depot.raft.Replication;
 import depot.raft.ReplicationProbe;
 import depot.raft.replica.RatisReplication;
+import depot.runtime.Timing;
 import depot.server.api.RpcRoute;
 import depot.server.http.Credentials;
 import depot.server.http.HttpServer;
@@ -24,6 +26,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -33,7 +36,9 @@ import java.time.InstantSource;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -46,6 +51,7 @@ class NodeTlsTest {
   private static final String HOST = "127.0.0.1";
   private static final InetAddress LOOPBACK = InetAddress.ofLiteral(HOST);
   private static final InstantSource NOW = InstantSource.system();
+  private static final Duration BRIEF = Duration.ofMillis(100);
 
   @TempDir private static Path shared;
   private static TlsFiles ours;
@@ -207,6 +213,53 @@ class NodeTlsTest {
       CallCancellationCheck.check(
           ports.transport, caller, new RpcEndpoint("node", HOST, ports.api.port()));
     }
+  }
+
+  @Test
+  void callsWaitForASlowHandshakeAndBeginNoOther() throws IOException {
+    try (var listener = ServerSocketChannel.open().bind(new InetSocketAddress(LOOPBACK, 0));
+        HttpRpcTransport caller = callerInLargeCluster()) {
+      var node = new RpcEndpoint("node", HOST, listener.socket().getLocalPort());
+      Runnable failToCall =
+          () -> assertThatThrownBy(() -> caller.send(node, "echo", new byte[0], BRIEF));
+
+      IntStream.range(0, 5).forEach(_ -> failToCall.run());
+
+      try (var _ = listener.accept()) {
+        listener.configureBlocking(false);
+        assertThat(listener.accept()).as("a second connection").isNull();
+      }
+      await()
+          .until(() -> {
+            failToCall.run();
+            try (var next = listener.accept()) {
+              return next != null;
+            }
+          });
+    }
+  }
+
+  @Test
+  void aSlowHandlerHoldsUpNoOtherCall() throws IOException {
+    var finish = new CompletableFuture<byte[]>();
+    try (var ports = new Ports(context(ours), directory);
+        HttpRpcTransport caller = callerInLargeCluster()) {
+      var node = new RpcEndpoint("node", HOST, ports.api.port());
+      ports.transport.handle("slow", (_, _) -> finish.get());
+      caller.send(node, "echo", new byte[0], TestCluster.TIMEOUT);
+      assertThatThrownBy(() -> caller.send(node, "slow", new byte[0], BRIEF));
+
+      Duration beforeItIsGivenUp = Timing.Http.HEADER_TIMEOUT.minusSeconds(1);
+      assertThat(caller.send(node, "echo", new byte[1], beforeItIsGivenUp)).hasSize(1);
+      finish.complete(new byte[0]);
+    }
+  }
+
+  private static HttpRpcTransport callerInLargeCluster() throws IOException {
+    var caller =
+        new HttpRpcTransport("cluster", "caller", Optional.empty(), Optional.of(context(ours)));
+    caller.keepSlowHandshakes();
+    return caller;
   }
 
   private static void copy(Path from, Path to) throws IOException {

@@ -13,6 +13,7 @@ import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.Member;
 import depot.cluster.partition.PartitionAccess;
 import depot.cluster.rpc.Peers;
+import depot.cut.Cut;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
@@ -22,7 +23,10 @@ import depot.query.AuditQuery;
 import depot.query.CoveredResult;
 import depot.query.DropSource;
 import depot.query.PartitionSnapshot;
+import depot.query.PivotCellsQuery;
 import depot.search.Deadline;
+import depot.spatial.CellBoxes;
+import depot.spatial.ZOrder;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,6 +35,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -88,6 +93,22 @@ class AggregationTreeTest {
     assertThat(drops.pin(deadline(60))).isEqualTo(CUT);
     assertWhole(ask(60));
     assertThat(drops.bytesMoved()).isGreaterThan(2L * PARTITIONS * 20);
+  }
+
+  @Test
+  void aRoutedQueryCoversThePartitionsOfADeadNode() {
+    var scattered =
+        new Points(Space.EUCLIDEAN_2, new SplittableRandom(1).doubles(10_000, 2, 3).toArray());
+    var query = new PivotCellsQuery(scattered.select(ZOrder.of(scattered)));
+    assertThat(drops.byNode(CUT)).hasSize(NODES);
+    network.dead.add(network.members().getLast().id());
+
+    CellBoxes routed = new Cut(drops, CUT, deadline(60), 60).ask(query);
+
+    assertThat(drops.bytesMoved()).isLessThan(NODES / 2L * query.encode().length);
+    assertThat(routed)
+        .usingRecursiveComparison()
+        .isEqualTo(drops.ask(CUT, query, deadline(60)).result());
   }
 
   @Test

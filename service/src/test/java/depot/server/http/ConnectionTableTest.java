@@ -53,6 +53,17 @@ class ConnectionTableTest {
     assertThat(sockets).filteredOn(socket -> !socket.isOpen()).containsExactly(idle);
   }
 
+  @Test
+  void aClientFindsRoomBesideThreeConnectionsFromEachOfFourThousandNodes() {
+    for (int connection = 0; connection < 3 * 4_000; connection++) {
+      table.requestBegan(open("node-" + connection / 3), Caller.OF_OPEN_CLUSTER, true);
+    }
+
+    open("client");
+
+    assertThat(sockets.stream().filter(socket -> !socket.isOpen()).count()).isZero();
+  }
+
   private EndPoint open(String address) {
     var socket =
         new ByteArrayEndPoint() {

@@ -169,8 +169,10 @@ final class PowerLossCheck<T> {
       State state, Obligation obligation, TrackedGroup group, NodeDisk disk) throws IOException {
     write(state, disk.root());
     var reopened = ReplicaReopening.of(disk.root().resolve("groups"), group.name());
+    // One that missed its group's founding begins with a copy, and must distrust half of that.
+    boolean inFirstCopy = obligation.index() == 0 && reopened.neverRan();
     if (reopened.lastIndex() < obligation.index()
-        || (reopened.damage().isPresent() && !obligation.mayBeDamaged())) {
+        || (reopened.damage().isPresent() && !obligation.mayBeDamaged() && !inFirstCopy)) {
       throw new IOException(obligation + ", but " + reopened);
     }
     if (reopened.damage().isEmpty() && reopened.lastIndex() > 0) {

@@ -42,10 +42,6 @@ final class TrackedPartition extends TrackedGroup {
     this.partition = partition;
   }
 
-  int acknowledged() {
-    return acknowledged;
-  }
-
   @Override
   boolean append(FaultyMachine via) {
     return save(via);

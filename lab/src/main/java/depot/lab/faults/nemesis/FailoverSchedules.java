@@ -3,10 +3,12 @@ package depot.lab.faults.nemesis;
 import static depot.lab.faults.rig.FaultyNetwork.Ports.ALL;
 import static depot.lab.faults.rig.FaultyNetwork.Ports.REPLICATION;
 
+import depot.cluster.membership.ClusterStatus.Copy;
 import depot.cluster.membership.ClusterStatus.Group;
 import depot.lab.faults.rig.FaultyLink;
 import depot.lab.faults.rig.FaultyMachine;
 import depot.lab.faults.rig.FaultyNetwork;
+import depot.runtime.Timing;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -15,6 +17,9 @@ import java.util.List;
 /// Schedules for what makes a failover quick: takeovers, handovers from a slow disk, hedged calls
 /// and pins that need no leader.
 final class FailoverSchedules {
+  /// A partition then differs from the catalog, and has no witness yet.
+  static final int MIN_MACHINES_FOR_PIN = 4;
+
   private static final int FREEZES = 12;
   private static final Duration ONE_WAY_BETWEEN_ZONES = Duration.ofMillis(25);
   private static final Duration SLOW_SYNC = Duration.ofMillis(2_500);
@@ -53,11 +58,17 @@ final class FailoverSchedules {
   /// A acknowledges a batch that B holds and C lacks, and B never hears that it is committed. The
   /// two can then reach each other only for calls, so they elect nobody, and a plan can pin the
   /// partition only by asking them. They have applied the same version, which is stale.
+  ///
+  /// They are asked only once A has stepped down, so the cut outlasts that. The plan also needs the
+  /// catalog, which the cut stops unless it has a member outside the partition.
   static void pinWithoutLeader(FaultContext context) throws InterruptedException {
     FaultyMachine catalogLeader = context.leaderOf(context.status().catalog());
+    List<String> catalog = nodesOf(context.status().catalog());
     Group group =
         context.shuffled(context.status().partitions()).stream()
-            .min(Comparator.comparing(it -> context.leaderOf(it).equals(catalogLeader)))
+            .min(
+                Comparator.comparing((Group it) -> nodesOf(it).containsAll(catalog))
+                    .thenComparing(it -> context.leaderOf(it).equals(catalogLeader)))
             .orElseThrow();
     GroupRoles roles = context.announce("pin-without-leader", GroupRoles.of(context, group));
     FaultyNetwork network = context.rig().network();
@@ -73,7 +84,12 @@ final class FailoverSchedules {
           context.waitSeconds(0.2, 0.4);
           context.traffic().askForPlan(roles.b().url());
         }
+        Thread.sleep(Timing.Raft.QUORUM_TIMEOUT);
       }
     }
+  }
+
+  private static List<String> nodesOf(Group group) {
+    return group.replicas().stream().map(Copy::node).toList();
   }
 }

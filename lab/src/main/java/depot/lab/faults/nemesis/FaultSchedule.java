@@ -148,6 +148,9 @@ public enum FaultSchedule {
     if (EnumSet.range(NEWCOMER_DIES, STALE_MAP).contains(this)) {
       return StuckMoveSchedules.MIN_MACHINES;
     }
+    if (this == PIN_WITHOUT_LEADER) {
+      return FailoverSchedules.MIN_MACHINES_FOR_PIN;
+    }
     if (this == GROWTH) {
       return GrowthSchedules.MIN_MACHINES;
     }
