@@ -22,6 +22,9 @@ public record FormatLevels(int oldest, int newest) {
   /// Adds the entries, files and messages of release 0.2.0. docs/operate/upgrades.md lists them.
   public static final int RELEASE_0_2 = 5;
 
+  /// Adds the entries, files and messages of release 0.3.0. docs/operate/upgrades.md lists them.
+  public static final int RELEASE_0_3 = 6;
+
   /// A cluster at a lower level is opened and raised, and takes no request for its data until then.
   public static final int OLDEST_SERVED = FULLER_RECORDS;
 
@@ -34,7 +37,7 @@ public record FormatLevels(int oldest, int newest) {
   /// The levels whose data this program opens. A version that adds a level must still serve at the
   /// one before it.
   public static FormatLevels supported() {
-    return new FormatLevels(FIRST, RELEASE_0_2);
+    return new FormatLevels(FIRST, RELEASE_0_3);
   }
 
   /// The highest level that is not too new for any of these nodes.
