@@ -25,6 +25,8 @@ public final class ParsedRows {
 
   private final BitSet withoutDrops = new BitSet();
   private int goodRows;
+  private long totalCount;
+  private long totalThousandths;
   private String plane = "";
   private boolean interpreted;
 
@@ -43,7 +45,10 @@ public final class ParsedRows {
       withoutDrops.set(goodRows - 1);
       return;
     }
-    drops.add(slots, 0, count, header.weight(slots), header.day(slots));
+    long weight = header.weight(slots);
+    totalCount += count;
+    totalThousandths += weight;
+    drops.add(slots, 0, count, weight, header.day(slots));
     if (header.partitionSlot() >= 0) {
       partitions.add((int) slots[header.partitionSlot()]);
     }
@@ -116,7 +121,7 @@ public final class ParsedRows {
 
   /// The good rows, but for those whose count is 0.
   public Drops drops() {
-    return drops.build();
+    return drops.build().requireTotals(totalCount, totalThousandths);
   }
 
   public int partitionOf(int row, int defaultPartition) {
@@ -130,14 +135,35 @@ public final class ParsedRows {
     if (header.partitionSlot() < 0) {
       return new TreeMap<>(Map.of(defaultPartition, rows));
     }
-    var split = new HashMap<Integer, Drops.Builder>();
+    var split = new HashMap<Integer, Share>();
     for (int row = 0; row < rows.size(); row++) {
-      split
-          .computeIfAbsent(partitions.get(row), _ -> new Drops.Builder(rows.space(), 1))
-          .add(rows, row, row + 1);
+      split.computeIfAbsent(partitions.get(row), _ -> new Share(rows)).add(row);
     }
     var byPartition = new TreeMap<Integer, Drops>();
-    split.forEach((partition, builder) -> byPartition.put(partition, builder.build()));
+    split.forEach((partition, share) -> byPartition.put(partition, share.drops()));
     return byPartition;
+  }
+
+  /// The rows of one partition.
+  private static final class Share {
+    private final Drops all;
+    private final Drops.Builder rows;
+    private long count;
+    private long thousandths;
+
+    Share(Drops all) {
+      this.all = all;
+      this.rows = new Drops.Builder(all.space(), 1);
+    }
+
+    void add(int row) {
+      rows.add(all, row, row + 1);
+      count += all.count(row);
+      thousandths += all.weight(row);
+    }
+
+    Drops drops() {
+      return rows.build().requireTotals(count, thousandths);
+    }
   }
 }

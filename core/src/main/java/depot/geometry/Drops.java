@@ -4,6 +4,7 @@ import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -162,6 +163,20 @@ public record Drops(
     return thousandths == null ? count() * Weights.UNIT : Arrays.stream(thousandths).sum();
   }
 
+  /// These drops, held against the totals that their source added up by itself. The planner and the
+  /// verifier get their rows in the same way, so neither could notice a change on that way.
+  ///
+  /// @param weight in thousandths
+  /// @throws IllegalArgumentException if they have another count or weight
+  public Drops requireTotals(long count, long weight) {
+    if (count() != count || weight() != weight) {
+      throw new IllegalArgumentException(
+          "%s drops of weight %s were read as %s of weight %s"
+              .formatted(count, Weights.decimal(weight), count(), Weights.decimal(weight())));
+    }
+    return this;
+  }
+
   /// A copy of the rows in `[from, to)`.
   public Drops slice(int from, int to) {
     return new Builder(space(), to - from).add(this, from, to).build();
@@ -263,11 +278,12 @@ public record Drops(
         days[size] = day;
       }
       if (counts != null || count != 1) {
-        counts = withRoom(counts, 1);
+        counts = withRoom(counts, _ -> 1);
         counts[size] = count;
       }
-      if (thousandths != null || weight != Weights.UNIT) {
-        thousandths = withRoom(thousandths, Weights.UNIT);
+      if (thousandths != null || weight != count * Weights.UNIT) {
+        thousandths =
+            withRoom(thousandths, row -> (counts == null ? 1 : counts[row]) * Weights.UNIT);
         thousandths[size] = weight;
       }
       size++;
@@ -320,14 +336,14 @@ public record Drops(
           days == null ? null : Arrays.copyOf(days, size));
     }
 
-    /// @param earlier the value of the rows so far, if there is no column yet
-    private long[] withRoom(long @Nullable [] column, long earlier) {
+    /// @param earlier the value of each row so far, if there is no column yet
+    private long[] withRoom(long @Nullable [] column, IntToLongFunction earlier) {
       int length = size + size / 2 + 16;
       if (column != null) {
         return size < column.length ? column : Arrays.copyOf(column, length);
       }
       var begun = new long[length];
-      Arrays.fill(begun, 0, size, earlier);
+      Arrays.setAll(begun, row -> row < size ? earlier.applyAsLong(row) : 0);
       return begun;
     }
   }

@@ -269,13 +269,14 @@ public final class Segment {
   public Drops toDrops() {
     try {
       if (hasDates()) {
-        return DatedSegments.rows(space, List.of(this), Optional.empty(), Integer.MAX_VALUE);
+        return DatedSegments.rows(space, List.of(this), Optional.empty(), Integer.MAX_VALUE)
+            .requireTotals(drops, weight);
       }
       var rows = new Drops.Builder(space, 16);
       for (PlaceCursor places = places(); places.next(); ) {
         rows.add(places.coordinates(), places.offset(), places.count(), places.weight());
       }
-      return rows.build();
+      return rows.build().requireTotals(drops, weight);
     } catch (IllegalArgumentException impossible) {
       throw new DamagedSegmentException(String.valueOf(impossible.getMessage()));
     }
