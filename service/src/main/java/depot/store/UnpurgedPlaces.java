@@ -34,6 +34,11 @@ record UnpurgedPlaces(long forgottenUpTo, NavigableMap<Long, RemovedPlaces> bySe
   /// Each purge that fails may leave one.
   private static final int MAX_SEALS = 4;
 
+  UnpurgedPlaces {
+    // A view of a part of a map would refuse the keys beyond that part.
+    bySeal = new TreeMap<>(bySeal);
+  }
+
   UnpurgedPlaces withRetracted(PlaceFilter rows) {
     return with(UNSEALED, new RemovedPlaces(rows, Map.of()));
   }

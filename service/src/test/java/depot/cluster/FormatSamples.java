@@ -89,7 +89,7 @@ public final class FormatSamples {
         : List.of(type);
   }
 
-  private static List<String> samples(String section) throws IOException {
+  public static List<String> samples(String section) throws IOException {
     try (InputStream in = requireNonNull(FormatSamples.class.getResourceAsStream("/formats.txt"))) {
       return new String(in.readAllBytes(), UTF_8)
           .lines()

@@ -1,0 +1,165 @@
+package depot.cluster.partition;
+
+import depot.cluster.FormatSamples;
+import depot.formats.DropBinary;
+import depot.geometry.Days;
+import depot.geometry.Drops;
+import depot.geometry.Points;
+import depot.geometry.Polygon;
+import depot.geometry.Space;
+import depot.load.LoadManifest;
+import depot.store.BatchKey;
+import depot.store.BatchPart;
+import depot.store.Digest;
+import depot.store.ImageChunk;
+import depot.store.LoadBatch;
+import depot.store.LoadQuery;
+import depot.store.PartitionImage;
+import depot.store.PartitionStore;
+import java.io.IOException;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/// Well-formed commands about so few batches, loads and places that they keep meeting.
+///
+/// Every kind of command has a sample in `formats.txt`, and those are drawn too.
+final class RandomPartitionCommands {
+  static final LoadQuery ALL_LOADS = new LoadQuery("", "", "", "");
+
+  private static final int FIRST_DAY = Days.of(LocalDate.of(2026, 1, 1));
+  private static final int LOADS = 4;
+  private static final int BATCHES_PER_LOAD = 3;
+  private static final int BATCH_ROWS = 6;
+  private static final String RESTORE = "restore";
+
+  final int partition;
+  private final List<PartitionCommand> samples;
+  private final RandomGenerator random;
+
+  RandomPartitionCommands(RandomGenerator random) throws IOException {
+    this.random = random;
+    samples =
+        FormatSamples.samples("partition entry").stream()
+            .map(digits -> PartitionCommand.decode(HexFormat.of().parseHex(digits)))
+            // The samples of batches have one hash for different drops, as no true batches do.
+            .filter(sample -> !(sample instanceof PartitionCommand.Save))
+            .toList();
+    partition = samples.getFirst().partition();
+  }
+
+  PartitionCommand next(long version) {
+    long someVersion = random.nextLong(version + 3);
+    boolean dryRun = random.nextInt(6) == 0;
+    String load = "load-" + random.nextInt(LOADS);
+    return switch (random.nextInt(24)) {
+      case 0, 1 -> samples.get(random.nextInt(samples.size()));
+      case 2 -> new PartitionCommand.Pin(partition);
+      case 3 -> new PartitionCommand.Retain(partition, someVersion);
+      case 4 -> new PartitionCommand.Skip(partition, someVersion);
+      case 5, 6 -> new PartitionCommand.SealPlaces(partition);
+      case 7, 8 -> new PartitionCommand.ForgetPlaces(partition, someVersion);
+      case 9 -> underAnyRules(new PartitionCommand.Purge(partition, 3));
+      case 10 -> underAnyRules(erasure(random.nextInt(12), dryRun));
+      case 11 ->
+          new PartitionCommand.Expire(
+              partition, dryRun, Days.monthOf(FIRST_DAY) - 2 + (int) (someVersion / 16));
+      case 12, 13 -> underAnyRules(new PartitionCommand.Retract(dryRun, save()));
+      case 14, 15 -> perhapsStrict(opening(load, BATCHES_PER_LOAD * BATCH_ROWS, false));
+      case 16 -> perhapsStrict(new PartitionCommand.CloseLoad(partition, load));
+      case 17 -> new PartitionCommand.ListLoads(partition, ALL_LOADS);
+      default -> save();
+    };
+  }
+
+  /// The entries that bring the files of another partition, in order.
+  List<PartitionCommand> restoreOfImage(PartitionStore source) throws IOException {
+    var files = new TreeMap<String, byte[]>();
+    try (PartitionImage image = source.image()) {
+      List<PartitionImage.Run> runs = image.runs();
+      runs.forEach(run -> files.put(run.name(), run.bytes().toArray(ValueLayout.JAVA_BYTE)));
+      files.put(
+          PartitionImage.MANIFEST,
+          image.manifest(runs.stream().map(PartitionImage.Run::name).toList()));
+    }
+    var entries = new ArrayList<>(List.of(opening(RESTORE, 1, true)));
+    files.forEach((name, bytes) -> {
+      for (int from = 0, length = bytes.length / 2 + 1; from < bytes.length; from += length) {
+        var piece = ByteBuffer.wrap(bytes, from, Math.min(length, bytes.length - from));
+        entries.add(
+            new PartitionCommand.StageImage(
+                partition, RESTORE, new ImageChunk(name, bytes.length, from, piece)));
+      }
+    });
+    entries.add(new PartitionCommand.InstallImage(partition, RESTORE));
+    return entries;
+  }
+
+  /// The entries that bring the receipts and loads of another partition, but none of its drops.
+  List<PartitionCommand> restoreOfReceipts(PartitionStore source) {
+    return List.of(
+        opening(RESTORE, 0, true),
+        perhapsStrict(
+            new PartitionCommand.Restore(
+                partition,
+                RESTORE,
+                source.loads(ALL_LOADS),
+                source.receipts(source.version(), Optional.empty()).orElseThrow())),
+        new PartitionCommand.FinishRestore(partition, RESTORE, 1),
+        new PartitionCommand.CloseLoad(partition, RESTORE));
+  }
+
+  private PartitionCommand opening(String id, long rows, boolean restore) {
+    return new PartitionCommand.OpenLoad(
+        partition, new LoadManifest(id, rows, BATCH_ROWS, "0".repeat(64), restore));
+  }
+
+  private PartitionCommand erasure(int number, boolean dryRun) {
+    int x = number % 4;
+    int y = number / 4;
+    Polygon around = Polygon.rectangle(x - 0.5, y - 0.5, x + 0.5, y + 0.5);
+    return new PartitionCommand.Erase(partition, dryRun, new Digest(9, number), List.of(around));
+  }
+
+  /// A batch's hash decides its drops, and a few ids come with two hashes.
+  private PartitionCommand.Save save() {
+    int number = random.nextInt(40);
+    Optional<LoadBatch> inLoad =
+        number < LOADS * BATCHES_PER_LOAD
+            ? Optional.of(new LoadBatch("load-" + number % LOADS, number / LOADS, BATCH_ROWS, "s"))
+            : Optional.empty();
+    long content = random.nextInt(10) == 0 ? number + 100 : number;
+    var key =
+        new BatchKey(
+            inLoad.map(LoadBatch::batchId).orElse(new Digest(8, number)),
+            new Digest(content + 1, 8));
+    int parts = number % 5 == 0 ? 2 : 1;
+    var part = new BatchPart(key, random.nextInt(parts), parts);
+    Drops drops = drops(new SplittableRandom(2 * content + part.index()), BATCH_ROWS / parts);
+    return new PartitionCommand.Save(
+        partition, part, random.nextLong(), inLoad, ByteBuffer.wrap(DropBinary.encode(drops)));
+  }
+
+  private static Drops drops(RandomGenerator random, int rows) {
+    return new Drops(
+        new Points(Space.GEO, random.ints(2L * rows, 0, 3).asDoubleStream().toArray()),
+        null,
+        random.nextBoolean() ? null : random.longs(rows, 1, 4).map(it -> 500 * it).toArray(),
+        random.nextBoolean() ? null : random.ints(rows, FIRST_DAY, FIRST_DAY + 200).toArray());
+  }
+
+  private PartitionCommand perhapsStrict(PartitionCommand entry) {
+    return random.nextBoolean() ? entry : new PartitionCommand.Strict(entry);
+  }
+
+  private PartitionCommand underAnyRules(PartitionCommand entry) {
+    return random.nextBoolean() ? perhapsStrict(entry) : new PartitionCommand.Recorded(entry);
+  }
+}
