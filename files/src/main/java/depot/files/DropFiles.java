@@ -2,7 +2,6 @@ package depot.files;
 
 import depot.formats.BadInputException;
 import depot.formats.ColumnMapping;
-import depot.formats.CsvBlockReader;
 import depot.formats.RowRules;
 import depot.formats.RowText;
 import depot.geometry.Drops;
@@ -121,27 +120,6 @@ public record DropFiles(
         .entrySet()
         .removeIf(it -> !partitions.contains(it.getValue().partitionInName().orElse(it.getKey())));
     return new DropFiles(wanted, columns, inOrder, keepText, joined);
-  }
-
-  /// Whether any of the files, which must not be pipes, has all of these columns.
-  public boolean anyHas(ColumnMapping wanted) {
-    for (DropFile file : byPartition.values()) {
-      boolean inPath = wanted.partition().flatMap(file::partitionInPath).isPresent();
-      var options =
-          new ChunkReader.Options(
-              inPath ? wanted.withoutPartition() : wanted,
-              new RowRules(true, false, () -> false, EpsgCatalog.INSTANCE),
-              _ -> {},
-              false);
-      try (ChunkReader reader = ChunkReader.open(file, options)) {
-        // GeoJSON has no header.
-        var _ = reader.next(new byte[CsvBlockReader.BLOCK_BYTES]);
-        return true;
-      } catch (BadInputException | IOException _) {
-        // If the file is bad, reading it will say so.
-      }
-    }
-    return false;
   }
 
   /// The same files read as tables: in order, with every field, and each row once whatever its

@@ -1,6 +1,6 @@
 package depot.cli.common;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
+import depot.files.ColumnSample;
 import depot.files.DropFile;
 import depot.files.DropFiles;
 import depot.files.PolygonReader;
@@ -30,12 +30,12 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
 /// How to read files of drops, the same for every command that does.
@@ -45,16 +45,6 @@ public final class FileOptions {
       Pattern.compile(
           "(lat,lon|x,y(,z(,w)?)?),drops,radius,(fixed,)?id(,.*)?"
               + "|lat,lon,(fixed,)?id,(.*,)?townDistance,unit(,.*)?");
-
-  private record SavedColumns(
-      @Nullable List<String> files,
-      @Nullable String columns,
-      @Nullable String partitionColumn,
-      @Nullable String countColumn,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String weightColumn,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String dateColumn,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String dateFormat,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String date) {}
 
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;
@@ -119,6 +109,7 @@ public final class FileOptions {
   private final ReferenceSystemCheck systems = new ReferenceSystemCheck();
   private final List<RowTally.Count> siteCounts = new ArrayList<>();
   private final Set<DropFile> literal = ConcurrentHashMap.newKeySet();
+  private final Map<DropFile, ColumnSample> samples = new ConcurrentHashMap<>();
   private TargetSpace target = new TargetSpace(Optional::empty);
   private boolean dropsDecideSpace = true;
   private RowTally tally = new RowTally();
@@ -272,7 +263,7 @@ public final class FileOptions {
       JsonMapper.shared()
           .writeValue(
               note,
-              new SavedColumns(
+              new NotedColumns(
                   namesOf(paths),
                   coordinates,
                   partition,
@@ -284,62 +275,57 @@ public final class FileOptions {
     }
   }
 
-  /// Reads files into a plan's space, and by the columns that it noted, if none were given and the
-  /// files have the same names.
-  public void restoreColumns(List<Path> paths, Path planDirectory, Terminal terminal) {
+  /// Reads files into a plan's space, and by each column that it noted, unless an option names
+  /// another. That takes paths of the same names as the plan's, or a file that has the column.
+  ///
+  /// @param others the files to look for the columns in, which must be no pipes
+  public void restoreColumns(
+      List<Path> paths, List<DropFile> others, Path planDirectory, Terminal terminal) {
     readInto(() -> Optional.of(PlanFiles.read(planDirectory).space()));
-    Path note = planDirectory.resolve(PlanFiles.COLUMNS);
-    if (!Files.exists(note) || !columns().equals(ColumnMapping.DEFAULT)) {
-      return;
+    NotedColumns noted = NotedColumns.in(planDirectory);
+    ColumnMapping given = columns();
+    boolean own = namesOf(paths).equals(noted.files());
+    String axes = Objects.requireNonNullElse(noted.columns(), "");
+    if (coordinates.isEmpty()
+        && !axes.isEmpty()
+        && (own
+            || others.stream().anyMatch(file -> ColumnSample.of(file, axes).hasCoordinates()))) {
+      coordinates = axes;
+      samples.clear();
     }
-    SavedColumns saved = readNote(note);
-    if (namesOf(paths).equals(saved.files())) {
-      coordinates = Objects.requireNonNullElse(saved.columns(), "");
-      partition = saved.partitionColumn();
-      count = saved.countColumn();
-      weight = saved.weightColumn();
-      dateColumn = saved.dateColumn();
-      dateFormat = saved.dateFormat();
-      date = saved.date();
-      announce(note, terminal);
+    Predicate<String> isThere =
+        name ->
+            own
+                || others.parallelStream()
+                    .anyMatch(
+                        file -> file.partitionInPath(name).isPresent() || sample(file).has(name));
+    partition = givenOrNoted(partition, noted.partitionColumn(), isThere);
+    count = givenOrNoted(count, noted.countColumn(), isThere);
+    weight = givenOrNoted(weight, noted.weightColumn(), isThere);
+    if (given.dates().equals(DateSource.NONE)) {
+      dateColumn = givenOrNoted(null, noted.dateColumn(), isThere);
+      dateFormat = dateColumn == null ? null : noted.dateFormat();
+      date = own ? noted.date() : null;
+    }
+    if (!columns().equals(given)) {
+      announce(planDirectory.resolve(PlanFiles.COLUMNS), terminal);
     }
   }
 
-  /// For files that need not be the plan's own, and are no pipes: reads them by each of the plan's
-  /// columns that they have, unless an option names another.
-  public DropFiles withColumnsOfPlan(DropFiles files, Path planDirectory, Terminal terminal) {
-    Path note = planDirectory.resolve(PlanFiles.COLUMNS);
-    if (!Files.exists(note)) {
-      return files;
-    }
-    SavedColumns saved = readNote(note);
-    String axes = Objects.requireNonNullElse(saved.columns(), "");
-    if (coordinates.isEmpty()
-        && !axes.isEmpty()
-        && files.anyHas(ColumnMapping.parse(axes, Optional.empty()))) {
-      coordinates = axes;
-    }
-    if (partition == null
-        && saved.partitionColumn() != null
-        && files.anyHas(ColumnMapping.parse(coordinates, Optional.of(saved.partitionColumn())))) {
-      partition = saved.partitionColumn();
-    }
-    if (columns().dates().equals(DateSource.NONE)
-        && saved.dateColumn() != null
-        && files.anyHas(
-            columns()
-                .withDates(
-                    DateSource.of(
-                        Optional.of(saved.dateColumn()),
-                        Optional.ofNullable(saved.dateFormat()),
-                        Optional.empty())))) {
-      dateColumn = saved.dateColumn();
-      dateFormat = saved.dateFormat();
-    }
-    if (!columns().equals(files.columns())) {
-      announce(note, terminal);
-    }
-    return new DropFiles(files.byPartition(), columns());
+  /// A column that has been given another use keeps it.
+  private @Nullable String givenOrNoted(
+      @Nullable String given, @Nullable String noted, Predicate<String> isThere) {
+    return given == null
+            && noted != null
+            && Stream.of(partition, count, weight, dateColumn).noneMatch(noted::equals)
+            && isThere.test(noted)
+        ? noted
+        : given;
+  }
+
+  /// The columns of a file that is no pipe.
+  public ColumnSample sample(DropFile file) {
+    return samples.computeIfAbsent(file, _ -> ColumnSample.of(file, coordinates));
   }
 
   /// The note comes with the plan, so whoever made that chose these columns.
@@ -355,18 +341,6 @@ public final class FileOptions {
     terminal.result(
         "Reading the columns that the plan read, as noted in %s:%s. If you mean others, give them"
             .formatted(note, options));
-  }
-
-  private static SavedColumns readNote(Path note) {
-    try {
-      SavedColumns saved = JsonMapper.shared().readValue(note, SavedColumns.class);
-      // Earlier releases also noted the columns of a table of sites, with no files of drops.
-      return saved == null || List.of().equals(saved.files())
-          ? new SavedColumns(null, null, null, null, null, null, null, null)
-          : saved;
-    } catch (JacksonException bad) {
-      throw new BadInputException(note.toString(), "it is damaged; delete it, and give --columns");
-    }
   }
 
   private static List<String> namesOf(List<Path> paths) {

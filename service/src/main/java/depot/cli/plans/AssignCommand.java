@@ -16,11 +16,11 @@ import depot.formats.PlanFiles;
 import depot.plan.Assignment;
 import depot.plan.Plan;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -62,6 +62,12 @@ public final class AssignCommand implements Callable<Integer> {
       description = "The CSV file to write.")
   private Path out;
 
+  @Option(
+      names = "--undated",
+      paramLabel = "include|exclude",
+      description = "Whether rows without a date count (default: as in the plan, or else they do).")
+  private @Nullable String undated;
+
   @Mixin private RoadOptions roads;
   @Mixin private FileOptions reading;
 
@@ -75,26 +81,24 @@ public final class AssignCommand implements Callable<Integer> {
     SiteFinder finder = SiteFinder.of(plan, threads.here());
     try (Terminal terminal = Terminal.of(spec);
         var spool = new PipeSpool()) {
-      reading.restoreColumns(paths, directory, terminal);
-      DropFiles given = spool.withoutPipes(reading.files(paths));
+      var ofPlan =
+          new PlanRows(
+              plan,
+              plan.details(Assignment.class).isPresent()
+                  ? PlanRows.Use.ASSIGNMENT
+                  : PlanRows.Use.NEAREST_SITE,
+              undated);
+      DropFiles files = ofPlan.open(paths, List.of(directory), reading, spool, terminal);
       DraftFile draft = InputPaths.draftOfOutput(spec, out);
-      DropFiles named = reading.withColumnsOfPlan(given, directory, terminal);
-      DropFiles files =
-          plan.details(Assignment.class).isPresent()
-              ? withWeights(named, plan)
-              : named.asTables().inTurn();
-      if (!plan.question().scope().only().isEmpty() || !plan.complete()) {
-        PlanScope.requireKnownPartitions(files);
-      }
       int readers = Math.min(threads.here(), MAX_READERS);
-      var rows = new AssignedRows(plan, finder, List.of());
+      var rows = new AssignedRows(plan, ofPlan, finder, List.of());
       try (draft) {
         try (CsvWriter csv = open(draft)) {
           reading.read(files, readers, "Assigning", terminal, rows.writingTo(csv));
           rows.finish(csv);
         }
         if (rows.lacksColumns()) {
-          rows = new AssignedRows(plan, finder, rows.columnsSeen());
+          rows = new AssignedRows(plan, ofPlan, finder, rows.columnsSeen());
           try (CsvWriter csv = open(draft)) {
             reading.readAgain(files, readers, rows.writingTo(csv));
           }
@@ -104,17 +108,6 @@ public final class AssignCommand implements Callable<Integer> {
       terminal.result("%s. They are in %s".formatted(rows.summary(), out));
       return ExitCode.DONE;
     }
-  }
-
-  /// An assignment shares out weight, so its rows are read with theirs.
-  private static DropFiles withWeights(DropFiles files, Plan plan) {
-    if (plan.weight().isPresent()
-        && plan.weight().orElseThrow().compareTo(BigDecimal.valueOf(plan.coverage().drops())) != 0
-        && files.columns().weight().isEmpty()) {
-      throw new IllegalArgumentException(
-          "the plan's capacities are for the drops' weights; name their column with --weight-column");
-    }
-    return new DropFiles(files.byPartition(), files.columns(), true, true, true);
   }
 
   private static CsvWriter open(DraftFile draft) throws IOException {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /// The output of `depot assign`. It takes the chunks one at a time, in order.
 final class AssignedRows {
   private final Plan plan;
-  private final PlanScope scope;
+  private final PlanRows ofPlan;
   private final Set<Integer> missing;
   private final List<String> ids;
   private final List<String> codes;
@@ -47,10 +47,10 @@ final class AssignedRows {
   private long unserved;
   private long unplanned;
 
-  AssignedRows(Plan plan, SiteFinder finder, List<String> knownColumns) {
+  AssignedRows(Plan plan, PlanRows ofPlan, SiteFinder finder, List<String> knownColumns) {
     this.plan = plan;
     this.columnsSeen = new LinkedHashSet<>(knownColumns);
-    this.scope = PlanScope.of(plan);
+    this.ofPlan = ofPlan;
     this.missing = Set.copyOf(plan.missing());
     this.ids = plan.labels().stream().map(label -> Long.toString(label.id())).toList();
     this.codes = plan.labels().stream().map(SiteLabel::code).toList();
@@ -59,7 +59,7 @@ final class AssignedRows {
     this.hasCover = plan.details(PartialCover.Outcome.class).isPresent();
     this.mayLeaveOut =
         (dealer != null && hasCover)
-            || !scope.scope().equals(Scope.EVERYTHING)
+            || !plan.question().scope().equals(Scope.EVERYTHING)
             || !plan.complete()
             || plan.details(ByRoad.MapUse.class).isPresent();
     this.hasCodes = plan.labels().stream().anyMatch(label -> !label.code().isEmpty());
@@ -150,7 +150,7 @@ final class AssignedRows {
 
   private void writeWithSite(List<String> fields, DropFiles.Chunk chunk, int drop, CsvWriter csv) {
     int partition = chunk.partitions()[drop];
-    if (missing.contains(partition) || !scope.includes(partition, chunk.drops(), drop)) {
+    if (missing.contains(partition) || !ofPlan.includes(partition, chunk.drops(), drop)) {
       leftOut++;
       writeTrip(fields, null, "", csv);
     } else if (dealer != null) {
@@ -168,7 +168,8 @@ final class AssignedRows {
       List<String> fields, AssignmentDealer from, Drops drops, int drop, CsvWriter csv) {
     Points places = drops.places();
     boolean served = false;
-    for (AssignmentDealer.Part part : from.deal(places, drop, drops.weight(drop))) {
+    for (AssignmentDealer.Part part :
+        from.deal(places, drop, drops.count(drop), drops.weight(drop))) {
       int site = part.site();
       SiteFinder.Trip trip = null;
       if (site == AssignmentDealer.NO_SITE && hasCover) {
@@ -222,9 +223,20 @@ final class AssignedRows {
             unserved == 0
                 ? ""
                 : ". The plan's cover gives no depot to %,d, wholly or in part".formatted(unserved),
-            unplanned == 0
-                ? ""
-                : ". The plan's assignment has no room for %,d, so depots may be over their capacities"
-                    .formatted(unplanned));
+            warningOfCapacities());
+  }
+
+  private String warningOfCapacities() {
+    if (unplanned > 0) {
+      return ". The plan's assignment has no room for %,d, so depots may be over their capacities"
+          .formatted(unplanned);
+    }
+    long unservedThousandths =
+        plan.details(PartialCover.Outcome.class)
+            .map(cover -> cover.beyond().weight().movePointRight(3).longValue())
+            .orElse(0L);
+    return dealer != null && dealer.sharesRoomWithOtherRows(unservedThousandths)
+        ? ". These are not all of the plan's drops. If the rest are assigned by another command, depots may be over their capacities"
+        : "";
   }
 }

@@ -6,12 +6,14 @@ import depot.geometry.Points;
 import depot.plan.Assignment;
 import depot.spatial.CellBoxes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/// Deals rows of drops to the sites of an [Assignment], in their order. Each box fills its sites
-/// one after another, so the plan's own drops give every site exactly its weight.
+/// Deals rows of drops to the sites of an [Assignment], in their order. Each box fills its sites in
+/// proportion, in whole drops while they fit. So the plan's own drops give every site exactly its
+/// weight, and any part of them gives it its share of each box, to within a drop.
 final class AssignmentDealer {
   /// For a weight that no site is to serve.
   static final int NO_SITE = -1;
@@ -23,9 +25,9 @@ final class AssignmentDealer {
   private final int[] boxStarts;
   private final double[] corners;
   private final long[] room;
-
-  /// For each box, its first row that has room.
-  private final int[] nextRows;
+  private final long[] boxWeights;
+  private final long[] boxRoom;
+  private long offeredWeight;
 
   AssignmentDealer(Assignment assignment) {
     this.assignment = assignment;
@@ -37,26 +39,65 @@ final class AssignmentDealer {
           "its rows are not in the order in which the plan had them; use the file as it was written");
     }
     room = assignment.weights().clone();
-    nextRows = boxStarts.clone();
+    boxWeights =
+        IntStream.range(0, boxStarts.length - 1)
+            .mapToLong(box -> Arrays.stream(room, boxStarts[box], boxStarts[box + 1]).sum())
+            .toArray();
+    boxRoom = boxWeights.clone();
   }
 
   /// What is beyond the assignment comes last, with [#NO_SITE].
-  List<Part> deal(Points places, int place, long weight) {
+  List<Part> deal(Points places, int place, long count, long weight) {
     var parts = new ArrayList<Part>(1);
     int box = boxOf(places, place);
     long left = weight;
-    while (left > 0 && box >= 0 && nextRows[box] < boxStarts[box + 1]) {
-      int row = nextRows[box];
-      long part = Math.min(left, room[row]);
-      parts.add(new Part(assignment.sites()[row], part));
-      left -= part;
-      room[row] -= part;
-      nextRows[box] += room[row] == 0 ? 1 : 0;
+    offeredWeight += weight;
+    if (box >= 0) {
+      long due = Math.min(weight, boxRoom[box]);
+      boxRoom[box] -= due;
+      left -= due;
+      for (long drop = Math.ceilDiv(weight, count); due > 0; ) {
+        int row = farthestBehind(box);
+        long drops = Math.max(1, Math.ceilDiv(Math.round(shortfall(box, row)), drop));
+        long part = Math.min(drops * drop, Math.min(due, room[row]));
+        parts.add(new Part(assignment.sites()[row], part));
+        due -= part;
+        room[row] -= part;
+      }
     }
     if (left > 0) {
       parts.add(new Part(NO_SITE, left));
     }
     return parts;
+  }
+
+  /// Among the rows that have room.
+  private int farthestBehind(int box) {
+    int farthest = -1;
+    for (int row = boxStarts[box]; row < boxStarts[box + 1]; row++) {
+      if (room[row] > 0 && (farthest < 0 || shortfall(box, row) > shortfall(box, farthest))) {
+        farthest = row;
+      }
+    }
+    return farthest;
+  }
+
+  /// The weight by which a row lags behind its share of what its box has taken.
+  private double shortfall(int box, int row) {
+    return room[row] - (double) assignment.weights()[row] * boxRoom[box] / boxWeights[box];
+  }
+
+  /// Whether another dealer, given the rest of the plan's drops, might fill the same room again.
+  ///
+  /// @param unservedWeight what the plan's cover gives to no site
+  boolean sharesRoomWithOtherRows(long unservedWeight) {
+    return unservedWeight > 0
+        ? offeredWeight < Arrays.stream(boxWeights).sum() + unservedWeight
+        : IntStream.range(0, boxRoom.length)
+            .anyMatch(box ->
+                boxStarts[box + 1] - boxStarts[box] > 1
+                    && boxRoom[box] > 0
+                    && boxRoom[box] < boxWeights[box]);
   }
 
   /// For a drop that the plan did not have: the site that serves most of its box, or [#NO_SITE].

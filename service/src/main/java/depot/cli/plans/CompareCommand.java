@@ -87,6 +87,12 @@ public final class CompareCommand implements Callable<Integer> {
       description = "Gets comparison.json and changes.csv.")
   private @Nullable Path out;
 
+  @Option(
+      names = "--undated",
+      paramLabel = "include|exclude",
+      description = "Whether drops without a date count (default: as in the second plan).")
+  private @Nullable String undated;
+
   @Mixin private RoadOptions roads;
   @Mixin private FileOptions reading;
   @Mixin private ThreadsOption threads;
@@ -114,7 +120,7 @@ public final class CompareCommand implements Callable<Integer> {
     List<Band> bands = bands(measuredAs, first, second);
     var before = new Survey(first, measuredAs, bands);
     var after = new Survey(second, measuredAs, bands);
-    PlanScope scope = PlanScope.of(second);
+    var ofSecond = new PlanRows(second, PlanRows.Use.TOTALS, undated);
     BiConsumer<Integer, Drops> sink =
         (partition, rows) -> {
           if (rows.space() != second.space()) {
@@ -124,7 +130,7 @@ public final class CompareCommand implements Callable<Integer> {
           }
           int[] inScope =
               IntStream.range(0, rows.size())
-                  .filter(row -> scope.includes(partition, rows, row))
+                  .filter(row -> ofSecond.includes(partition, rows, row))
                   .toArray();
           before.add(rows, inScope);
           after.add(rows, inScope);
@@ -132,7 +138,7 @@ public final class CompareCommand implements Callable<Integer> {
     try (Terminal terminal = Terminal.of(spec)) {
       SortedMap<Integer, Long> versions = new TreeMap<>();
       if (cluster == null) {
-        readFiles(second, terminal, sink);
+        readFiles(ofSecond, terminal, sink);
       } else {
         versions = readCluster(cluster, second, terminal, sink);
       }
@@ -205,17 +211,11 @@ public final class CompareCommand implements Callable<Integer> {
         .toList();
   }
 
-  private void readFiles(Plan second, Terminal terminal, BiConsumer<Integer, Drops> sink)
+  private void readFiles(PlanRows ofSecond, Terminal terminal, BiConsumer<Integer, Drops> sink)
       throws IOException {
-    reading.restoreColumns(paths, secondDirectory, terminal);
-    reading.restoreColumns(paths, firstDirectory, terminal);
     try (var spool = new PipeSpool()) {
       DropFiles files =
-          reading.withColumnsOfPlan(
-              spool.withoutPipes(reading.files(paths)), secondDirectory, terminal);
-      if (!second.question().scope().only().isEmpty()) {
-        PlanScope.requireKnownPartitions(files);
-      }
+          ofSecond.open(paths, List.of(secondDirectory, firstDirectory), reading, spool, terminal);
       reading.read(
           files, threads.here(), "Comparing", terminal, chunk -> chunk.byPartition().forEach(sink));
     }
@@ -231,7 +231,7 @@ public final class CompareCommand implements Callable<Integer> {
         terminal.meter("Comparing", second.coverage().drops() + second.dropsLeftOut(), "drops");
     try (ClusterConnection connection = options.connect()) {
       var client = new PartitionClient(connection);
-      List<Integer> all = IntStream.range(0, client.shape().partitions()).boxed().toList();
+      List<Integer> all = IntStream.range(0, client.confirmedCounts().open()).boxed().toList();
       Scope scope = second.question().scope();
       scope.requireAmong(Set.copyOf(all));
       ParallelTasks.forEach(

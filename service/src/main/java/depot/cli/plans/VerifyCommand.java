@@ -98,7 +98,7 @@ public final class VerifyCommand implements Callable<Integer> {
     }
     Path findings = Objects.requireNonNullElse(shares, directory.resolve("shares"));
     try (Terminal terminal = Terminal.of(spec)) {
-      reading.restoreColumns(files, directory, terminal);
+      reading.restoreColumns(files, List.of(), directory, terminal);
       expected.readFiles(reading);
       try (PlanSource source =
           join && files.isEmpty() && cluster == null

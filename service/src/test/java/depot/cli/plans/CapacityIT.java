@@ -97,7 +97,12 @@ class CapacityIT {
         .exits(0);
     depot("assign", out, drops(), "--out", rows).exits(0);
 
-    depot("assign", out, Files.copy(drops(), directory.resolve("other.csv")), "--out", rows)
+    depot(
+            "assign",
+            out,
+            write("other.csv", Files.readString(drops()).replace(",kg,", ",mass,")),
+            "--out",
+            rows)
         .complains("--weight-column");
     Plan plan = PlanFiles.read(out);
     List<String> lines = Files.readAllLines(rows);

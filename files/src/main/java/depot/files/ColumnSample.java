@@ -1,0 +1,87 @@
+package depot.files;
+
+import depot.formats.BadInputException;
+import depot.formats.ColumnHeader;
+import depot.formats.ColumnMapping;
+import depot.formats.CsvBlockReader;
+import depot.formats.DateFormat;
+import depot.formats.RowRules;
+import depot.formats.RowText;
+import depot.geometry.Days;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/// The columns of a file of drops, each with its first values that are not blank.
+public final class ColumnSample {
+  private static final int MAX_VALUES = 100;
+  private static final Pattern NUMBER = Pattern.compile("\\d+([.,]\\d+)?");
+  private static final Pattern NAME_OF_DATES =
+      Pattern.compile("(?i).*(date|datum|day|time|epoch|[_ ]at$|(^|_)(ts|dt)$).*");
+
+  private final Map<String, List<String>> valuesByName = new LinkedHashMap<>();
+
+  private ColumnSample() {}
+
+  /// It has no column unless the file, which must be no pipe, has these coordinates.
+  public static ColumnSample of(DropFile file, String coordinates) {
+    var sample = new ColumnSample();
+    var options =
+        new ChunkReader.Options(
+            ColumnMapping.parse(coordinates, Optional.empty()),
+            new RowRules(true, false, () -> false, EpsgCatalog.INSTANCE),
+            _ -> {},
+            true);
+    try (ChunkReader reader = ChunkReader.open(file, options)) {
+      // GeoJSON has no header, and shows only in its features whether it has the coordinates.
+      Optional<ChunkReader.RawChunk> first = reader.next(new byte[CsvBlockReader.BLOCK_BYTES]);
+      reader.header().names().forEach(name -> sample.add(name, ""));
+      for (RowText row : first.map(chunk -> chunk.parse().get().texts()).orElse(List.of())) {
+        for (int column = 0; column < row.names().size(); column++) {
+          sample.add(row.names().get(column), row.values().get(column));
+        }
+      }
+    } catch (BadInputException | IOException _) {
+      // Only the coordinates were read, so reading the file will say what is wrong with it.
+    }
+    return sample;
+  }
+
+  private void add(String name, String value) {
+    List<String> values = valuesByName.computeIfAbsent(name, _ -> new ArrayList<>());
+    if (values.size() < MAX_VALUES && DateFormat.USUAL.parse(value) != Days.NONE) {
+      values.add(value.strip());
+    }
+  }
+
+  public boolean hasCoordinates() {
+    return !valuesByName.isEmpty();
+  }
+
+  public boolean has(String column) {
+    return valuesByName.keySet().stream()
+        .map(ColumnHeader::canonicalName)
+        .anyMatch(ColumnHeader.canonicalName(column)::equals);
+  }
+
+  /// The first column of which most values are dates. A bare number may be an id or a postcode, so
+  /// it is a date only under a name that says so.
+  public Optional<String> columnOfDates() {
+    return valuesByName.entrySet().stream()
+        .filter(column -> {
+          boolean named = NAME_OF_DATES.matcher(column.getKey()).matches();
+          long dates =
+              column.getValue().stream()
+                  .filter(value -> named || !NUMBER.matcher(value).matches())
+                  .filter(value -> DateFormat.USUAL.parse(value) != DateFormat.BAD)
+                  .count();
+          return 2 * dates > column.getValue().size();
+        })
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+}

@@ -1,0 +1,153 @@
+package depot.cli.plans;
+
+import depot.cli.common.FileOptions;
+import depot.cli.common.NotedColumns;
+import depot.cli.common.PipeSpool;
+import depot.cli.common.Terminal;
+import depot.files.ColumnSample;
+import depot.files.DropFile;
+import depot.files.DropFiles;
+import depot.formats.BadInputException;
+import depot.formats.DateSource;
+import depot.geometry.Days;
+import depot.geometry.Drops;
+import depot.plan.DateWindow;
+import depot.plan.PartialCover;
+import depot.plan.Plan;
+import depot.plan.Scope;
+import depot.query.DayFilter;
+import depot.spatial.Area;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/// Rows that a plan may never have seen, read by the rules that made it. Rows that lack the
+/// weights, counts, dates or partitions that those rules need are refused.
+final class PlanRows {
+  /// What is done with the rows.
+  enum Use {
+    /// Each gets its nearest site, whatever it weighs. One without a date is a new order.
+    NEAREST_SITE,
+    /// The same, but its weight is dealt to the sites of an assignment.
+    ASSIGNMENT,
+    /// They are added up, as a plan's drops are.
+    TOTALS
+  }
+
+  private final Plan plan;
+  private final Use use;
+  private final Scope scope;
+  private final Area area;
+  private final DayFilter days;
+  private final DateWindow window;
+  private final boolean undatedWasGiven;
+
+  /// @param undated as `--undated` gives it, in place of the plan's own rule
+  PlanRows(Plan plan, Use use, @Nullable String undated) {
+    this.plan = plan;
+    this.use = use;
+    scope = plan.question().scope();
+    area = new Area(plan.space(), scope.within(), scope.exclude());
+    days = DayFilter.of(plan.space(), scope.window());
+    undatedWasGiven = undated != null;
+    window =
+        undated == null
+            ? scope.window()
+            : scope.window().withUndated(DateWindow.Undated.parse(undated));
+  }
+
+  /// @param directories the plan's own, and then any other whose noted columns are to be read too
+  DropFiles open(
+      List<Path> paths,
+      List<Path> directories,
+      FileOptions reading,
+      PipeSpool spool,
+      Terminal terminal)
+      throws IOException {
+    DropFiles given = spool.withoutPipes(reading.files(paths));
+    List<DropFile> each = List.copyOf(given.byPartition().values());
+    directories.forEach(directory -> reading.restoreColumns(paths, each, directory, terminal));
+    var files = new DropFiles(given.byPartition(), reading.columns());
+    if (use != Use.NEAREST_SITE) {
+      requireWeights(files, NotedColumns.in(directories.getFirst()));
+    }
+    if (window.filters() && !undatedWasGiven && files.columns().dates().equals(DateSource.NONE)) {
+      each.forEach(file -> requireNoUnreadDates(file, reading.sample(file)));
+    }
+    if (!scope.only().isEmpty() || (use != Use.TOTALS && !plan.complete())) {
+      requireKnownPartitions(files);
+    }
+    return switch (use) {
+      case NEAREST_SITE -> files.asTables().inTurn();
+      case ASSIGNMENT -> new DropFiles(files.byPartition(), files.columns(), true, true, true);
+      case TOTALS -> files;
+    };
+  }
+
+  private void requireWeights(DropFiles files, NotedColumns noted) {
+    boolean weightsAreRead = files.columns().weight().isPresent();
+    if (!weightsAreRead && isWeighted()) {
+      throw new IllegalArgumentException(
+          "the plan was made for the drops' weights; name their column with --weight-column");
+    } else if (noted.countColumn() != null
+        && files.columns().count().isEmpty()
+        && !(weightsAreRead && use == Use.ASSIGNMENT)) {
+      throw new IllegalArgumentException(
+          "the plan took each row's number of drops from the column %s, which these files lack; name theirs with --count-column"
+              .formatted(BadInputException.quote(noted.countColumn())));
+    }
+  }
+
+  /// A plan states no weight if only the drops that it leaves unserved have any.
+  private boolean isWeighted() {
+    return plan.weight().isPresent()
+        || plan.details(PartialCover.Outcome.class)
+            .map(PartialCover.Outcome::beyond)
+            .filter(beyond -> beyond.weight().compareTo(BigDecimal.valueOf(beyond.drops())) != 0)
+            .isPresent();
+  }
+
+  private void requireNoUnreadDates(DropFile file, ColumnSample sample) {
+    Optional<String> column = sample.columnOfDates();
+    if (column.isPresent()) {
+      throw new BadInputException(
+          file.toString(),
+          "the plan is for a window (%s), and the dates in the column %s are not read. Name the drops' dates with --date-column, or if they have none, give --undated include"
+              .formatted(window, BadInputException.quote(column.get())));
+    }
+  }
+
+  /// A file's position says nothing of the partition that it was for the plan.
+  private static void requireKnownPartitions(DropFiles files) {
+    if (files.columns().partition().isPresent()) {
+      return;
+    }
+    for (DropFile file : files.byPartition().values()) {
+      if (file.partitionInName().isEmpty()) {
+        throw new BadInputException(
+            file.toString(),
+            "the plan covers only some partitions, and this file is not named for one, as 17.csv is; rename it, or give --partition-column");
+      }
+    }
+  }
+
+  /// Whether the plan's question is about a row.
+  boolean includes(int partition, Drops rows, int row) {
+    int day = rows.day(row);
+    return scope.includes(partition)
+        && area.contains(rows.places().coordinates(), rows.places().offset(row))
+        && (day == Days.NONE ? includesUndated() : days.passes(day));
+  }
+
+  private boolean includesUndated() {
+    if (use == Use.TOTALS && window.refusesUndated()) {
+      throw new IllegalArgumentException(
+          "the plan is for a window (%s), and some drops have no date. Say whether they count with --undated, or name the files' dates with --date-column"
+              .formatted(window));
+    }
+    return window.undated() != DateWindow.Undated.EXCLUDE;
+  }
+}

@@ -1,0 +1,217 @@
+package depot.cli.plans;
+
+import static depot.cli.CommandRun.depot;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import depot.cli.CommandRun;
+import depot.formats.PlanFiles;
+import depot.plan.Plan;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/// `compare` and `assign` read rows by the rules that made the plan, or refuse them (FI4, FI5, RV3,
+/// AN3, AN4, AN9, AN10).
+class PlanRowsTest {
+  private static final String ROWS =
+      """
+      lat,lon,n,kg,day,region
+      40,-100,5,1000,2026-04-01,0
+      40.5,-100,1,2,2026-04-02,1
+      41,-100,2,3,2026-05-01,1
+      45,-100,3,4,2026-05-02,0
+      """;
+  private static final String APRIL = "--date-column=day --since=2026-04-01 --until=2026-04-30";
+
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "--weight-column=kg",
+        "--count-column=n",
+        "--count-column=n --capacity=6",
+        "--weight-column=kg --capacity=600",
+        "--weight-column=kg --count-column=n --capacity=600 --leave-out=4",
+        "--weight-column=kg --cover=99.5%",
+        "--weight-column=kg --date-column=day --months=5",
+        "--count-column=n --capacity=1/day " + APRIL,
+        "--count-column=n --partition-column=region --only=1",
+        "--weight-column=kg --within=AREA",
+        "--weight-column=kg --exclude=AREA"
+      })
+  void theSameRowsUnderAnotherNameGiveTheSameResults(String options) throws IOException {
+    Path area =
+        write(
+            "area.json",
+            "{\"type\": \"Polygon\", \"coordinates\": [[[-101, 39], [-99, 39], [-99, 42], [-101, 42], [-101, 39]]]}");
+    Path own = score(ROWS, options.replace("AREA", area.toString()));
+    Path other = write("other.csv", ROWS);
+
+    JsonNode figures = comparison(own);
+    assertThat(figures.path("drops").asLong()).isEqualTo(PlanFiles.read(plan()).coverage().drops());
+    assertThat(comparison(other)).isEqualTo(figures);
+    assign(own).exits(0);
+    String rows = Files.readString(assigned());
+    assertThat(assign(other).exits(0).out()).doesNotContain("capacities");
+    assertThat(assigned()).hasContent(rows);
+  }
+
+  @Test
+  void oneColumnOptionLeavesTheOthersAsThePlanReadThem() throws IOException {
+    Path own = score(ROWS, "--count-column=n --weight-column=kg " + APRIL);
+
+    depot("verify", plan(), own, "--date-column=day").exits(0);
+    assertThat(comparison(own, "--date-column=day")).isEqualTo(comparison(own));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"--weight-column, kg", "--count-column, n"})
+  void rowsWithoutThePlansWeightsOrCountsAreRefusedWhereTheyMatter(String option, String column)
+      throws IOException {
+    Path renamed = write("other.csv", ROWS.replace("," + column + ",", ",amount,"));
+    score(ROWS, option + "=" + column);
+    compare(renamed).complains(option);
+    compare(renamed, option + "=amount").exits(0);
+    assign(renamed).exits(0);
+
+    score(ROWS, "--capacity=600 " + option + "=" + column);
+    assign(renamed).complains(option);
+    assign(renamed, option + "=amount").exits(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "delivered, 2026-05-01",
+    "when, 01/05/2026",
+    "Datum, 1.5.2026",
+    "order_date, 20260501",
+    "created_at, 1777593600"
+  })
+  void datesThatAreNotReadAreRefused(String column, String value) throws IOException {
+    score(ROWS, APRIL);
+    Path orders = write("orders.csv", "lat,lon,%s\n40,-100,%s\n".formatted(column, value));
+
+    compare(orders).complains("'" + column + "'", "--date-column");
+    assign(orders).complains("'" + column + "'", "--date-column");
+    assertThat(assign(orders, "--undated=include").exits(0).out()).contains("Assigned 1 row");
+  }
+
+  @Test
+  void rowsWithNoDateAreNewOrdersButAreNotComparedUnasked() throws IOException {
+    score(ROWS, APRIL);
+    Path orders = write("orders.csv", "lat,lon,zip,order\n40,-100,46032,20260501\n");
+
+    assertThat(assign(orders).exits(0).out()).contains("Assigned 1 row");
+    compare(orders).complains("--undated");
+    assertThat(comparison(orders, "--undated=include").path("drops").asLong()).isOne();
+  }
+
+  @Test
+  void ambiguousDatesInGeoJsonAreNotTakenForNone() throws IOException {
+    score(ROWS, APRIL);
+    String feature =
+        "{\"type\": \"Feature\", \"geometry\": {\"type\": \"Point\", \"coordinates\": [-100, 40]}, \"properties\": {\"day\": \"DAY\"}}\n";
+    Path orders =
+        write(
+            "orders.geojsonl",
+            feature.replace("DAY", "01/04/2026") + feature.replace("DAY", "01/05/2026"));
+
+    assertThat(compare(orders).exits(2).err()).contains("--date-format");
+    assertThat(assign(orders).exits(2).err()).contains("--date-format");
+    assertThat(assign(orders, "--date-column=day", "--date-format=dd/MM/yyyy").exits(0).out())
+        .contains("Assigned 1 row", "left out 1");
+  }
+
+  @Test
+  void filesThatAreAssignedOneByOneAddUpAndSayThatTheyMayNot() throws IOException {
+    String quarter = "40.2,-100\n".repeat(100);
+    score("lat,lon\n" + quarter.repeat(4), "--capacity=230");
+    var bySite = new TreeMap<String, Double>();
+
+    for (int file = 0; file < 4; file++) {
+      assertThat(assign(write("part.csv", "lat,lon\n" + quarter)).exits(0).out())
+          .contains("depots may be over their capacities");
+      addWeights(bySite);
+    }
+
+    Plan plan = PlanFiles.read(plan());
+    IntStream.range(0, 2)
+        .forEach(site ->
+            assertThat(bySite.get("" + plan.labels().get(site).id()))
+                .isCloseTo(requireNonNull(plan.statistics()).drops()[site], within(2.0)));
+  }
+
+  @Test
+  void aPartOfTheDropsUnderACoverSaysThatDepotsMayBeOver() throws IOException {
+    String half = "40.2,-100\n".repeat(10);
+    score("lat,lon\n" + half + half, "--capacity=5 --leave-out=10");
+
+    assertThat(assign(write("part.csv", "lat,lon\n" + half)).exits(0).out())
+        .contains("depots may be over their capacities");
+  }
+
+  private void addWeights(Map<String, Double> bySite) throws IOException {
+    List<String> lines = Files.readAllLines(assigned());
+    assertThat(lines.getFirst()).isEqualTo("lat,lon,site,distance,siteWeight");
+    lines.stream()
+        .skip(1)
+        .map(line -> line.split(",", -1))
+        .forEach(fields -> bySite.merge(fields[2], Double.parseDouble(fields[4]), Double::sum));
+  }
+
+  /// Returns the plan's own file.
+  private Path score(String rows, String options) throws IOException {
+    Path own = write("own.csv", rows);
+    run(
+            Stream.of(
+                "score", write("depots.csv", "lat,lon\n40,-100\n41,-100\n"), own, "--out", plan()),
+            options.split(" ", -1))
+        .exits(0);
+    return own;
+  }
+
+  private CommandRun assign(Path rows, String... options) {
+    return run(Stream.of("assign", plan(), rows, "--out", assigned()), options);
+  }
+
+  private CommandRun compare(Path rows, String... options) {
+    return run(
+        Stream.of("compare", plan(), plan(), rows, "--out", directory.resolve("both")), options);
+  }
+
+  private JsonNode comparison(Path rows, String... options) {
+    compare(rows, options).exits(0);
+    return JsonMapper.shared().readTree(directory.resolve("both/comparison.json"));
+  }
+
+  private static CommandRun run(Stream<Object> command, String... options) {
+    return depot(Stream.concat(command, Stream.of(options)).toArray());
+  }
+
+  private Path plan() {
+    return directory.resolve("plan");
+  }
+
+  private Path assigned() {
+    return directory.resolve("assigned.csv");
+  }
+
+  private Path write(String name, String text) throws IOException {
+    return Files.writeString(directory.resolve(name), text);
+  }
+}
