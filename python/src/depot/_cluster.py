@@ -16,7 +16,7 @@ from urllib.parse import quote, urlencode
 
 import numpy as np
 
-from depot import _points
+from depot import _area, _points
 from depot._errors import DepotError
 from depot._http import Connection
 from depot._plan import Plan, Progress, site_records, warn_of_misplaced_depots
@@ -81,12 +81,14 @@ class Cluster:
         `weights` names a frame's column of weights, or has one for each row. So does `dates`, which
         may also be one date for all. `period`, such as "2026-12-01..2026-12-31", is as for `--period`.
         """
-        objections = []
+        objections = [_points.misalignment(drops, *it) for it in (("weights", weights), ("dates", dates))]
+        drops = _points.with_index_as_columns(drops)
         array = _points.to_array(drops, self.space, columns, objections.append)
-        thousandths = _points.to_thousandths(drops, weights, len(array))
+        thousandths = _points.to_thousandths(drops, weights, len(array), objections.append)
         days = _points.to_days(drops, dates, len(array))
         sha256 = _points.hash_rows(array, thousandths, days)
-        load = sha256[:_LOAD_ID_HEX_DIGITS] if load is None else load
+        by_hash = load is None
+        load = sha256[:_LOAD_ID_HEX_DIGITS] if by_hash else load
         path = f"/v1/partitions/{partition:d}/loads/{quote(load, safe='')}"
         manifest = {"rows": len(array), "batchRows": _BATCH_ROWS, "sha256": sha256}
         named = [*(columns or []), *([weights] if isinstance(weights, str) else [])]
@@ -96,13 +98,22 @@ class Cluster:
                 f"the column {count!r} would be ignored, since each row is one drop. Repeat the rows,"
                 f" as by frame.loc[frame.index.repeat(frame[{count!r}])], and leave that column out"
             )
-        if objections and not self._has_load(partition, load, sha256):
-            raise ValueError(objections[0])
+        objections.append(_points.far_future(days))
+        if any(objections) and not self._has_load(partition, load, sha256):
+            raise ValueError(next(filter(None, objections)))
+        if by_hash:
+            # With named columns, the geometry is not what was read.
+            manifest["fingerprints"] = _points.fingerprints(None if columns else drops, array, self.space)
         if period is not None:
             _points.require_in_period(days, period)
             manifest["period"] = period
+        shape = self._connection.json("GET", "/v1/partitions", expect={"space": str})
         if _points.is_weighted(thousandths) or days.any() or period is not None:
-            self._require_columns()
+            _require_columns(shape)
+        if "allowedArea" in shape:
+            self._require_in_area(partition, load, array, shape["allowedArea"])
+        if by_hash:
+            self._require_no_open_beginning(partition, load, array)
         if days.any():
             self._require_unexpired(partition, load, sha256, _points.first_date(days))
         own = {"partition": partition, "id": load, "rows": len(array), "savedRows": int}
@@ -130,6 +141,11 @@ class Cluster:
             for saved in pool.map(save, range(0, len(array), batch_rows)):
                 if progress:
                     progress(saved, len(array))
+        except DepotError as error:
+            if error.status not in (400, 409):
+                raise
+            pool.shutdown(cancel_futures=True)
+            raise self._refused_midway(error, partition, load) from None
         finally:
             pool.shutdown(cancel_futures=True)
         saved = self._connection.json("PUT", path, manifest, expect=own)
@@ -141,15 +157,41 @@ class Cluster:
             raise DepotError(detail, 409, {"detail": detail})
         return saved["rowsBySender"].get(sender, 0)
 
-    def _require_columns(self) -> None:
-        """Otherwise a load would be opened, and every batch of it refused."""
-        shape = self._connection.json("GET", "/v1/partitions", expect={"space": str})
-        if shape.get("formatLevel", 0) < _LEVEL_OF_COLUMNS:
-            detail = (
-                f"dates and weights need format level {_LEVEL_OF_COLUMNS}, and the cluster is below it;"
-                " nothing was sent. Upgrade or remove the nodes that 'depot status' shows at a lower level"
-            )
-            raise DepotError(detail, 409, {"detail": detail})
+    def _loads(self, partition: int, **filters: str) -> "list[dict[str, Any]]":
+        """One page of a partition's loads."""
+        query = urlencode({"partition": partition, **filters})
+        return self._connection.json("GET", "/v1/loads?" + query, expect={"loads": list})["loads"]
+
+    def _require_in_area(self, partition: int, load: str, array: np.ndarray, area: "dict[str, Any]") -> None:
+        """Otherwise the batches inside the area would be saved, and the load never finish."""
+        row = _area.first_outside(area, array, self.space)
+        if row is not None and not any(it["savedRows"] == it["rows"] for it in self._loads(partition, id=load)):
+            detail = f"row {row}, {array[row].tolist()}, is outside the cluster's allowed area; nothing was sent"
+            raise DepotError(detail, 400, {"detail": detail, "row": row})
+
+    def _require_no_open_beginning(self, partition: int, load: str, array: np.ndarray) -> None:
+        """Rows that grew after an interruption have another hash, and would count twice."""
+        after = ""
+        while page := self._loads(partition, state="open", after=f"{partition}:{after}"):
+            for other in page:
+                rows = other["rows"]
+                may_begin = other["id"] != load and other["state"] == "open" and rows <= len(array)
+                if may_begin and other["sha256"].startswith(_points.default_id(array[:rows])):
+                    if self._loads(partition, id=load):
+                        return
+                    detail = (
+                        f"the drops begin with the {rows} rows of load {other['id']!r} of partition {partition},"
+                        f" which has saved {other['savedRows']} of them; nothing was sent. Finish it first, with"
+                        f" those rows and load={other['id']!r}. Then ingest any later rows by themselves"
+                    )
+                    raise DepotError(detail, 409, {"detail": detail})
+            after = page[-1]["id"]
+
+    def _refused_midway(self, error: DepotError, partition: int, load: str) -> DepotError:
+        """The refusal of one batch, with what the others have saved."""
+        saved = sum(it["savedRows"] for it in self._loads(partition, id=load))
+        detail = f"load {load!r} of partition {partition} has saved {saved} rows, but a batch was refused: {error}"
+        return DepotError(detail, error.status, {**error.problem, "detail": detail, "savedRows": saved})
 
     def _require_unexpired(self, partition: int, load: str, sha256: str, first_date: str) -> None:
         """Otherwise the batches with no expired date would be saved, and the load never finish."""
@@ -163,9 +205,7 @@ class Cluster:
 
     def _has_load(self, partition: int, load: str, sha256: str) -> bool:
         """A load that the cluster has taken keeps its answer, whatever is refused of new ones."""
-        query = urlencode({"partition": partition, "id": load, "sha256": sha256})
-        listed = self._connection.json("GET", "/v1/loads?" + query, expect={"loads": list})
-        return bool(listed["loads"])
+        return bool(self._loads(partition, id=load, sha256=sha256))
 
     def add_roads(self, file: "str | os.PathLike[str]", name: str) -> str:
         """Stores a map from `depot roads import`, for `plan(roads=name)`, and returns its hash.
@@ -234,6 +274,8 @@ class Cluster:
             value = _points.to_array(value.sites if isinstance(value, Plan) else value, self.space)
         if isinstance(value, (datetime.date, np.datetime64)):
             return str(value)[: len("2026-12-31")]
+        if isinstance(value, (range, set, frozenset)):
+            value = np.array(sorted(value))
         return value.tolist() if hasattr(value, "tolist") else value
 
     def _wait(self, path, progress, start):
@@ -283,6 +325,16 @@ def _require_current(published, headers, waited_seconds):
         raise DepotError(detail, 503, {"detail": detail, "plan": published["plan"]})
 
 
+def _require_columns(shape: "dict[str, Any]") -> None:
+    """Otherwise a load would be opened, and every batch of it refused."""
+    if shape.get("formatLevel", 0) < _LEVEL_OF_COLUMNS:
+        detail = (
+            f"dates and weights need format level {_LEVEL_OF_COLUMNS}, and the cluster is below it;"
+            " nothing was sent. Upgrade or remove the nodes that 'depot status' shows at a lower level"
+        )
+        raise DepotError(detail, 409, {"detail": detail})
+
+
 def _columns_of_sites(fields):
     """The ids, names and codes of the given sites, as the question's `columns`."""
     columns = {}
@@ -306,7 +358,10 @@ def _own_capacities(fields: dict[str, object]) -> dict[str, list[str]]:
     """The given sites' column `capacity`. Unlike their names, it is sent however long it is."""
     names = {"score": "fixedCapacities", "fixed": "fixedCapacities", "sites": "candidateCapacities"}
     for field in names:
-        alike = [str(it) for it in getattr(fields.get(field), "columns", []) if "capacity" in str(it).lower()]
+        if reason := _points.misalignment(fields.get(field), "capacities", fields.get(names[field])):
+            raise ValueError(reason)
+        columns = _points.column_names(_points.with_index_as_columns(fields.get(field)))
+        alike = [str(it).strip() for it in columns if "capacity" in str(it).lower()]
         if alike and "capacity" not in map(str.lower, alike):
             raise ValueError(
                 f"the sites' column {alike[0]!r} is not read; name it 'capacity' if it has their capacities,"
@@ -321,25 +376,28 @@ def _labels(sites, wanted):
         rows = [{**{name.lower(): it for name, it in site.get("columns", {}).items()}, **site} for site in site_records(sites)]
         table = {name: [row.get(name) for row in rows] for name in wanted}
     else:
+        sites = _points.with_index_as_columns(sites)
         # As in a file, `ID` counts as `id` unless there are both.
-        names = sorted(getattr(sites, "columns", []), key=lambda name: name in wanted)
+        names = sorted(_points.column_names(sites), key=lambda name: name in wanted)
         table = {
-            str(name).lower(): np.asarray(sites[name], dtype=object).tolist()
+            str(name).strip().lower(): np.asarray(sites[name], dtype=object).tolist()
             for name in names
-            if str(name).lower() in wanted
+            if str(name).strip().lower() in wanted
         }
-        for name in getattr(sites, "columns", []):
-            if _CODE_HEADER.fullmatch(str(name)):
-                table[name] = np.asarray(sites[name], dtype=object).tolist()
+        for name in _points.column_names(sites):
+            if _CODE_HEADER.fullmatch(str(name).strip()):
+                table[name.strip()] = np.asarray(sites[name], dtype=object).tolist()
     texts = {name: [_label(value) for value in values] for name, values in table.items()}
     return {name: values for name, values in texts.items() if any(values)}
 
 
 def _label(value):
+    if isinstance(value, bytes):
+        value = value.decode()
     # A data frame has several marks for a gap, and keeps whole numbers beside one as floats.
     if isinstance(value, float):
         return "" if np.isnan(value) else str(int(value) if value.is_integer() else value)
-    return "" if value is None or type(value).__name__ == "NAType" else str(value)
+    return "" if value is None or type(value).__name__ == "NAType" else str(value).strip()
 
 
 def _field_name(argument):

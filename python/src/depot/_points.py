@@ -12,7 +12,7 @@ import numpy as np
 from . import _geometry
 
 _SPELLINGS = {"latitude": "lat", "longitude": "lon", "long": "lon", "lng": "lon"}
-_COUNT_NAMES = {"count", "counts", "dropcount"}
+_COUNT_NAMES = {"count", "counts", "dropcount", "drops"}
 _MAX_DEGREES = (90, 180)
 _MIN_MAGNITUDE = 1e-100
 _MAX_MAGNITUDE = 1e18
@@ -22,12 +22,15 @@ _UNIT = 1000
 _MAX_THOUSANDTHS = 400_000_000_000 * _UNIT
 _WEIGHT_ROUNDING_ERROR = 1e-6
 _MAX_WRITTEN_BINARY_PLACES = 6
+# As in depot's files: a double with no more binary places may be meant as it stands.
+_MAX_MEANT_BINARY_PLACES = 8
 _PLACES_HEX_DIGITS = 32
 
 # Days count from 1970-01-01, which stands for none.
 _EPOCH = datetime.date(1970, 1, 1)
 _FIRST_DAY = (datetime.date(1971, 1, 1) - _EPOCH).days
 _LAST_DAY = (datetime.date(2099, 12, 31) - _EPOCH).days
+_MAX_DAYS_AHEAD = 366
 _ISO_DATE = re.compile(r"(\d{4}-\d\d-\d\d)([T ]\d\d.*)?")
 _GAPS = {"", "None", "nan", "NaT", "<NA>", "--"}
 
@@ -42,6 +45,30 @@ def _refuse(reason: str) -> None:
     raise ValueError(reason)
 
 
+def column_names(frame: Any) -> list:
+    """Those of a data frame or an Arrow table; none of anything else."""
+    return list(getattr(frame, "column_names", getattr(frame, "columns", [])))
+
+
+def with_index_as_columns(frame: Any) -> Any:
+    """A data frame's named index, as `index_col=` or `groupby` make it, counts as its columns."""
+    if not hasattr(frame, "assign"):
+        return frame
+    names = [it for it in frame.index.names if isinstance(it, str) and it not in frame.columns]
+    return frame.assign(**{it: frame.index.get_level_values(it) for it in names}) if names else frame
+
+
+def misalignment(frame: Any, name: str, values: Any) -> Optional[str]:
+    """Why a Series cannot be paired with a frame's rows: its index and its order disagree."""
+    indexes = [getattr(it, "index", None) for it in (frame, values)]
+    if not all(hasattr(it, "equals") for it in indexes) or indexes[0].equals(indexes[1]):
+        return None
+    return (
+        f"the index of {name} is not that of the frame. To pair them by index, pass"
+        f" {name}.loc[frame.index]; by position, {name}.to_list()"
+    )
+
+
 def to_array(points, space, columns=None, on_objection=_refuse):
     """One row of doubles for each point, latitude first.
 
@@ -52,14 +79,14 @@ def to_array(points, space, columns=None, on_objection=_refuse):
     if isinstance(columns, (Mapping, set, frozenset)):
         raise ValueError(f"columns must be a list of the names for {','.join(axes)}, in that order")
     frame, geometry = points, _geometry.of(points)
-    usual = {_meaning(name) for name in getattr(points, "columns", [])}
+    usual = {_meaning(name) for name in column_names(points)}
     from_geometry = geometry is not None and not columns and not usual.issuperset(axes)
     if from_geometry:
         points = _geometry.to_array(geometry, space)
     elif hasattr(points, "columns"):
-        names = columns or [_column_for(axis, points.columns) for axis in axes]
+        names = columns or [_column_for(axis, column_names(points)) for axis in axes]
         if not columns and space != "geo":
-            _refuse_further_axis(space, points.columns)
+            _refuse_further_axis(space, column_names(points))
         points = np.column_stack([_floats(points[name]) for name in names])
     elif columns:
         raise ValueError("only a data frame has named columns")
@@ -80,7 +107,7 @@ def to_array(points, space, columns=None, on_objection=_refuse):
 
 def count_column(drops: Any, columns: Optional[list]) -> Optional[str]:
     """The column of a data frame which says that a row stands for another number of drops than 1."""
-    for name in getattr(drops, "columns", []):
+    for name in column_names(drops):
         is_count = re.sub(r"[\s_-]", "", str(name).lower()) in _COUNT_NAMES
         if is_count and name not in list(columns or []):
             if any(str(value) not in ("1", "1.0") for value in np.asarray(drops[name], dtype=object)):
@@ -113,12 +140,12 @@ def _column_for(axis, names):
     return found[0]
 
 
-def to_thousandths(drops: Any, weights: Any, rows: int) -> np.ndarray:
+def to_thousandths(drops: Any, weights: Any, rows: int, on_objection=_refuse) -> np.ndarray:
     """Each drop's weight, from a frame's column of that name or from a sequence. A gap weighs 1."""
     if weights is None:
         return np.broadcast_to(np.int64(_UNIT), rows)
     if isinstance(weights, str):
-        if weights not in list(getattr(drops, "columns", [])):
+        if weights not in column_names(drops):
             raise ValueError(f"the drops have no column {weights!r}")
         weights = drops[weights]
     given = _floats(weights.astype(float) if hasattr(weights, "isna") else weights)
@@ -129,13 +156,21 @@ def to_thousandths(drops: Any, weights: Any, rows: int) -> np.ndarray:
     widened = ~_is_whole(given * _UNIT) & (given * 2**_MAX_WRITTEN_BINARY_PLACES % 1 != 0)
     declared = np.asarray(weights).dtype == np.float32
     single = (declared | widened) & (given.astype(np.float32) == given)
+    exact = given.copy()
     given[single] = given[single].astype(np.float32).astype(str).astype(float)
+    meant = (exact * 2**_MAX_MEANT_BINARY_PLACES % 1 == 0) | (np.abs(given - exact) * _UNIT >= 0.5)
+    rounded = single & meant & (not declared)
     scaled = np.rint(given * _UNIT)
     allowed = _is_whole(given * _UNIT) & (scaled > 0) & (scaled <= _MAX_THOUSANDTHS)
+    rule = "is not a number from 0.001 to 400,000,000,000 with at most three decimals"
     if not allowed.all():
+        raise ValueError(f"the weight of row {int(np.argmin(allowed))} {rule}")
+    if rounded.any():
+        on_objection(f"the weight of row {int(np.argmax(rounded))} {rule}")
+    if scaled.sum() > _MAX_THOUSANDTHS:
         raise ValueError(
-            f"the weight of row {int(np.argmin(allowed))} is not a number from 0.001 to"
-            " 400,000,000,000 with at most three decimals"
+            "the drops weigh over 400,000,000,000, the most that a partition holds, so nothing was"
+            " sent. Give weights in a larger unit, or use more partitions"
         )
     return scaled.astype(np.int64)
 
@@ -149,7 +184,7 @@ def to_days(drops: Any, dates: Any, rows: int) -> np.ndarray:
     """Each drop's day, from a frame's column of that name, a sequence or one date. A gap gives 0."""
     if dates is None:
         return np.broadcast_to(np.int64(0), rows)
-    if isinstance(dates, str) and dates in list(getattr(drops, "columns", [])):
+    if isinstance(dates, str) and dates in column_names(drops):
         dates = drops[dates]
     elif isinstance(dates, str) and not _ISO_DATE.fullmatch(dates):
         raise ValueError(f"the drops have no column {dates!r}")
@@ -176,6 +211,15 @@ def first_date(days: np.ndarray) -> str:
     return (_EPOCH + datetime.timedelta(days=int(days[days != 0].min()))).isoformat()
 
 
+def far_future(days: np.ndarray) -> Optional[str]:
+    """Why a date is taken for a mistyped one, if any is."""
+    ahead = days > (datetime.datetime.now(datetime.timezone.utc).date() - _EPOCH).days + _MAX_DAYS_AHEAD
+    if not ahead.any():
+        return None
+    row = int(np.argmax(ahead))
+    return f"the date of row {row}, {first_date(days[row : row + 1])}, is over a year from today"
+
+
 def require_in_period(days: np.ndarray, period: str) -> None:
     first, last = to_days(None, str(period).partition("..")[::2], 2)
     outside = (days != 0) & ((days < first) | (days > last))
@@ -198,7 +242,7 @@ def is_weighted(thousandths: np.ndarray) -> bool:
 
 def hash_rows(array: np.ndarray, thousandths: np.ndarray, days: np.ndarray) -> str:
     """The hash of a load, whose first half depends on the places alone."""
-    places = hashlib.sha256(array.astype(">f8", order="C").data).hexdigest()
+    places = _hash_places(array)
     rows, kinds = np.nonzero(np.column_stack([thousandths != _UNIT, days != 0]))
     if len(rows) == 0:
         return places
@@ -206,6 +250,28 @@ def hash_rows(array: np.ndarray, thousandths: np.ndarray, days: np.ndarray) -> s
     pairs = np.column_stack([rows, values]).astype(">i8", order="C")
     columns = hashlib.sha256(pairs.data).hexdigest()
     return places[:_PLACES_HEX_DIGITS] + columns[:_PLACES_HEX_DIGITS]
+
+
+def _hash_places(array: np.ndarray) -> str:
+    return hashlib.sha256(array.astype(">f8", order="C").data).hexdigest()
+
+
+def default_id(array: np.ndarray) -> str:
+    return _hash_places(array + 0.0)[:_PLACES_HEX_DIGITS]
+
+
+def fingerprints(drops: Any, array: np.ndarray, space: str) -> list[str]:
+    """The ids that the rows would have in other precisions, and before any conversion."""
+    singles = array.astype(np.float32)
+    readings = [singles]
+    if (singles == array).all() and (array % 1 != 0).any():
+        # Floats are written to a file as their shortest decimals.
+        blocks = np.array_split(singles, 1 + len(singles) // 65_536)
+        readings.append(np.concatenate([block.astype(str).astype(float) for block in blocks]))
+    unconverted = _geometry.unconverted(drops, space)
+    if unconverted is not None and (unconverted[:, ::-1] != array).any():
+        readings.append(unconverted.astype(np.float32))
+    return list(dict.fromkeys(map(default_id, readings)))
 
 
 def encode(array: np.ndarray, thousandths: np.ndarray, days: np.ndarray) -> bytes:
