@@ -66,6 +66,11 @@ public final class BadInputException extends IllegalArgumentException {
     return Math.max(0, line - headerLine);
   }
 
+  /// The file or the document that is at fault.
+  public String source() {
+    return source;
+  }
+
   public Fault fault() {
     return fault;
   }

@@ -8,7 +8,7 @@ import java.util.Set;
 
 /// Each row of a batch is one drop, so a batch that counts its rows otherwise is refused.
 final class DropCounts {
-  private static final Set<String> NAMES = Set.of("count", "counts", "dropcount");
+  private static final Set<String> NAMES = Set.of("count", "counts", "dropcount", "drops");
 
   private DropCounts() {}
 

@@ -38,8 +38,19 @@ public final class DropCsv {
   /// @throws BadInputException also if the header is not of the cluster's space
   public static Optional<BadInputException> read(
       String source, byte[] csv, Space space, ColumnMapping columns, Consumer<Drops> sink) {
+    return read(source, csv, space, columns, RowRules.Edition.CURRENT, sink);
+  }
+
+  /// The same, by the rules of any release.
+  public static Optional<BadInputException> read(
+      String source,
+      byte[] csv,
+      Space space,
+      ColumnMapping columns,
+      RowRules.Edition edition,
+      Consumer<Drops> sink) {
     var rules =
-        new RowRules(false, false, () -> space != Space.GEO, Reprojection.Catalog.WGS84_ONLY);
+        new RowRules(false, edition, () -> space != Space.GEO, Reprojection.Catalog.WGS84_ONLY);
     try (var blocks = new CsvBlockReader(source, new ByteArrayInputStream(csv), columns, rules)) {
       ColumnHeader header = blocks.header().requireSpace(space, "the cluster");
       var buffer = new byte[Math.min(csv.length + 1, CsvBlockReader.BLOCK_BYTES)];
@@ -48,7 +59,9 @@ public final class DropCsv {
         for (var block = blocks.next(buffer); block.isPresent(); block = blocks.next(buffer)) {
           block.get().unwrittenPart(source).ifPresent(ambiguity::noteSwallowedRow);
           sink.accept(CsvRowParser.parse(header, block.get(), rules, ambiguity).drops());
-          DropCounts.requireOnes(header, block.get(), rules);
+          if (rules.current()) {
+            DropCounts.requireOnes(header, block.get(), rules);
+          }
         }
       } catch (BadInputException bad) {
         throw bad.below(header);

@@ -5,6 +5,7 @@ import depot.geometry.Space;
 import depot.geometry.Weights;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -18,9 +19,32 @@ import tools.jackson.databind.json.JsonMapper;
 public final class DropJson {
   private static final int CHUNK_DROPS = 4096;
 
+  /// Beside the list of drops, a member of such a name would say what they mean.
+  private static final Set<String> DESCRIBING_NAMES =
+      Set.of(
+          "column",
+          "columns",
+          "fields",
+          "header",
+          "axes",
+          "axisorder",
+          "weight",
+          "weights",
+          "weightcolumn",
+          "date",
+          "dates",
+          "datecolumn",
+          "dateformat",
+          "day",
+          "days",
+          "period",
+          "countcolumn",
+          "dryrun");
+
   private final Space space;
   private final JsonParser json;
-  private final boolean literal;
+  private final RowRules.Edition edition;
+  private final boolean current;
   private final double[] drop;
   private final Optional<String> weightName;
   private final DateSource dates;
@@ -37,10 +61,11 @@ public final class DropJson {
   private long row;
   private boolean inRows;
 
-  private DropJson(Space space, JsonParser json, boolean literal, ColumnMapping columns) {
+  private DropJson(Space space, JsonParser json, RowRules.Edition edition, ColumnMapping columns) {
     this.weightName = columns.weight();
     this.dates = columns.dates();
-    this.literal = literal;
+    this.edition = edition;
+    this.current = edition == RowRules.Edition.CURRENT;
     this.space = space;
     this.json = json;
     this.drop = new double[space.axes()];
@@ -51,19 +76,13 @@ public final class DropJson {
   /// @throws BadRowException at the first bad drop
   /// @throws IllegalArgumentException if the document around the drops is bad
   public static void read(
-      Space space, byte[] document, ColumnMapping columns, Consumer<Drops> sink) {
-    read(space, document, false, columns, sink);
-  }
-
-  /// The same, as release 0.1.0 read it: see [LiteralCsv].
-  public static void readLiterally(Space space, byte[] document, Consumer<Drops> sink) {
-    read(space, document, true, ColumnMapping.DEFAULT, sink);
-  }
-
-  private static void read(
-      Space space, byte[] document, boolean literal, ColumnMapping columns, Consumer<Drops> sink) {
+      Space space,
+      byte[] document,
+      ColumnMapping columns,
+      RowRules.Edition edition,
+      Consumer<Drops> sink) {
     try (JsonParser json = JsonMapper.shared().createParser(document)) {
-      new DropJson(space, json, literal, columns).readOrExplain(sink);
+      new DropJson(space, json, edition, columns).readOrExplain(sink);
     } catch (JacksonException e) {
       throw new IllegalArgumentException("the body is not JSON: " + e.getOriginalMessage(), e);
     }
@@ -87,10 +106,16 @@ public final class DropJson {
         if (json.nextToken() == JsonToken.START_ARRAY && name.equals("drops")) {
           readRows(sink);
           lists++;
-        } else if (json.isExpectedStartArrayToken() && !literal && DropCounts.isCount(name)) {
+        } else if (json.isExpectedStartArrayToken() && current && DropCounts.isCount(name)) {
           for (long counted = 1; json.nextToken() != JsonToken.END_ARRAY; counted++) {
             requireOne(name, counted);
           }
+        } else if (current
+            && !json.hasToken(JsonToken.VALUE_NULL)
+            && DESCRIBING_NAMES.contains(ColumnHeader.canonicalName(name))) {
+          throw new IllegalArgumentException(
+              "the member %s is not read. A drop is an object, or an array of %s; name its weight and date in the URL, as in ?weightColumn=kg&date=2026-12-31"
+                  .formatted(BadInputException.quote(name), String.join(", ", space.axisNames())));
         }
       }
     }
@@ -168,14 +193,16 @@ public final class DropJson {
         readWeight();
       } else if (name.equals(dates.column().orElse(null))) {
         readDate();
-      } else if (!literal && DropCounts.isCount(name)) {
+      } else if (current && DropCounts.isCount(name)) {
         requireOne(name, row);
       }
     }
   }
 
   private String axisName(String name) {
-    return literal ? LiteralCsv.axisName(name) : ColumnHeader.canonicalName(name);
+    return edition == RowRules.Edition.LITERAL
+        ? LiteralCsv.axisName(name)
+        : ColumnHeader.canonicalName(name);
   }
 
   private void requireOne(String name, long counted) {

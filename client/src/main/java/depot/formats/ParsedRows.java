@@ -1,6 +1,8 @@
 package depot.formats;
 
 import depot.geometry.Drops;
+import depot.geometry.Points;
+import depot.geometry.Space;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -24,6 +26,7 @@ public final class ParsedRows {
   private final List<String> warnings = new ArrayList<>();
 
   private final BitSet withoutDrops = new BitSet();
+  private final Points.Builder unconverted = new Points.Builder(Space.EUCLIDEAN_2);
   private int goodRows;
   private String plane = "";
   private boolean interpreted;
@@ -97,7 +100,19 @@ public final class ParsedRows {
     interpreted = true;
   }
 
-  /// Whether [RowRules#literal] would give other drops.
+  void noteConverted(double x, double y) {
+    noteInterpreted();
+    if (Space.EUCLIDEAN_2.allows(0, x) && Space.EUCLIDEAN_2.allows(1, y)) {
+      unconverted.add(new double[] {x, y}, 0);
+    }
+  }
+
+  /// The positions that were converted from another reference system, as the file has them.
+  public Points unconverted() {
+    return unconverted.build();
+  }
+
+  /// Whether an earlier [RowRules.Edition] may give other drops for the good rows.
   public boolean isInterpreted() {
     return interpreted;
   }

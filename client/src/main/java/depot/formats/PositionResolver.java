@@ -56,9 +56,9 @@ public final class PositionResolver {
     Reprojection reprojection = reprojection(system).orElse(Reprojection.NONE);
     if (!reprojection.equals(Reprojection.NONE)) {
       double[] lonLat = reprojection.toLonLat(slots[1], slots[0]);
+      rows.noteConverted(slots[1], slots[0]);
       slots[0] = lonLat[1];
       slots[1] = lonLat[0];
-      rows.noteInterpreted();
     }
   }
 

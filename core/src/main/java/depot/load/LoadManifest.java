@@ -14,6 +14,8 @@ import java.util.Optional;
 ///   states any of those days
 /// @param parts if it joins several files, the id that each would have by default as a load of its
 ///   own. No such load opens while this one has rows
+/// @param fingerprints if nobody chose its id: the ids that its rows would have if they were read
+///   in other ways. It does not open beside a load that has one of them, as its id or a fingerprint
 public record LoadManifest(
     String id,
     long rows,
@@ -21,7 +23,9 @@ public record LoadManifest(
     String sha256,
     boolean restore,
     Optional<LoadPeriod> period,
-    List<String> parts) {
+    List<String> parts,
+    List<String> fingerprints) {
+  public static final int MAX_FINGERPRINTS = 8;
   public static final int MAX_PARTS = 10_000;
   public static final int MAX_ID_CHARS = 128;
   public static final int MAX_BATCH_ROWS = 65_536;
@@ -55,11 +59,44 @@ public record LoadManifest(
       throw new IllegalArgumentException(
           "parts need a period, and each is 32 hexadecimal digits in lower case");
     }
+    fingerprints = List.copyOf(fingerprints);
+    if (fingerprints.size() > MAX_FINGERPRINTS
+        || !fingerprints.stream().allMatch(it -> it.matches("[0-9a-f]{32}"))) {
+      throw new IllegalArgumentException(
+          "a load has at most %s fingerprints, each of 32 hexadecimal digits in lower case"
+              .formatted(MAX_FINGERPRINTS));
+    }
   }
 
   /// A load that states no period.
   public LoadManifest(String id, long rows, int batchRows, String sha256, boolean restore) {
-    this(id, rows, batchRows, sha256, restore, Optional.empty(), List.of());
+    this(id, rows, batchRows, sha256, restore, Optional.empty(), List.of(), List.of());
+  }
+
+  /// A load that has no fingerprints.
+  public LoadManifest(
+      String id,
+      long rows,
+      int batchRows,
+      String sha256,
+      boolean restore,
+      Optional<LoadPeriod> period,
+      List<String> parts) {
+    this(id, rows, batchRows, sha256, restore, period, parts, List.of());
+  }
+
+  /// Whether this is its id, or one of its fingerprints.
+  public boolean isKnownAs(String hash) {
+    return id.equals(hash) || fingerprints.contains(hash);
+  }
+
+  public LoadManifest withFingerprints(List<String> others) {
+    return new LoadManifest(id, rows, batchRows, sha256, restore, period, parts, others);
+  }
+
+  /// Whether its id is the default for rows that all go to one partition.
+  public boolean isNamedByHash() {
+    return id.length() == PLACES_HEX_DIGITS && hasPlacesOf(id);
   }
 
   /// @throws IllegalArgumentException if the text cannot be the id of a load

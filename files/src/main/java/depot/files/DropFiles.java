@@ -6,6 +6,7 @@ import depot.formats.CsvBlockReader;
 import depot.formats.RowRules;
 import depot.formats.RowText;
 import depot.geometry.Drops;
+import depot.geometry.Points;
 import depot.geometry.Space;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,6 +48,7 @@ public record DropFiles(
   /// @param texts a row for each drop, if text is kept; otherwise empty
   /// @param partitions the same for the drops' partitions
   /// @param plane the reference system of Euclidean drops, if the file declares one
+  /// @param unconverted see [ParsedRows#unconverted]
   public record Chunk(
       DropFile file,
       long number,
@@ -55,7 +57,8 @@ public record DropFiles(
       long bytes,
       List<RowText> texts,
       int[] partitions,
-      Optional<String> plane) {}
+      Optional<String> plane,
+      Points unconverted) {}
 
   public DropFiles(SortedMap<Integer, DropFile> byPartition, ColumnMapping columns) {
     this(byPartition, columns, false);
@@ -130,7 +133,7 @@ public record DropFiles(
       var options =
           new ChunkReader.Options(
               inPath ? wanted.withoutPartition() : wanted,
-              new RowRules(true, false, () -> false, EpsgCatalog.INSTANCE),
+              new RowRules(true, RowRules.Edition.CURRENT, () -> false, EpsgCatalog.INSTANCE),
               _ -> {},
               false);
       try (ChunkReader reader = ChunkReader.open(file, options)) {

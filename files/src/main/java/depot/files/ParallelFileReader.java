@@ -217,7 +217,8 @@ final class ParallelFileReader {
               chunk.bytes(),
               rows.texts(),
               partitions,
-              rows.plane()));
+              rows.plane(),
+              rows.unconverted()));
     }
   }
 }

@@ -68,7 +68,7 @@ public final class FileTargets {
               file,
               new ChunkReader.Options(
                   columns,
-                  new RowRules(true, false, () -> false, EpsgCatalog.INSTANCE),
+                  new RowRules(true, RowRules.Edition.CURRENT, () -> false, EpsgCatalog.INSTANCE),
                   _ -> {},
                   true))) {
         for (var piece = feed.next(BUFFER); piece.isPresent(); piece = feed.next(BUFFER)) {

@@ -13,16 +13,17 @@ import depot.formats.DateSource;
 import depot.formats.ParsedRows;
 import depot.formats.PlanFiles;
 import depot.formats.RejectedRow;
+import depot.formats.RowRules;
 import depot.geometry.Space;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -118,7 +119,7 @@ public final class FileOptions {
   private final List<String> warningsOfSites = new ArrayList<>();
   private final ReferenceSystemCheck systems = new ReferenceSystemCheck();
   private final List<RowTally.Count> siteCounts = new ArrayList<>();
-  private final Set<DropFile> literal = ConcurrentHashMap.newKeySet();
+  private final Map<DropFile, RowRules.Edition> editions = new ConcurrentHashMap<>();
   private TargetSpace target = new TargetSpace(Optional::empty);
   private boolean dropsDecideSpace = true;
   private RowTally tally = new RowTally();
@@ -141,9 +142,9 @@ public final class FileOptions {
     dropsDecideSpace = false;
   }
 
-  /// From now on, these files are read as [RowRules#literal] says.
-  public void readLiterally(Set<DropFile> files) {
-    literal.addAll(files);
+  /// From now on, these files are read by earlier rules.
+  public void readAs(Map<DropFile, RowRules.Edition> earlier) {
+    editions.putAll(earlier);
   }
 
   public DropFiles files(List<Path> paths) throws IOException {
@@ -187,7 +188,7 @@ public final class FileOptions {
       DropFiles given = spool.withoutPipes(DropFiles.of(List.of(file)));
       DropFile table = given.byPartition().firstEntry().getValue();
       if (isOfPlan(table)) {
-        literal.add(table);
+        editions.put(table, RowRules.Edition.LITERAL);
       } else if (!coordinates.isEmpty()) {
         try {
           return readSites(given, ColumnMapping.parse(coordinates, Optional.empty()), sink);
@@ -231,7 +232,12 @@ public final class FileOptions {
 
   private ReadOptions options(
       BooleanSupplier planar, Consumer<String> warnings, BiConsumer<DropFile, ParsedRows> parsed) {
-    return new ReadOptions(rejects != null, literal::contains, planar, warnings, parsed);
+    return new ReadOptions(
+        rejects != null,
+        file -> editions.getOrDefault(file, RowRules.Edition.CURRENT),
+        planar,
+        warnings,
+        parsed);
   }
 
   private ReadOptions optionsForDrops(

@@ -1,13 +1,16 @@
 package depot.cli.drops;
 
 import depot.cli.common.FileOptions;
+import depot.cli.common.ParallelTasks;
 import depot.cli.common.PlanSummaryText;
+import depot.cli.common.RowTally;
 import depot.cli.common.Terminal;
 import depot.client.BatchUploader;
 import depot.client.LoadClient;
 import depot.files.DropFile;
 import depot.files.DropFiles;
 import depot.formats.BadInputException;
+import depot.formats.RowRules.Edition;
 import depot.geometry.Drops;
 import depot.load.Load;
 import depot.load.LoadManifest;
@@ -23,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -32,7 +36,9 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /// The loads that some files hold. The files are read once for their manifests, and again for each
 /// use of their rows.
@@ -59,13 +65,14 @@ final class FileLoads {
   /// By partition, the default ids of the parts that have rows there.
   private final Map<Integer, Set<String>> partIds = new HashMap<>();
 
-  private final LiteralLoads earlier;
+  private final OtherReadings earlier;
   private final FileOptions reading;
   private final Function<DropFiles.Chunk, SortedMap<Integer, Drops>> router;
   private final Consumer<DropFiles.Chunk> inspector;
   private final Optional<String> givenId;
   private final Terminal terminal;
   private final Map<DropFile, FileScan> scans = new ConcurrentHashMap<>();
+  private final Map<DropFile, List<FileScan>> withFewerOptions = new ConcurrentHashMap<>();
   private final Map<FilePart, LoadManifest> manifests = new HashMap<>();
   private final Map<DropFile, DropFile> copies = new HashMap<>();
   private final List<FilePart> distinct = new ArrayList<>();
@@ -74,7 +81,7 @@ final class FileLoads {
   ///   which gives a chunk's rows by partition, or throws if the cluster cannot take them
   /// @param inspector sees the chunks of the first reading
   FileLoads(
-      LiteralLoads earlier,
+      OtherReadings earlier,
       FileOptions reading,
       Consumer<DropFiles.Chunk> inspector,
       Terminal terminal)
@@ -87,6 +94,9 @@ final class FileLoads {
     this.givenId = earlier.givenId();
     this.terminal = terminal;
     scanAsSaved();
+    if (givenId.isEmpty()) {
+      scanWithFewerOptions();
+    }
     if (period().isPresent()
         && distinct.stream().map(FilePart::partition).distinct().count() < distinct.size()) {
       scanAsOne();
@@ -96,6 +106,51 @@ final class FileLoads {
 
   private Optional<LoadPeriod> period() {
     return files.columns().dates().period();
+  }
+
+  private void scanWithFewerOptions() throws IOException {
+    ParallelTasks.forEach(
+        List.copyOf(scans.entrySet()),
+        THREADS,
+        scan ->
+            withFewerOptions.put(
+                scan.getKey(),
+                earlier.withFewerOptions(
+                    scan.getKey(),
+                    scan.getValue().defaultId(),
+                    reading.tally().of(scan.getKey()).rejected() > 0,
+                    Math.ceilDiv(THREADS, scans.size()))));
+  }
+
+  /// A file's scan, then that of its places alone if it differs, and then those in between.
+  private Stream<FileScan> readingsOf(DropFile file) {
+    return Stream.concat(
+        Stream.of(Objects.requireNonNull(scans.get(file))),
+        withFewerOptions.getOrDefault(file, List.of()).stream());
+  }
+
+  /// What a part's load is opened with.
+  LoadManifest openingOf(FilePart part) {
+    return givenId.isPresent()
+        ? manifestOf(part)
+        : manifestOf(part).withFingerprints(namesOf(readingsOf(part.file()).limit(2), part));
+  }
+
+  /// The other ids under which a release that kept no fingerprints may have saved a part.
+  List<String> otherIdsOf(FilePart part) {
+    return givenId.isPresent()
+        ? List.of()
+        : readingsOf(part.file()).skip(1).map(FileScan::defaultId).distinct().toList();
+  }
+
+  private List<String> namesOf(Stream<FileScan> readings, FilePart part) {
+    return readings
+        .flatMap(scan ->
+            Stream.concat(
+                scan.fingerprints().stream(),
+                Stream.of(scan.defaultId()).filter(id -> !id.equals(manifestOf(part).id()))))
+        .distinct()
+        .toList();
   }
 
   private void scanAsOne() throws IOException {
@@ -109,12 +164,16 @@ final class FileLoads {
                     .formatted(file, same));
           }
         });
+    var listed = new HashMap<Integer, List<Load>>();
     for (FilePart part : givenId.isPresent() ? List.<FilePart>of() : firstPartOfEachFile()) {
-      if (earlier
-          .client()
-          .find(part.partition(), manifestOf(part).id())
+      if (!listed.containsKey(part.partition())) {
+        listed.put(part.partition(), earlier.client().listAll(OptionalInt.of(part.partition())));
+      }
+      var names = new ArrayList<>(namesOf(readingsOf(part.file()), part));
+      names.add(manifestOf(part).id());
+      if (listed.getOrDefault(part.partition(), List.of()).stream()
           .filter(load -> load.isOpen() || load.savedRows() > 0)
-          .isPresent()) {
+          .anyMatch(load -> names.stream().anyMatch(load.manifest()::isKnownAs))) {
         throw new IOException(
             "%s is a load of its own already, so as a part of another it would count twice; nothing was changed. Retract it first, without --period"
                 .formatted(part.file()));
@@ -122,11 +181,16 @@ final class FileLoads {
     }
     terminal.note(
         "The %s files are the parts of one load, and count as one file".formatted(all().size()));
-    for (FilePart part : manifests.keySet()) {
-      partIds
-          .computeIfAbsent(part.partition(), _ -> new TreeSet<>())
-          .add(Objects.requireNonNull(scans.get(part.file())).defaultId());
+    // Each part's id, and while there is room, that of its places alone.
+    for (int rank = 0; rank < 2; rank++) {
+      for (FilePart part : manifests.keySet()) {
+        Set<String> ids = partIds.computeIfAbsent(part.partition(), _ -> new TreeSet<>());
+        if (rank == 0 || ids.size() < LoadManifest.MAX_PARTS) {
+          readingsOf(part.file()).skip(rank).limit(1).forEach(scan -> ids.add(scan.defaultId()));
+        }
+      }
     }
+    withFewerOptions.clear();
     files = files.asOne();
     files.byPartition().forEach((position, file) -> positions.put(file, position));
     scan();
@@ -163,7 +227,7 @@ final class FileLoads {
     Map<DropFile, Map<Integer, LoadManifest>> byFile = manifestsByFile();
     var saved = new HashSet<DropFile>();
     for (DropFile file : among) {
-      if (LiteralLoads.isSaved(byFile.getOrDefault(file, Map.of()), client)) {
+      if (OtherReadings.isSaved(byFile.getOrDefault(file, Map.of()), client)) {
         saved.add(file);
       }
     }
@@ -260,10 +324,14 @@ final class FileLoads {
       if (reading.tally().of(file).interpreted()) {
         earlier.read(
             file,
+            files.columns(),
+            Edition.LITERAL,
             THREADS,
-            (_, byPartition) ->
-                byPartition.forEach(
-                    (partition, rows) -> sink.accept(new FilePart(file, partition), rows)));
+            chunk ->
+                router
+                    .apply(chunk)
+                    .forEach(
+                        (partition, rows) -> sink.accept(new FilePart(file, partition), rows)));
       }
     }
   }
@@ -276,42 +344,63 @@ final class FileLoads {
     return parts.stream().map(FilePart::file).collect(Collectors.toSet());
   }
 
-  /// A file that the cluster has as it reads literally is read that way, so that it keeps its load.
+  private List<DropFile> unsaved(Predicate<RowTally.Count> wanted) throws IOException {
+    var found = new ArrayList<>(all());
+    found.removeIf(file -> !wanted.test(reading.tally().of(file)));
+    found.removeAll(saved(found, earlier.client()));
+    return found;
+  }
+
+  /// A file that the cluster has as an earlier release read it is read that way, so that it keeps
+  /// its load.
   private void scanAsSaved() throws IOException {
-    String reason;
-    Set<DropFile> literal;
+    var editions = new HashMap<DropFile, Edition>();
+    String reason = "";
     try {
       scan();
-      var interpreted = new HashSet<>(all());
-      interpreted.removeIf(file -> !reading.tally().of(file).interpreted());
-      interpreted.removeAll(saved(interpreted, earlier.client()));
-      literal = earlier.savedAmong(interpreted, THREADS);
-      reason = "with every number as it stands";
-    } catch (BadInputException doubt) {
-      literal =
-          doubt.fault() == BadInputException.Fault.DOUBT
-              ? earlier.savedAmong(all(), THREADS)
-              : Set.of();
-      if (literal.isEmpty()) {
-        throw doubt;
+      editions.putAll(
+          earlier.savedAmong(unsaved(RowTally.Count::interpreted), Edition.LITERAL, THREADS));
+      editions.putAll(
+          earlier.savedAmong(
+              unsaved(rows -> rows.interpreted() || rows.rejected() > 0),
+              Edition.RELEASE_0_2,
+              THREADS));
+    } catch (BadInputException refusal) {
+
+      if (refusal.fault() == BadInputException.Fault.DOUBT) {
+        editions.putAll(earlier.savedAmong(all(), Edition.LITERAL, THREADS));
       }
-      reason = "in spite of this: " + doubt.getMessage();
+      // The refused file alone is tried first, so that a plain mistake is reported quickly.
+      List<DropFile> refused =
+          all().stream().filter(file -> file.toString().equals(refusal.source())).toList();
+      if (!editions.isEmpty()
+          || !earlier.savedAmong(refused, Edition.RELEASE_0_2, THREADS).isEmpty()) {
+        editions.putAll(earlier.savedAmong(all(), Edition.RELEASE_0_2, THREADS));
+      }
+      if (editions.isEmpty()) {
+        throw refusal;
+      }
+      reason = ", in spite of this: " + refusal.getMessage();
     }
-    if (!literal.isEmpty()) {
-      reading.readLiterally(literal);
+
+    if (!editions.isEmpty()) {
+      reading.readAs(editions);
       String note =
-          "the cluster has the rows of %s as depot 0.1 read them, so they are read that way again, %s. To replace such a load, retract it, and ingest the file under a new --load"
+          "the cluster has the rows of %s as depot %s read them, so they are read that way again%s. To replace such a load, retract it, and ingest the file under a new --load"
               .formatted(
-                  literal.size() == 1
-                      ? literal.iterator().next()
-                      : PlanSummaryText.count(literal.size(), "file"),
+                  editions.size() == 1
+                      ? editions.keySet().iterator().next()
+                      : PlanSummaryText.count(editions.size(), "file"),
+                  editions.containsValue(Edition.LITERAL) ? "0.1" : "0.2",
                   reason);
-      terminal.warn(note);
       try {
         scan();
       } catch (BadInputException bad) {
-        throw bad.fault() == BadInputException.Fault.ROW ? bad.withAdvice(note) : bad;
+        throw bad.fault() == BadInputException.Fault.ROW && !reason.endsWith(bad.getMessage())
+            ? bad.withAdvice(note)
+            : bad;
       }
+      terminal.warn(note);
     }
   }
 
@@ -328,7 +417,7 @@ final class FileLoads {
         chunk -> {
           scans
               .computeIfAbsent(fileOf(chunk), FileScan::new)
-              .add(numberOf(chunk), router.apply(chunk));
+              .add(numberOf(chunk), chunk, router.apply(chunk));
           inspector.accept(chunk);
         });
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import depot.client.RowHasher;
 import depot.files.DropFile;
+import depot.files.DropFiles;
 import depot.formats.BadInputException;
 import depot.geometry.Days;
 import depot.geometry.Drops;
@@ -40,6 +41,8 @@ final class FileScan {
   private final Map<Integer, Long> thousandthsByPartition = new HashMap<>();
 
   private final Map<Integer, Integer> firstDayByPartition = new HashMap<>();
+  private final Fingerprints fingerprinter = new Fingerprints();
+  private List<String> fingerprints = List.of();
   private volatile boolean hasColumns;
   private String defaultId = "";
 
@@ -47,8 +50,9 @@ final class FileScan {
     this.file = file;
   }
 
-  void add(long chunk, SortedMap<Integer, Drops> byPartition) {
-    checksumByChunk.put(chunk, checksum(byPartition));
+  void add(long number, DropFiles.Chunk chunk, SortedMap<Integer, Drops> byPartition) {
+    checksumByChunk.put(number, checksum(byPartition));
+    fingerprinter.add(chunk);
     if (byPartition.values().stream().anyMatch(rows -> rows.isWeighted() || rows.isDated())) {
       hasColumns = true;
     }
@@ -90,6 +94,7 @@ final class FileScan {
     var hashes = new TreeMap<Integer, RowHasher.Hashes>();
     hashers.forEach((partition, hasher) -> hashes.put(partition, hasher.finishBoth()));
     defaultId = idOf(hashes);
+    fingerprints = fingerprinter.finish();
     String id = givenId.orElse(defaultId);
     var manifests = new TreeMap<Integer, LoadManifest>();
     hashes.forEach((partition, hash) -> {
@@ -115,6 +120,11 @@ final class FileScan {
   /// The id of its loads if none is given. It is known after [#finish].
   String defaultId() {
     return defaultId;
+  }
+
+  /// They are known after [#finish].
+  List<String> fingerprints() {
+    return fingerprints;
   }
 
   /// Checks a chunk of a later reading, before any of it is sent under the first reading's hash.

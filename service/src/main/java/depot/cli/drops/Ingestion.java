@@ -100,6 +100,9 @@ final class Ingestion {
               LoadCheck.of(part.file(), part.partition(), files.manifestOf(part), client);
           checks.put(part, check);
           if (check.sameId().isEmpty()) {
+            objectionToOtherReadings(part)
+                .ifPresent(
+                    reason -> refusals.putIfAbsent(part.file(), part.file() + ": " + reason));
             objectionToDates(part)
                 .ifPresent(
                     reason -> refusals.putIfAbsent(part.file(), part.file() + ": " + reason));
@@ -130,6 +133,19 @@ final class Ingestion {
             terminal.warn(
                 "load '%s' of partition %s is unfinished, with %s saved; see 'depot loads'"
                     .formatted(load.id(), load.partition(), PlanSummaryText.progress(load))));
+  }
+
+  /// The partition compares only a few fingerprints, and none below format level 6.
+  private Optional<String> objectionToOtherReadings(FilePart part) throws IOException {
+    for (String id : files.otherIdsOf(part)) {
+      LoadManifest manifest = files.manifestOf(part).withFingerprints(List.of(id));
+      Optional<String> reason =
+          client.find(part.partition(), id).flatMap(load -> load.overlapWith(manifest));
+      if (reason.isPresent()) {
+        return reason;
+      }
+    }
+    return Optional.empty();
   }
 
   /// The partition would refuse these too, but by then the file's other loads might be open.
@@ -197,7 +213,7 @@ final class Ingestion {
             return;
           }
           try {
-            Load load = client.open(part.partition(), files.manifestOf(part));
+            Load load = client.open(part.partition(), files.openingOf(part));
             if (!load.hasAllRows()) {
               unfinished.put(part, load);
             }
@@ -208,6 +224,12 @@ final class Ingestion {
             refusals.putIfAbsent(part.file(), part.file() + ": " + problem.getMessage());
           }
         });
+    // A file that one partition refuses leaves no empty load open in the others.
+    for (Map.Entry<FilePart, Load> opened : unfinished.entrySet()) {
+      if (refusals.containsKey(opened.getKey().file()) && opened.getValue().savedRows() == 0) {
+        client.close(opened.getKey().partition(), opened.getValue().id());
+      }
+    }
     unfinished.keySet().removeIf(part -> refusals.containsKey(part.file()));
     return unfinished;
   }

@@ -109,7 +109,7 @@ final class LoadOptions {
     reading.readInto(() -> Optional.of(shape.space()));
     var loads =
         new FileLoads(
-            new LiteralLoads(
+            new OtherReadings(
                 files,
                 chunk -> route(files, chunk, shape),
                 givenId(),

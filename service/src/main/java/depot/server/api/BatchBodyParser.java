@@ -8,6 +8,7 @@ import depot.formats.DropBinary;
 import depot.formats.DropCsv;
 import depot.formats.DropJson;
 import depot.formats.LiteralCsv;
+import depot.formats.RowRules.Edition;
 import depot.geometry.Drops;
 import depot.geometry.Space;
 import depot.server.http.ProblemException;
@@ -70,7 +71,7 @@ final class BatchBodyParser {
     if (!columns.equals(ColumnMapping.DEFAULT) && (type.equals(CSV) || type.equals(JSON))) {
       throw new ProblemException(
           415,
-          "send a batch whose URL names a column with Content-Type: %s; nothing was saved"
+          "send a batch whose URL names a column with Content-Type: %s; nothing of this batch was saved"
               .formatted(type.equals(CSV) ? NAMED_CSV : NAMED_JSON));
     }
     try {
@@ -80,7 +81,7 @@ final class BatchBodyParser {
                 .ifPresent(ambiguity -> {
                   throw ambiguity;
                 });
-        case JSON, NAMED_JSON -> DropJson.read(space, body, columns, sink);
+        case JSON, NAMED_JSON -> DropJson.read(space, body, columns, Edition.CURRENT, sink);
         case DropBinary.MEDIA_TYPE -> {
           if (!columns.equals(ColumnMapping.DEFAULT)) {
             throw refusal(
@@ -108,8 +109,19 @@ final class BatchBodyParser {
   }
 
   /// The batch that the body's coordinates spell, with no rule about what they may mean. That is
-  /// what was saved, if the body was taken before such a rule held.
+  /// what release 0.1 saved.
   static Optional<Batch> parseLiterally(Space space, String id, String contentType, byte[] body) {
+    return parseAsSaved(space, id, contentType, body, ColumnMapping.DEFAULT, Edition.LITERAL);
+  }
+
+  /// What an earlier release saved, if it took the body, in any allowed area.
+  static Optional<Batch> parseAsSaved(
+      Space space,
+      String id,
+      String contentType,
+      byte[] body,
+      ColumnMapping columns,
+      Edition edition) {
     var batch = new Batch.Builder(space);
     Consumer<Drops> sink =
         drops -> {
@@ -118,8 +130,14 @@ final class BatchBodyParser {
         };
     try {
       switch (mediaType(contentType, body)) {
-        case CSV -> LiteralCsv.read(body, space, places -> sink.accept(Drops.of(places)));
-        case JSON -> DropJson.readLiterally(space, body, sink);
+        case CSV, NAMED_CSV -> {
+          if (edition == Edition.LITERAL) {
+            LiteralCsv.read(body, space, places -> sink.accept(Drops.of(places)));
+          } else {
+            var _ = DropCsv.read("batch", body, space, columns, edition, sink);
+          }
+        }
+        case JSON, NAMED_JSON -> DropJson.read(space, body, columns, edition, sink);
         case DropBinary.MEDIA_TYPE -> readBlock(space, body, batch.blockDrops(), sink);
         default -> {}
       }
@@ -166,6 +184,6 @@ final class BatchBodyParser {
   }
 
   private static ProblemException refusal(@Nullable String reason) {
-    return new ProblemException(400, reason + "; nothing was saved");
+    return new ProblemException(400, reason + "; nothing of this batch was saved");
   }
 }

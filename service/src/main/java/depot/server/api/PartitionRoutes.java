@@ -15,6 +15,7 @@ import depot.formats.ColumnMapping;
 import depot.formats.DateSource;
 import depot.formats.GeoJsonPolygons;
 import depot.formats.RequestIntegrity;
+import depot.formats.RowRules.Edition;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.index.Segment;
@@ -41,6 +42,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /// `/v1/partitions`: batches in, and drops out.
 public final class PartitionRoutes {
@@ -160,11 +162,12 @@ public final class PartitionRoutes {
   /// Reads the request's batch, and saves or retracts it.
   ///
   /// An id keeps its answer for ever, though the rules for reading a batch change. So if a body is
-  /// refused, or conflicts, and its id has a receipt, its literal reading is tried in its place.
+  /// refused, or conflicts, and its id has a receipt, its earlier readings are tried in its place.
   /// That can save nothing new: the partition compares it with the receipt.
   ///
   /// @param checkArea false for drops that were saved before, here or in a backup's cluster
   /// @param receiptId the id under which the partition knows the batch
+  /// @param otherParameters those that the query of a new batch may have, besides its columns
   /// @throws ProblemException 429, before the body is read, if the node has no room for the batch;
   ///   503 if the partition stays without a leader
   PartitionReply submit(
@@ -173,7 +176,8 @@ public final class PartitionRoutes {
       String id,
       boolean checkArea,
       Function<Batch, Digest> receiptId,
-      BatchChange change)
+      BatchChange change,
+      String... otherParameters)
       throws InterruptedException {
     Optional<PartitionReply> noLeader = host.awaitLeader(partition, Timing.CLIENT_COMMIT);
     if (noLeader.isPresent()) {
@@ -187,20 +191,31 @@ public final class PartitionRoutes {
     String type = call.header("Content-Type").orElse("");
     byte[] body = call.body(BatchBodyParser.MAX_BYTES);
     ColumnMapping columns = columns(call);
-    // No earlier reading had weights or dates, so none is this batch.
-    Supplier<Optional<Batch>> asSaved =
+    // Release 0.1 had no weights or dates.
+    Supplier<List<Batch>> asSaved =
         () ->
-            !columns.equals(ColumnMapping.DEFAULT)
-                ? Optional.empty()
-                : BatchBodyParser.parseLiterally(space, id, type, body)
-                    .filter(literal -> hasReceipt(partition, receiptId.apply(literal)));
+            Stream.concat(
+                    BatchBodyParser.parseAsSaved(
+                        space, id, type, body, columns, Edition.RELEASE_0_2)
+                        .stream(),
+                    columns.equals(ColumnMapping.DEFAULT)
+                        ? BatchBodyParser.parseLiterally(space, id, type, body).stream()
+                        : Stream.empty())
+                .filter(earlier -> hasReceipt(partition, receiptId.apply(earlier)))
+                .toList();
+
     Batch batch;
     try {
+      if (checkArea) {
+        call.requireOnlyParameters(
+            Stream.concat(COLUMN_PARAMETERS.stream(), Stream.of(otherParameters))
+                .toArray(String[]::new));
+      }
       requireSpace(call, space);
       batch =
           BatchBodyParser.parse(space, id, type, body, columns, allowedArea.filter(_ -> checkArea));
     } catch (ProblemException unreadable) {
-      return change.apply(asSaved.get().orElseThrow(() -> unreadable));
+      return untilOneMatches(asSaved.get(), change).orElseThrow(() -> unreadable);
     }
     int level = topology.map().formatLevel();
     if (batch.hasColumns() && level < FormatLevels.RELEASE_0_2) {
@@ -211,14 +226,28 @@ public final class PartitionRoutes {
               + FormatLevels.notReached(FormatLevels.RELEASE_0_2, level));
     }
     PartitionReply outcome = change.apply(batch);
-    Optional<Batch> other =
-        outcome.kind() == PartitionReply.Kind.CONFLICT
-            ? asSaved.get().filter(literal -> !literal.key().equals(batch.key()))
-            : Optional.empty();
-    return other.isPresent() ? change.apply(other.get()) : outcome;
+    if (outcome.kind() != PartitionReply.Kind.CONFLICT) {
+      return outcome;
+    }
+    List<Batch> others =
+        asSaved.get().stream().filter(earlier -> !earlier.key().equals(batch.key())).toList();
+    return untilOneMatches(others, change).orElse(outcome);
   }
 
-  /// Other parameters are ignored, but a misspelling of these would lose weights or dates.
+  /// The first reply that is no conflict, or else the last.
+  private static Optional<PartitionReply> untilOneMatches(List<Batch> readings, BatchChange change)
+      throws InterruptedException {
+    Optional<PartitionReply> reply = Optional.empty();
+    for (Batch reading : readings) {
+      reply = Optional.of(change.apply(reading));
+      if (reply.get().kind() != PartitionReply.Kind.CONFLICT) {
+        break;
+      }
+    }
+    return reply;
+  }
+
+  /// A misspelling of these would lose weights or dates.
   private static ColumnMapping columns(HttpCall call) {
     List<String> alike =
         call.queryNames().stream().filter(name -> name.matches("(?is).*weight.*|date.*")).toList();
@@ -243,7 +272,7 @@ public final class PartitionRoutes {
     if (!stated.equals(space.toString())) {
       throw new ProblemException(
           400,
-          "the batch is of space %s, but the cluster is of %s. Nothing was saved"
+          "the batch is of space %s, but the cluster is of %s. Nothing of this batch was saved"
               .formatted(stated, space));
     }
   }
