@@ -78,6 +78,48 @@ class WeightsIT {
     }
   }
 
+  /// AN1 and AN2: every row, and every place on its day, weighs exactly 1.
+  @Test
+  void weightsOfOneAreNeverTakenForCounts() throws IOException {
+    Path halves = write("halves.csv", "lat,lon,kg\n10,10,0.5\n10,10,0.5\n20,20,1\n");
+    Path stops = write("stops.csv", "lat,lon,n,kg\n30,30,4,1\n40,40,1,1\n");
+    Path backup = directory.resolve("backup");
+    Path overFiles = directory.resolve("over-files");
+    String dated = "--date=2026-03-04";
+    String[] options = {
+      "--single-copy",
+      "--",
+      "--backup-store",
+      Files.createDirectory(directory.resolve("store")).toString()
+    };
+    String rest = "30.0,30.0,4,1,2026-03-04\n40.0,40.0,1,1,2026-03-04\n";
+    String all = "10.0,10.0,2,1,2026-03-04\n20.0,20.0,1,1,2026-03-04\n" + rest;
+    String header = "lat,lon,drops,weight,date\n";
+
+    CommandRun.depot(
+            "plan", stops, "--count-column=n", KG, "-k=1", "--seconds=0", "--out", overFiles)
+        .exits(0);
+    assertThat(PlanFiles.read(overFiles).weight()).contains(new BigDecimal("2"));
+    try (var old = TestCluster.up(directory.resolve("old"), 1, 1, options)) {
+      run(old, "ingest", halves, "--partition=0", KG, dated);
+      run(old, "ingest", stops, "--partition=0", "--count-column=n", KG, dated);
+      assertThat(send(old, "GET", "0/drops", "").body()).isEqualTo(header + all);
+      assertThat(verifiedWeight(old)).contains(new BigDecimal("4"));
+      run(old, "backup", "--out", backup);
+      run(old, "backups", "take");
+    }
+    for (List<?> restore : List.of(List.of("restore", backup), List.of("backups", "restore"))) {
+      String[] own = restore.contains(backup) ? new String[] {"--single-copy"} : options;
+      try (var fresh =
+          TestCluster.up(directory.resolve("after-" + restore.getFirst()), 1, 1, own)) {
+        run(fresh, restore.toArray());
+        assertThat(send(fresh, "GET", "0/drops", "").body()).isEqualTo(header + all);
+        run(fresh, "retract", halves, "--partition=0", KG, dated);
+        assertThat(send(fresh, "GET", "0/drops", "").body()).isEqualTo(header + rest);
+      }
+    }
+  }
+
   @Test
   void aBatchIsTheSameInEveryFormAndHasWeightsOnlyIfTheyAreNamed() throws IOException {
     String csv = "lat,lon,count\n1,2,2.5\n3,4,\n";

@@ -9,14 +9,15 @@ import depot.cluster.roads.RoadMapTable;
 import depot.cluster.rpc.JsonCodec;
 import depot.geometry.Space;
 import depot.store.DurableFiles;
+import depot.store.VersionDigest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -86,6 +87,10 @@ class AnyCatalogLogTest {
       }
     }
     assertThat(filesOf(fromCheckpoints)).isEqualTo(filesOf(fromLog));
+    for (long plan = 1; plan < ENTRIES; plan++) {
+      Optional<Long> digest = fromCheckpoints.digestAt(plan);
+      assertThat(digest).isIn(fromLog.digestAt(plan), Optional.of(VersionDigest.UNKNOWN_DIGEST));
+    }
     assertThat(accepted).isGreaterThan(ENTRIES / 2);
   }
 
@@ -183,16 +188,17 @@ class AnyCatalogLogTest {
     return checkpoint;
   }
 
+  /// Without the digests of plans, of which a checkpoint may know fewer.
   private Map<String, String> filesOf(CatalogState state) throws IOException {
     var files = new TreeMap<String, String>();
     for (Path file : DurableFiles.list(checkpoint(state))) {
       byte[] bytes = Files.readAllBytes(file);
       String name = DurableFiles.name(file);
-      files.put(
-          name,
+      ObjectNode saved =
           name.equals(PlanChain.NAME)
-              ? HexFormat.of().formatHex(bytes)
-              : JsonCodec.decode(bytes, JsonNode.class).toString());
+              ? JSON.readValue(bytes, ObjectNode.class)
+              : JsonCodec.decode(bytes, ObjectNode.class);
+      files.put(name, saved.without("publications").toString());
     }
     return files;
   }
