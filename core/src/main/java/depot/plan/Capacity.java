@@ -4,6 +4,7 @@ import depot.geometry.Space;
 import depot.geometry.Weights;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -106,6 +107,25 @@ public record Capacity(Unit unit, long amount, List<Long> fixed, List<Long> cand
   /// The same with the capacities in the sites' [column][#COLUMN], where they have one.
   public Capacity withColumns(SiteColumns.Given given) {
     return withOwn(column(given.fixed()), column(given.candidates()));
+  }
+
+  /// The sites' columns, with any own capacities that came without a [column][#COLUMN] in one. A
+  /// plan's sites then bring them to the next question.
+  public SiteColumns.Given addedTo(SiteColumns.Given given) {
+    return new SiteColumns.Given(
+        addedTo(given.fixed(), fixed), addedTo(given.candidates(), candidates), given.from());
+  }
+
+  private static SiteColumns addedTo(SiteColumns table, List<Long> own) {
+    if (own.isEmpty()
+        || !column(table).isEmpty()
+        || table.valuesByName().size() == SiteColumns.MAX_COLUMNS) {
+      return table;
+    }
+    var columns = new LinkedHashMap<>(table.valuesByName());
+    columns.put(
+        COLUMN, own.stream().map(it -> it == 0 ? "" : Weights.decimal(it).toString()).toList());
+    return new SiteColumns(columns);
   }
 
   @Override

@@ -366,9 +366,13 @@ public record Plan(
 
   /// The radius divided by the lower bound: the proved approximation ratio.
   public double factor() {
+    return factorOf(radius(), lowerBound(), question.rules().find(ByRoad.class).isPresent());
+  }
+
+  /// The [#factor] of a plan with these figures.
+  public static double factorOf(double radius, double lowerBound, boolean byRoad) {
     // Times by road are exact, so a plan that meets its bound is optimal.
-    boolean optimal = radius() == lowerBound() && question.rules().find(ByRoad.class).isPresent();
-    return optimal ? 1 : Rounding.factorUp(radius(), lowerBound());
+    return byRoad && radius == lowerBound ? 1 : Rounding.factorUp(radius, lowerBound);
   }
 
   /// A copy with an id and a time of publication.

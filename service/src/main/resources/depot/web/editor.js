@@ -31,14 +31,6 @@ function depotOf(space, {id, name, columns, at}) {
   return {...columns, ...Object.fromEntries(axesOf(space).map((axis, index) => [axis, at[index]])), id: id?.toString(), name};
 }
 
-/** The drops that a plan was about. */
-function scopeOf({only, question, capacity: figure}) {
-  const {within, exclude, since, until, months, undated, allowPartial, cover, leaveOut} = question ?? {};
-  // A multiple of the mean would change with the number of depots.
-  const capacity = String(question?.capacity).endsWith('x') ? figure : question?.capacity;
-  return {only, within, exclude, since, until, months, undated, allowPartial, cover, leaveOut, capacity};
-}
-
 /** GeoJSON, which puts the longitude first. */
 function polygonOf(space, corners) {
   return {type: 'Polygon', coordinates: [[...corners, corners[0]].map((at) => (space === 'geo' ? at.toReversed() : at))]};
@@ -51,7 +43,7 @@ class Scorer {
   }
 
   async score(plan, sites) {
-    this.waiting = {score: sites.map((site) => depotOf(plan.space, site.id < 0 ? {at: site.at} : site)), ...scopeOf(plan)};
+    this.waiting = {score: sites.map((site) => depotOf(plan.space, site.id < 0 ? {at: site.at} : site)), ...rulesOfScore(plan)};
     if (this.running) return;
     this.running = true;
     $('scoring').hidden = false;

@@ -46,6 +46,7 @@ function describeSilence() {
 }
 
 function describeHealth(status) {
+  if ($('trouble').outage === $('trouble').textContent) $('trouble').textContent = 'The node did not answer, but does again. Look in the Archive for a plan that you asked for, or ask again.';
   Object.assign($('health-badge'), {hidden: false, textContent: `cluster ${status.state}`, className: `badge ${status.state}`});
   $('health-words').textContent = dropsWords(status);
   $('no-drops').hidden = status.drops > 0 || !status.partitions.every(isAvailable);

@@ -32,6 +32,7 @@ function remember(changes, isStep = false) {
 
 function show(plan, other) {
   const isFirst = !shown;
+  if (isServed && plan.id !== shown?.id) startFrom($('question'), plan, address.pins);
   shown = plan;
   describePlan(plan, isServed ? downloadsOf(plan) : {'plan.json': () => new Blob([JSON.stringify(plan)])}, (at) => chart?.goTo(at));
   const givenAndNew = [...Map.groupBy(plan.sites, (site) => isGiven(plan, site)).values()].map((sites) => sites.map((site) => site.at));
@@ -179,7 +180,7 @@ async function followAddress() {
 
 async function whatIf() {
   const pinned = shown?.sites.filter((site) => address.pins.has(site.id)) ?? [];
-  const question = await questionIn($('question'), space, pinned, address.area);
+  const question = await questionIn($('question'), space, shown, pinned, address.area);
   await awaitWhatIf({seconds: question.seconds, measure: measureOf({...question, space}), pins: pinned.length}, question);
 }
 
@@ -219,6 +220,7 @@ async function awaitWhatIf(running, question) {
     await step(plan, plan.sites.slice(0, pins).map((site) => site.id));
   } catch (failure) {
     if (failure.body?.plan) await listArchive();
+    failure.message = failure.message.replace(/Say --undated.*/, 'Say under “Dates” whether drops without a date count.');
     if (!cancelled || failure.status !== 410) throw failure;
   } finally {
     busy(false);

@@ -9,12 +9,12 @@ function pairsById(before, after) {
 }
 
 /**
- * Two plans that were made afresh use the same ids for unrelated sites, so an id alone pairs only sites that were dragged:
- * `after` is then a score, in which every site that is not pinned stands where it did.
+ * Two lists of depots may use the same ids for unrelated sites, so an id alone pairs only sites that were dragged:
+ * one of the plans is then a score, in which at least half of the sites with a common id are pinned, or stand where they did.
  */
 function draggedPairs(before, after, pins) {
-  const pairs = after.kind === 'score' ? pairsById(before.sites, after.sites) : [];
-  return pairs.every(({from, to}) => pins.has(to.id) || String(from.at) === String(to.at)) ? pairs : [];
+  const pairs = before.kind === 'score' || after.kind === 'score' ? pairsById(before.sites, after.sites) : [];
+  return 2 * pairs.filter(({from, to}) => pins.has(to.id) || String(from.at) === String(to.at)).length >= pairs.length ? pairs : [];
 }
 
 /** The closest pairs first, as the planner does when it passes ids on. */

@@ -18,7 +18,7 @@ const attempt = (action) => async (event) => {
   try {
     await action(event);
   } catch (failure) {
-    Object.assign($('trouble'), {hidden: false, textContent: failure.message});
+    Object.assign($('trouble'), {hidden: false, textContent: failure.message, outage: failure.status === NO_ANSWER && failure.message});
     scrollToTop();
   }
 };
@@ -80,10 +80,12 @@ function describeComparison(plan, other, moves, goTo) {
   fillTable('comparison-table', ['', titleOf(plan), titleOf(other)], [
     row('Depots', (it) => count(it.sites.length)),
     row('Radius', (it) => length(measureOf(it), it.radius)),
-    ...(plan.cover || other.cover ? [row('Drops beyond it', (it) => count(it.cover?.beyond.drops ?? 0))] : []),
+    ...(plan.cover || other.cover ? [row(plan.question?.capacity || other.question?.capacity ? 'Drops not served within it' : 'Drops beyond it', (it) => count(it.cover?.beyond.drops ?? 0))] : []),
+    ...(plan.question?.capacity || other.question?.capacity ? [row('Capacity', capacityWords)] : []),
     row('Factor', (it) => factorText(it.factor)),
     row('Mean distance', (it) => (it.distances ? length(measureOf(it), it.distances.mean.value) : '–')),
     row('Greatest demand', (it) => (it.demand ? count(it.demand.greatest) : '–')),
+    ...(plan.weight || other.weight ? [row('Greatest weight', (it) => (it.demand ? count(weightsOf(it).at(-1)) : '–'))] : []),
     row('Drops', (it) => count(it.drops) + (it.complete ? '' : ' (partial)')),
   ]);
   $('comparison-note').textContent = `From plan ${other.id}: ${counted(moves.moved.length, 'depot')} moved by over ${length(plan.space, moves.threshold)}, ` +

@@ -39,13 +39,15 @@ function rangeIn(text, kind) {
 const rangesIn = (text, kind) => text.replace(/\s*[-–]\s*/g, '-').match(/[^,\s]+/g)?.flatMap((range) => rangeIn(range, kind));
 
 /**
+ * @param shown the plan whose other rules are kept
  * @param pinned sites that stay, before any from a file
  * @param corners of an area drawn on the map, which takes the place of a file's
  */
-async function questionIn(form, space, pinned, corners) {
+async function questionIn(form, space, shown, pinned, corners) {
   const field = form.elements;
   const [depots, candidates] = await Promise.all([field.fixed, field.candidates].map(({files: [file]}) => file && tableIn(file, space)));
-  const polygons = (input) => input.files[0] && jsonIn(input.files[0]);
+  const {fixed: given = [], direction, candidateCapacities, ...rules} = await keptRules(shown, Boolean(candidates) || field.sites.value === 'drops');
+  const polygons = (input) => (input.files[0] ? jsonIn(input.files[0]) : rules[input.name]);
   const scope = {
     only: rangesIn(field.only.value, 'partitions'), within: await polygons(field.within), exclude: await polygons(field.exclude),
     ...(corners.length > 2 && {[field.drawn.value]: polygonOf(space, corners)}),
@@ -53,21 +55,22 @@ async function questionIn(form, space, pinned, corners) {
     months: rangesIn(field.months.value, 'months'), undated: field.undated.value || undefined,
     cover: field.cover.value.trim() || undefined, leaveOut: field.leaveOut.value ? Number(field.leaveOut.value) : undefined,
     capacity: field.capacity.value.trim() || undefined,
-    ...(field.roads.value.trim() && {roads: field.roads.value.trim(), offMap: field.offMap.checked ? 'skip' : 'refuse'}),
+    ...(field.roads.value.trim() && {roads: field.roads.value.trim(), direction, offMap: field.offMap.checked ? 'skip' : 'refuse'}),
     allowPartial: field.allowPartial.checked, name: field.name.value || undefined,
   };
-  const kept = [...pinned.map((site) => depotOf(space, site)), ...(depots ? depotsIn(depots, space) : [])];
+  const kept = [...[...new Set([...pinned, ...(depots ? [] : given)])].map((site) => depotOf(space, site)), ...(depots ? depotsIn(depots, space) : [])];
   const mine = kept.length ? kept : undefined;
   if (field.goal.value === 'score') {
     if (!mine) throw new Error('Pin some depots, or choose a file under “My depots”, to score.');
-    return {score: mine, ...scope};
+    return {...without(rules, FIELDS_OF_NEW_DEPOTS), score: mine, ...scope};
   }
   // On a map a bare 30 would be metres; as text it is refused because it has no unit.
   const radius = (space !== 'geo' && Number(field.radius.value)) || field.radius.value;
   return {
+    ...without(rules, field.fresh.checked ? ['from', 'maxMoved'] : []), ...(scope.capacity && {candidateCapacities}),
     ...(field.goal.value === 'k' ? {k: Number(field.k.value)} : {radius}),
     seconds: Number(field.seconds.value), fresh: field.fresh.checked,
-    fixed: mine, sites: candidates?.points ?? field.sites.value, columns: candidates && {sites: candidates.columns}, ...scope,
+    fixed: mine, sites: candidates?.points ?? rules.sites ?? field.sites.value, columns: candidates && {sites: candidates.columns}, ...scope,
   };
 }
 

@@ -11,6 +11,7 @@ const SITE_COLUMNS = {
   id: ['Id', (site) => site.id, String],
   place: ['Place', placeOf, String],
   drops: ['Drops', (site) => site.drops, count],
+  weight: ['Weight', (site) => site.weight, count],
   radius: ['Farthest', (site) => site.radius, (value, space) => length(space, value)],
   nearestDrop: ['Nearest', (site) => site.nearestDrop, (value, space) => length(space, value)],
 };
@@ -34,14 +35,15 @@ function listSites(plan, {search, sort}, {onSort, onChoose}, rows = ROWS_AT_ONCE
   const compare = sortKey === 'place' ? new Intl.Collator().compare : (a = -1, b = -1) => a - b;
   const found = matchingTowns(plan, search);
   listTowns(plan, found, onChoose);
-  const serving = found[0]?.isServed ? [found[0].site] : [];
+  const columns = Object.entries(SITE_COLUMNS).filter(([key]) => key !== 'weight' || plan.weight);
+  const serving = found[0]?.isServed && !whyNotNearest(plan) ? [found[0].site] : [];
   const sites = [...new Set([...serving, ...matchingSites(plan, search).sort((a, b) => sign * compare(valueOf(a), valueOf(b)))])];
-  const headings = Object.entries(SITE_COLUMNS).map(([key, [heading]]) => {
+  const headings = columns.map(([key, [heading]]) => {
     const first = key === 'id' || key === 'place' ? key : `-${key}`;
     if (key !== sortKey) return link(heading, () => onSort(first));
     return link(`${heading}${sign > 0 ? '↑' : '↓'}`, () => onSort(sign > 0 ? `-${key}` : key));
   });
-  fillTable('site-table', headings, sites.slice(0, rows).map((site) => Object.entries(SITE_COLUMNS).map(([key, [, value, format]]) => {
+  fillTable('site-table', headings, sites.slice(0, rows).map((site) => columns.map(([key, [, value, format]]) => {
     const text = optional(value(site), (it) => format(it, measureOf(plan)));
     return key === 'place' ? link(isGiven(plan, site) ? `○ ${text}` : text, () => onChoose(site)) : text;
   })));

@@ -20,7 +20,7 @@ function loadTowns() {
 }
 
 /** Words with one space after each, so that "st louis" and "Saint Louis" find St. Louis. */
-const townWords = (text) => `${searchable(text).replace(/[^\p{L}\p{N}]+/gu, ' ').replace(/\bsaint\b/g, 'st').trim()} `;
+const townWords = (text) => `${searchable(text).replace(/\bd\.c\b/g, 'dc').replace(/[^\p{L}\p{N}]+/gu, ' ').replace(/\bsaint\b/g, 'st').trim()} `;
 
 /** A town with its nearest depot in a straight line, and whether that is within the plan's radius. */
 function depotOfTown(plan, town) {
@@ -31,6 +31,18 @@ function depotOfTown(plan, town) {
   return {town, site, apart, isServed: apart <= straightRadius(plan)};
 }
 
+/** Regions are known only by their codes, so "portland maine" finds ME by its first letter and a later one. */
+function isNamedWithRegion(town, words) {
+  const name = town.words ??= townWords(town.name);
+  const [first, ...later] = town.region.split('-').at(-1).toLowerCase();
+  return words.startsWith(name + first) && later.every((letter) => words.includes(letter, name.length + 1));
+}
+
+/** Why a town may not be served by the depot that is nearest in a straight line; empty if it is. */
+function whyNotNearest(plan) {
+  return (plan.roads && 'By road') || (plan.question?.capacity && 'Under the capacities') || '';
+}
+
 /** The towns whose name and region begin with a search: those that it names in full first, and of those the ones that the plan serves. */
 function matchingTowns(plan, search) {
   const words = townWords(search);
@@ -38,7 +50,8 @@ function matchingTowns(plan, search) {
   const spellings = (town) => town.spellings ??= [town.region, town.region.split('-').at(-1)].map((region) => townWords(`${town.name} ${region}`));
   const beginsWith = (text) => (town) => spellings(town).some((spelling) => spelling.startsWith(text));
   const isWhole = beginsWith(words);
-  return towns.filter(beginsWith(words.trim())).sort((a, b) => isWhole(b) - isWhole(a)).slice(0, MAX_TOWNS_MEASURED)
+  const begun = towns.filter(beginsWith(words.trim()));
+  return (begun.length ? begun : towns.filter((town) => isNamedWithRegion(town, words))).sort((a, b) => isWhole(b) - isWhole(a)).slice(0, MAX_TOWNS_MEASURED)
     .map((town) => depotOfTown(plan, town))
     .sort((a, b) => isWhole(b.town) - isWhole(a.town) || b.isServed - a.isServed).slice(0, TOWNS_AT_ONCE);
 }
@@ -48,4 +61,5 @@ function listTowns(plan, found, onChoose) {
     `${town.name} (${town.region})`, link(site.name ? `#${site.id} ${site.name}` : `#${site.id}`, () => onChoose(site)),
     length('geo', apart) + (isServed || plan.roads ? '' : ', beyond the radius'),
   ]));
+  if (found.length && whyNotNearest(plan)) $('town-table').createCaption().textContent = `${whyNotNearest(plan)}, other depots than the nearest may serve a town.`;
 }

@@ -1,5 +1,7 @@
 // Figures in plain words. As everywhere in depot, a radius rounds up and a bound down.
 
+const MISPLACED_SHOWN = 3;
+
 const count = (number) => number.toLocaleString('en-US');
 const counted = (number, noun) => `${count(number)} ${noun}${number === 1 ? '' : 's'}`;
 
@@ -32,13 +34,24 @@ function proof(plan) {
 
 const figures = (plan) => [['Radius', length(measureOf(plan), plan.radius)], ...proof(plan)];
 
+/** What each site's drops weigh, ascending. */
+const weightsOf = (plan) => plan.sites.map((site) => site.weight ?? site.drops).sort((a, b) => a - b);
+
+function capacityWords({question, capacity}) {
+  if (!question?.capacity) return 'none';
+  return question.fixedCapacities || question.candidateCapacities ? 'each its own' : count(capacity);
+}
+
 /** How the drops are shared among the sites, and how far they are from them, as [name, value]. */
 function spread(plan) {
   const {demand, distances} = plan;
   const space = measureOf(plan);
-  const estimate = ({value, error}) => length(space, Number(value.toPrecision(3)), Math.round) + (error ? ` ± ${length(space, Number(error.toPrecision(2)), Math.round)}` : '');
+  const about = (value, digits) => length(space, Number(value.toPrecision(digits)), Math.round);
+  const estimate = ({value, error}) => (error > value ? `at most ${length(space, value + error)}` : about(value, 3) + (error ? ` ± ${about(error, 2)}` : ''));
+  const weights = weightsOf(plan);
   return [
     ...(demand ? [['Drops a depot', `${count(demand.least)} to ${count(demand.greatest)}; median ${count(demand.median)}`]] : []),
+    ...(plan.weight ? [['Weight a depot', `${count(weights[0])} to ${count(weights.at(-1))}`]] : []),
     ...(distances ? [['Mean distance', estimate(distances.mean)], ['Half are within', estimate(distances.median)],
       ['90% are within', estimate(distances.p90)], ['99% are within', estimate(distances.p99)]] : []),
   ];
@@ -48,13 +61,19 @@ function spread(plan) {
 function rulesOf(plan) {
   const given = plan.sites.filter((site) => isGiven(plan, site)).length;
   const siting = {drops: ' with new depots only at drops', candidates: ' with new depots only at the candidate sites'}[plan.question?.sites] ?? '';
-  return (given ? ` that keeps the ${counted(given, 'given depot')}` : '') + siting + (plan.question?.capacity ? ' within the capacities' : '');
+  return (given ? ` that keeps the ${counted(given, 'given depot')}` : '') + siting + (plan.question?.capacity ? ' within the capacities' : '') + coverWords(plan);
+}
+
+/** A cover is of the weight, so other plans may leave out as many drops and have a smaller radius. */
+function coverWords({question: {cover, leaveOut} = {}, weight}) {
+  if (leaveOut) return ` for all but ${weight ? `a weight of ${count(leaveOut)}` : counted(leaveOut, 'drop')}`;
+  return cover < 1 ? ` for ${Number((100 * cover).toPrecision(15))}% of the ${weight ? 'weight' : 'drops'}` : '';
 }
 
 function headline(plan) {
   const beyond = plan.cover?.beyond.drops;
   const all = plan.drops === 1 ? 'The one drop is' : `Every one of ${count(plan.drops)} drops is`;
-  const reach = `${beyond ? `All but ${count(beyond)} of ${count(plan.drops)} drops are` : all} within ` +
+  const reach = `${beyond ? `All but ${count(beyond)} of ${count(plan.drops)} drops are${plan.question?.capacity ? ' served' : ''}` : all} within ` +
     `${length(measureOf(plan), plan.radius)} of ${plan.sites.length === 1 ? 'the depot' : `one of ${counted(plan.sites.length, 'depot')}`}.`;
   if (plan.kind === 'fewest') {
     return `${reach} Reaching ${length(measureOf(plan), plan.question.radius)} takes at least ${counted(plan.leastSites, 'new depot')}` +
@@ -68,7 +87,7 @@ function headline(plan) {
 function notes(plan) {
   const lines = [`Covers ${counted(plan.partitions.length, 'partition')}, as of ${new Date(plan.issuedAt).toLocaleString('en-US', {dateStyle: 'medium', timeStyle: 'long'})}.`];
   if (plan.cover?.beyond.drops && plan.weight) lines.push(`The drops ${plan.question?.capacity ? 'without a depot' : 'beyond the radius'} weigh ${count(plan.cover.beyond.weight)} of ${count(plan.weight)}.`);
-  if (plan.question?.capacity) lines.push(`No depot serves more than ${plan.question.fixedCapacities || plan.question.candidateCapacities ? 'its capacity' : count(plan.capacity)}, so a drop may not go to its nearest. See assignment.csv.`);
+  if (plan.question?.capacity) lines.push(`No depot serves more than ${plan.question.fixedCapacities || plan.question.candidateCapacities ? 'its capacity' : `${plan.weight ? 'a weight of ' : ''}${count(plan.capacity)}`}, so a drop may not go to its nearest. See assignment.csv.`);
   if ((plan.cover || plan.question?.capacity) && plan.factor) lines.push('The factor is proved, but none was guaranteed beforehand.');
   if (plan.roads) lines.push(`Drive times ${plan.roads.direction} the depots are exact for the map: one way, without traffic or turn bans.`);
   if (plan.roads?.credit) lines.push(`Roads ${plan.roads.credit}.`);
@@ -97,6 +116,12 @@ function warnings(plan) {
     found.push(['alarm', `UNFINISHED: it covers only a part of ${counted(plan.openLoads.length, 'load')}, ` +
       `with ${counted(unsaved, 'row')} not yet saved.`]);
   }
+  for (const {site, likelyAt} of plan.misplaced?.slice(0, MISPLACED_SHOWN) ?? []) {
+    const {id, name, at} = plan.sites[site];
+    found.push(['alarm', `The given depot ${name ? `“${name}”` : id} at ${pointText(at)} serves no drop, but ${pointText(likelyAt)} is near them. ` +
+      'Are its coordinates swapped, or is a sign wrong?']);
+  }
+  if (plan.misplaced?.length > MISPLACED_SHOWN) found.push(['alarm', `So too for ${count(plan.misplaced.length - MISPLACED_SHOWN)} more; see “misplaced” in plan.json.`]);
   if (plan.only) found.push(['', `ONLY partition${plan.only.length === 1 ? '' : 's'} ${plan.only.join(', ')}, as asked.`]);
   const {since, until, months, undated} = plan.question ?? {};
   const days = [since && `since ${since}`, until && `until ${until}`, months && `in the months ${months.join(', ')}`].filter(Boolean);
@@ -120,7 +145,8 @@ function siteWords(plan, site) {
     lines.push(`It serves ${counted(site.drops, 'drop')} (${Number((100 * site.drops / plan.drops).toPrecision(2))}% of all), ` +
       `${site.nearestDrop === undefined ? 'up' : `from ${length(measureOf(plan), site.nearestDrop)}`} to ${length(measureOf(plan), site.radius)} away.`);
   }
+  if (site.weight) lines.push(`They weigh ${count(site.weight)}.`);
   const beyond = plan.cover?.beyond.sites.find((near) => plan.sites[near.site].id === site.id);
-  if (beyond) lines.push(`${count(beyond.drops)} of them ${beyond.drops === 1 ? 'is' : 'are'} beyond the radius.`);
+  if (beyond) lines.push(`${count(beyond.drops)} of them ${beyond.drops === 1 ? 'is' : 'are'} beyond the radius of ${length(measureOf(plan), plan.radius)}, which is its circle.`);
   return lines;
 }

@@ -2,6 +2,7 @@ package depot.cli.plans;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
+import depot.cli.common.Measure;
 import depot.cli.common.PlanSummaryText;
 import depot.formats.Gazetteer;
 import depot.formats.SiteFormats;
@@ -55,7 +56,7 @@ record PlanComparison(
     rows.add(distanceRow("Mean trip", TripTotals::meanDistance));
     rows.add(
         row(
-            "Total distance",
+            Measure.of(measuredAs) == Measure.SECONDS ? "Total time" : "Total distance",
             it -> it.trips.totalDistance(),
             it -> PlanSummaryText.total(measuredAs, it.trips.totalDistance())));
     for (int band = 0; band < bands.size(); band++) {

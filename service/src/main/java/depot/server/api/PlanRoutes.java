@@ -24,7 +24,6 @@ import depot.server.http.HttpCall;
 import depot.server.http.HttpReply;
 import depot.server.http.ProblemException;
 import depot.server.http.Router;
-import depot.spatial.Rounding;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -388,7 +387,9 @@ public final class PlanRoutes {
     return switch (header.kind()) {
       case PLAN ->
           tree.put("lowerBound", header.lowerBound())
-              .put("factor", Rounding.factorUp(header.radius(), header.lowerBound()));
+              .put(
+                  "factor",
+                  Plan.factorOf(header.radius(), header.lowerBound(), header.measuresTime()));
       case FEWEST -> tree.put("leastSites", header.leastSites());
       case SCORE -> tree;
     };

@@ -139,6 +139,14 @@ class RoadsOverFilesTest {
   }
 
   @Test
+  void aComparisonAddsUpTimes() {
+    byRoad("score", DEPOTS, DROPS, "--out", out()).exits(0);
+
+    assertThat(byRoad("compare", out(), out(), DROPS).exits(0).out())
+        .containsPattern("Total time +[\\d,]+ min");
+  }
+
+  @Test
   void aPlanNeedsItsOwnMap() {
     Path other = directory.resolve("other.roads");
     Path assigned = directory.resolve("assigned.csv");

@@ -1,0 +1,194 @@
+package depot.web;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static depot.web.MapIT.ask;
+import static depot.web.MapIT.click;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.microsoft.playwright.Page;
+import depot.cli.CommandRun;
+import depot.cluster.TestCluster;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/// The map asks again by the shown plan's rules, and says only what is true under them.
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class MapRulesIT {
+  private static final List<String> OF_ONE_SEARCH = List.of("k", "seconds");
+  private static final List<String> OF_THE_DEPOTS =
+      List.of(
+          "k",
+          "radius",
+          "score",
+          "fixed",
+          "sites",
+          "space",
+          "seconds",
+          "epsilon",
+          "from",
+          "maxMoved",
+          "shortenTrips",
+          "fixedCapacities",
+          "candidateCapacities");
+
+  @SuppressWarnings("NullAway.Init")
+  private TestCluster cluster;
+
+  @BeforeAll
+  void start(@TempDir Path directory) throws IOException {
+    cluster = TestCluster.up(directory.resolve("cluster"), 1, 2, "--single-copy");
+    String url = "--url=" + cluster.url();
+    Path drops =
+        Files.writeString(
+            directory.resolve("0.csv"),
+            """
+            id,lat,lon,kg,day
+            a,42.5,1.5,10,2026-04-01
+            b,42.5,1.55,20,2026-04-02
+            c,42.55,1.5,30,2026-05-01
+            d,42.55,1.55,40,2026-05-02
+            """);
+    Path arcs =
+        Files.writeString(
+            directory.resolve("arcs.csv"), "from,to,seconds\na,b,300\nb,d,400\nd,c,500\nc,a,600\n");
+    Path map = directory.resolve("square.roads");
+    CommandRun.depot("ingest", drops, "--weight-column=kg", "--date-column=day", url).exits(0);
+    CommandRun.depot("roads", "import", "--vertices", drops, "--arcs", arcs, "--out", map).exits(0);
+    CommandRun.depot("roads", "add", map, "--name=square", url).exits(0);
+  }
+
+  @AfterAll
+  void stop() throws IOException {
+    cluster.close();
+  }
+
+  /// MP1, MP2 and RV4.
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'roads': 'square', 'direction': 'to', 'offMap': 'skip', 'only': [0], 'allowPartial': true, 'sites': 'drops'",
+        "'capacity': 45, 'cover': 0.9, 'fixed': [[42.5, 1.5]], 'fixedCapacities': [5], 'since': '2026-04-01', 'until': '2026-05-31', 'months': [4, 5], 'undated': 'exclude'",
+        "'capacity': 'column', 'leaveOut': 50, 'sites': [[42.5, 1.5], [42.55, 1.55], [42.55, 1.5]], 'candidateCapacities': [60, 70, 80]",
+        "'shortenTrips': 0.05, 'epsilon': 0.2, 'within': AREA, 'exclude': {'type': 'Polygon', 'coordinates': [[[0, 0], [1, 0], [1, 1], [0, 0]]]}",
+        "'from': [[42.5, 1.5], [42.55, 1.55]], 'maxMoved': 1"
+      })
+  void aWhatIfAndAnEditKeepEveryRule(String rules) throws IOException {
+    JsonNode first =
+        plan(
+            "'k': 2, 'seconds': 0, "
+                + rules.replace(
+                    "AREA",
+                    "{'type': 'Polygon', 'coordinates': [[[1, 42], [2, 42], [2, 43], [1, 43], [1, 42]]]}"));
+    JsonNode removed = first.path("sites").get(first.path("sites").size() - 1);
+    visit(
+        first,
+        "&site=" + removed.path("id"),
+        page -> {
+          JsonNode next = answerTo(page, first, () -> ask(page, 3, 0));
+          assertThat(question(next, OF_ONE_SEARCH)).isEqualTo(question(first, OF_ONE_SEARCH));
+
+          page.goBack();
+          if (!rules.contains("'fixed'")) {
+            JsonNode score = answerTo(page, first, () -> click(page, "Remove"));
+            assertThat(question(score, OF_THE_DEPOTS)).isEqualTo(question(first, OF_THE_DEPOTS));
+            assertThat(score.at("/question/fixedCapacities/0").asString(""))
+                .isEqualTo(first.at("/sites/0/columns/capacity").asString(""));
+          }
+        });
+  }
+
+  /// MP3, MP4, MP5, MP7, MP8, MP11 and MP12.
+  @Test
+  void underACapacityAndACoverItSpeaksOfWeightAndOfWhoIsServed() throws IOException {
+    JsonNode plan =
+        plan("'k': 2, 'seconds': 0, 'capacity': 35, 'cover': 0.7, 'fixed': [[1.5, 42.5]]");
+    visit(
+        plan,
+        "&search=Portland,%20Maine&site=" + plan.at("/sites/1/id"),
+        page -> {
+          assertThat(page.locator("#headline")).containsText("drops are served within");
+          assertThat(page.locator("#spread")).containsText("Weight a depot0 to 35");
+          assertThat(page.locator("#warnings")).containsText("Are its coordinates swapped");
+          assertThat(page.locator(".maplibregl-popup")).containsText("They weigh 35.");
+          assertThat(page.locator(".maplibregl-popup-close-button"))
+              .not()
+              .hasCSS("color", "rgb(255, 255, 255)");
+          assertThat(page.locator("#site-table tr").first()).containsText("Weight");
+          assertThat(page.locator("#town-table td").first()).hasText("Portland (US-ME)");
+          assertThat(page.locator("#town-table caption"))
+              .containsText("other depots than the nearest");
+          page.locator("#site-search").fill("Washington, DC");
+          assertThat(page.locator("#town-table td").first()).containsText("US-DC");
+          assertThat(page.locator("#headline")).containsText("for 70% of the weight can do better");
+        });
+  }
+
+  /// MP6.
+  @Test
+  void aDraggedDepotIsPairedByItsIdWithoutItsPin() throws IOException {
+    String stays = "{'lat': 42.55, 'lon': 1.55, 'id': '1'}, ";
+    JsonNode before = plan("'score': [" + stays + "{'lat': 42.5, 'lon': 1.5, 'id': '2'}]");
+    JsonNode after =
+        plan(
+            "'score': ["
+                + stays
+                + "{'lat': 42.5, 'lon': 0.5, 'id': '2'}, {'lat': 42.5, 'lon': 1.52, 'id': '3'}]");
+    visit(
+        after,
+        "&compare=" + before.path("id"),
+        page -> {
+          assertThat(page.locator("#changes td:first-child")).hasText(new String[] {"2", "3"});
+          assertThat(page.locator("#changes td:last-child"))
+              .containsText(new String[] {"moved", "opened"});
+        });
+  }
+
+  /// MP9.
+  @Test
+  void theArchiveListsTheFactorThatAPlanByRoadHas() throws IOException {
+    JsonNode plan = plan("'k': 1, 'seconds': 60, 'roads': 'square', 'sites': [[42.5, 1.5]]");
+
+    assertThat(plan.path("factor").asDouble()).isOne();
+    assertThat(get("/v1/plans?limit=1").at("/plans/0/factor").asDouble()).isOne();
+  }
+
+  private JsonNode answerTo(Page page, JsonNode shown, Runnable action) throws IOException {
+    assertThat(page.locator("#plan-title")).hasText("Plan " + shown.path("id"));
+    long next = get("/v1/plans?limit=1").at("/plans/0/id").asLong() + 1;
+    action.run();
+    assertThat(page.locator("#plan-title")).hasText("Plan " + next);
+    return get("/v1/plans/" + next);
+  }
+
+  private static String question(JsonNode plan, List<String> ignored) {
+    return ((ObjectNode) plan.path("question").deepCopy()).without(ignored).toString();
+  }
+
+  private void visit(JsonNode plan, String address, MapIT.Visit visit) throws IOException {
+    MapIT.browse("%s#plan=%s%s".formatted(cluster.url(), plan.path("id"), address), visit);
+  }
+
+  private JsonNode plan(String fields) throws IOException {
+    HttpResponse<String> reply =
+        cluster.send("node-00", "POST", "/v1/plans", "{" + fields.replace('\'', '"') + "}");
+    assertThat(reply.statusCode()).as(reply.body()).isEqualTo(201);
+    return JsonMapper.shared().readTree(reply.body());
+  }
+
+  private JsonNode get(String path) throws IOException {
+    return JsonMapper.shared().readTree(cluster.send("node-00", "GET", path, "").body());
+  }
+}
