@@ -27,11 +27,6 @@ public final class RecoveryCheck {
 
   private static final Duration POLL = Duration.ofMillis(400);
 
-  /// The catalog has no version to compare, and under traffic every follower lacks the entries in
-  /// flight. So each must come within this many entries of the most advanced follower, while plans
-  /// are being published.
-  private static final long MAX_CATALOG_LAG = 4;
-
   private final ClusterConnection operator;
   private final Optional<CopyCountCheck> copies;
   private final ClientTraffic traffic;
@@ -106,7 +101,7 @@ public final class RecoveryCheck {
       }
       List<Group> groups =
           Stream.concat(Stream.of(status.catalog()), status.partitions().stream())
-              .filter(it -> !caughtUp(it))
+              .filter(it -> !caughtUp(it, dueVersions))
               .toList();
       List<ClusterStatus.Node> nodes =
           status.nodes().stream().filter(node -> !node.state().equals("ready")).toList();
@@ -124,13 +119,15 @@ public final class RecoveryCheck {
     }
   }
 
-  private boolean caughtUp(Group group) {
+  /// [Copy#caughtUp] says that a replica has applied every entry that any had when the status
+  /// began. [Copy#lag] also counts the entries in flight, so under traffic it says nothing of a
+  /// recovery.
+  static boolean caughtUp(Group group, Map<Integer, Long> dueVersions) {
     if (!group.state().equals("healthy") || !group.replicas().stream().allMatch(Copy::caughtUp)) {
       return false;
     }
     if (group.partition().isEmpty()) {
-      var lags = group.replicas().stream().flatMap(copy -> copy.lag().stream()).sorted().toList();
-      return lags.isEmpty() || lags.getLast() - lags.getFirst() <= MAX_CATALOG_LAG;
+      return true;
     }
     group.version().ifPresent(version -> dueVersions.putIfAbsent(group.partition().get(), version));
     long due = dueVersions.getOrDefault(group.partition().get(), Long.MAX_VALUE);
