@@ -1,6 +1,7 @@
 package depot.server;
 
 import depot.cluster.archive.ArchiveUnavailableException;
+import depot.cluster.archive.CompleteCuts;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.RecordCheck;
 import depot.cluster.archive.Requester;
@@ -30,7 +31,6 @@ import depot.cluster.rpc.Peers;
 import depot.cluster.tree.AggregationTree;
 import depot.cluster.tree.Reach;
 import depot.plan.ByRoad;
-import depot.query.DropSource;
 import depot.runtime.PeriodicTask;
 import depot.runtime.Threads;
 import depot.runtime.Timing;
@@ -216,8 +216,8 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
   }
 
   @Override
-  public DropSource drops() {
-    return tree.drops();
+  public CompleteCuts cuts() {
+    return records;
   }
 
   PlanJobRunner jobRunner() {
@@ -261,7 +261,7 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
 
   /// @throws IllegalArgumentException if the schedule's question is not valid for the cluster
   NightlyScheduler startSchedule(NightlySchedule schedule) {
-    schedule.question().requireCompatible(drops().space(), drops().partitions());
+    schedule.question().requireCompatible(tree.drops().space(), tree.drops().partitions());
     // A search by road leaves no draft from which a later one could go on.
     background
         .filter(_ -> schedule.question().rules().find(ByRoad.class).isEmpty())
@@ -319,7 +319,7 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
 
   /// Starts to expire the dated drops that are older than so many months before the current one.
   void expireOldDrops(Topology topology, PartitionHost partitions, int months) {
-    var retention = new DropRetention(months, tree::drops, partitions, topology);
+    var retention = new DropRetention(months, records, partitions::expire, topology);
     dropExpiry =
         Optional.of(
             PeriodicTask.withFixedDelay(

@@ -8,10 +8,13 @@ import depot.cluster.partition.Marks;
 import depot.cluster.partition.Marks.Mark;
 import depot.cluster.rpc.Timeouts;
 import depot.cluster.tree.AggregationTree;
+import depot.cut.Cut;
 import depot.plan.Coverage;
 import depot.query.CoveredResult;
+import depot.query.DropSource;
 import depot.runtime.Timing;
 import depot.search.Deadline;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -28,7 +31,7 @@ import org.slf4j.LoggerFactory;
 
 /// Compares partitions with the catalog's [PartitionRecords], from any node. Below format level 5
 /// there are none, and every partition passes.
-public final class RecordCheck {
+public final class RecordCheck implements CompleteCuts {
   private static final Logger log = LoggerFactory.getLogger(RecordCheck.class);
 
   private final Topology topology;
@@ -97,6 +100,37 @@ public final class RecordCheck {
         .filter(wanted)
         .boxed()
         .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  @Override
+  public Cut pinAll(Duration queryTimeout) throws IOException {
+    if (!topology.confirmPartitions()) {
+      throw new IOException("the catalog does not answer; see 'depot status'");
+    }
+    DropSource drops = tree.drops();
+    Snapshot records = Snapshot.NONE;
+    if (isActive()) {
+      // A caller that keeps trying through an outage then leaves no pins.
+      Comparison leaders = survey(drops.partitions(), Timing.CLIENT_READ);
+      requireWhole(leaders, drops);
+      records = leaders.records();
+    }
+    Coverage pinned = drops.pin(Timeouts.after(Timing.CLIENT_COMMIT));
+    requireWhole(compare(pinned, records, Timeouts.after(Timing.CLIENT_READ)), drops);
+    Deadline queries = Timeouts.after(queryTimeout);
+    return new Cut(drops, pinned, queries, queries.secondsLeft());
+  }
+
+  private static void requireWhole(Comparison found, DropSource drops) throws IOException {
+    SortedSet<Integer> lacking = new TreeSet<>(drops.partitions());
+    lacking.removeAll(found.sound().partitions());
+    if (!lacking.isEmpty()) {
+      throw new IOException(
+          found.causesAmong(lacking).stream()
+              .map(MissingPartitions::detail)
+              .findFirst()
+              .orElse("partitions %s are unavailable; see 'depot status'".formatted(lacking)));
+    }
   }
 
   /// Records each sound partition's version, as a plan does.

@@ -1,19 +1,19 @@
 package depot.cluster.purge;
 
+import depot.cluster.archive.CompleteCuts;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
-import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PartitionReply;
-import depot.cluster.rpc.Timeouts;
+import depot.cut.Cut;
 import depot.geometry.Days;
-import depot.plan.Coverage;
-import depot.query.DropSource;
 import depot.query.MonthsQuery;
 import depot.runtime.Timing;
+import java.io.IOException;
+import java.time.Duration;
 import java.time.LocalDate;
+import java.time.YearMonth;
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,9 +32,15 @@ public final class DropRetention {
   /// calls.
   private static final int MAX_CALLS_PER_LOOK = 1_024;
 
+  /// See [PartitionHost#expire].
+  public interface Expirer {
+    PartitionReply expire(int partition, YearMonth before, boolean dryRun, Duration timeout)
+        throws InterruptedException;
+  }
+
   private final int months;
-  private final Supplier<DropSource> drops;
-  private final PartitionHost partitions;
+  private final CompleteCuts cuts;
+  private final Expirer partitions;
   private final Topology topology;
 
   /// The month before which every partition has confirmed an expiry.
@@ -44,18 +50,17 @@ public final class DropRetention {
   private int callsInMonth;
 
   /// @param months how many are kept before the current one
-  public DropRetention(
-      int months, Supplier<DropSource> drops, PartitionHost partitions, Topology topology) {
+  public DropRetention(int months, CompleteCuts cuts, Expirer partitions, Topology topology) {
     this.topology = topology;
     this.months = months;
-    this.drops = drops;
+    this.cuts = cuts;
     this.partitions = partitions;
   }
 
   public void expireIfDue(LocalDate today) throws InterruptedException {
-    DropSource source = drops.get();
     int current = Days.isDay(today.toEpochDay()) ? Days.monthOf(Days.of(today)) : Days.NONE;
-    if (source.formatLevel() < FormatLevels.RELEASE_0_2 || current - months <= expiredBefore) {
+    if (topology.map().formatLevel() < FormatLevels.RELEASE_0_2
+        || current - months <= expiredBefore) {
       return;
     }
     callsInMonth = current == lastMonth ? callsInMonth + 1 : 1;
@@ -63,17 +68,23 @@ public final class DropRetention {
     if (Integer.bitCount(callsInMonth) > 1 && callsInMonth % MAX_CALLS_PER_LOOK != 0) {
       return;
     }
-    Coverage cut = source.pin(Timeouts.after(Timing.CLIENT_READ));
-    SortedMap<Integer, Long> held =
-        source
-            .ask(cut, new MonthsQuery(source.space()), Timeouts.after(Timing.CLIENT_READ))
-            .result();
+    Cut cut;
+    SortedMap<Integer, Long> held;
+    try {
+      cut = cuts.pinAll(Timing.CLIENT_COMMIT);
+      held = cut.ask(new MonthsQuery(cut.drops().space()));
+    } catch (IOException | Cut.UnreachableException incomplete) {
+      log.debug("No drop expires until all can be counted: {}", incomplete.getMessage());
+      // This look is still due.
+      callsInMonth--;
+      return;
+    }
     int before = firstKeptMonth(held, current, months);
     if (before <= expiredBefore) {
       return;
     }
     int confirmed = 0;
-    for (int partition : cut.partitions()) {
+    for (int partition : cut.coverage().partitions()) {
       PartitionReply reply =
           partitions.expire(partition, Days.yearMonth(before), false, Timing.CLIENT_COMMIT);
       confirmed += reply.kind() == PartitionReply.Kind.DONE ? 1 : 0;

@@ -1,5 +1,6 @@
 package depot.cluster.purge;
 
+import depot.cluster.archive.CompleteCuts;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.UnlistedBodies;
 import depot.cluster.catalog.GroupAssignment;
@@ -11,7 +12,6 @@ import depot.cluster.partition.PurgePoint;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
-import depot.query.DropSource;
 import depot.raft.Replica;
 import depot.raft.storage.ReplicasOnDisk;
 import depot.store.DurableFiles;
@@ -55,7 +55,7 @@ public final class NodePurge {
   public interface Planning {
     PlanArchive archive();
 
-    DropSource drops();
+    CompleteCuts cuts();
 
     /// None, unless it is a planner.
     RecentRequests recentRequests();
@@ -112,7 +112,13 @@ public final class NodePurge {
             () ->
                 new PlanPurge(
                     new PlanPurge.Cluster(
-                        archive, planning.drops(), removals, planners, catalog, Thread::sleep)));
+                        archive,
+                        topology.map().space(),
+                        planning.cuts(),
+                        removals,
+                        planners,
+                        catalog,
+                        Thread::sleep)));
     peers.serve(STEP, (request, _) -> step(request));
   }
 

@@ -1,17 +1,16 @@
 package depot.cluster.purge;
 
 import depot.cluster.archive.ArchiveUnavailableException;
+import depot.cluster.archive.CompleteCuts;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.PlanListing;
 import depot.cluster.jobs.RecentRequests;
 import depot.cluster.rpc.Timeouts;
 import depot.cut.Cut;
 import depot.geometry.Points;
-import depot.plan.Coverage;
+import depot.geometry.Space;
 import depot.plan.Plan;
-import depot.query.DropSource;
 import depot.runtime.Timing;
-import depot.search.Deadline;
 import depot.store.PlaceFilter;
 import java.io.IOException;
 import java.time.Duration;
@@ -33,7 +32,7 @@ import org.slf4j.LoggerFactory;
 /// from; the planners are told to start from none that has one.
 final class PlanPurge {
   private static final Logger log = LoggerFactory.getLogger(PlanPurge.class);
-  private static final double QUERY_TIMEOUT_SECONDS = 60;
+  private static final Duration QUERY_TIMEOUT = Duration.ofMinutes(1);
 
   interface Removals {
     /// Adds each partition's removed places, and returns the version of each one's seal.
@@ -59,7 +58,8 @@ final class PlanPurge {
   /// What it works with.
   record Cluster(
       PlanArchive archive,
-      DropSource drops,
+      Space space,
+      CompleteCuts cuts,
       Removals removals,
       Planners planners,
       CatalogLog catalog,
@@ -154,8 +154,7 @@ final class PlanPurge {
     boolean anySite = false;
     for (PlanListing listing : plans) {
       Optional<Plan> plan = read(listing);
-      Optional<Points> sites =
-          plan.map(test).orElse(Optional.of(Points.of(cluster.drops().space())));
+      Optional<Points> sites = plan.map(test).orElse(Optional.of(Points.of(cluster.space())));
       plan.ifPresent(_ -> examined.add(listing.id()));
       if (sites.isPresent()) {
         removedSites = removedSites.with(sites.get());
@@ -190,20 +189,16 @@ final class PlanPurge {
   }
 
   private Function<Plan, Optional<Points>> inspect() throws IOException {
-    DropSource drops = cluster.drops();
-    Coverage pinned = drops.pin(Timeouts.after(Timing.CLIENT_COMMIT));
-    if (!pinned.partitions().equals(drops.partitions())) {
-      throw new IOException("some partitions are unavailable; see 'depot status'");
-    }
+    Cut cut = cluster.cuts().pinAll(QUERY_TIMEOUT);
     var inspector =
         new PlanInspector(
             removals,
             () ->
                 new Cut(
-                    drops,
-                    pinned,
-                    Deadline.after(QUERY_TIMEOUT_SECONDS, System::nanoTime),
-                    QUERY_TIMEOUT_SECONDS));
+                    cut.drops(),
+                    cut.coverage(),
+                    Timeouts.after(QUERY_TIMEOUT),
+                    cut.timeoutSeconds()));
     return plan -> inspector.inspect(plan, removedSites, examined);
   }
 

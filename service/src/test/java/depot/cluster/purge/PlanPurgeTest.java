@@ -13,6 +13,8 @@ import depot.cluster.archive.Requester;
 import depot.cluster.archive.SamplePlans;
 import depot.cluster.jobs.OpenRequest;
 import depot.cluster.jobs.RecentRequests;
+import depot.cluster.rpc.Timeouts;
+import depot.cut.Cut;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
@@ -100,7 +102,13 @@ class PlanPurgeTest {
     cluster =
         new PlanPurge.Cluster(
             archive,
-            new LocalDropSource(Space.EUCLIDEAN_2, List.of(now), ForkJoinPool.commonPool()),
+            Space.EUCLIDEAN_2,
+            timeout -> {
+              var drops =
+                  new LocalDropSource(Space.EUCLIDEAN_2, List.of(now), ForkJoinPool.commonPool());
+              var limit = Timeouts.after(timeout);
+              return new Cut(drops, drops.pin(limit), limit, limit.secondsLeft());
+            },
             removals,
             watches.getFirst(),
             () -> 9,
