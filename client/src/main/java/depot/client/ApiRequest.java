@@ -1,5 +1,6 @@
 package depot.client;
 
+import depot.formats.RequestIntegrity;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Optional;
@@ -49,6 +50,13 @@ public record ApiRequest(
     var more = new TreeMap<>(headers);
     more.put(name, value);
     return new ApiRequest(method, path, more, body, timeout, preferredNode, retryable, hedgeDelay);
+  }
+
+  /// For a change that a later one may undo. It takes effect only with its subject's current
+  /// revision, which the connection learns from a node's refusal. Nobody does that for a copy that
+  /// was left in a paused node.
+  public ApiRequest conditional() {
+    return withHeader(RequestIntegrity.REVISION_HEADER, "0");
   }
 
   public ApiRequest withTimeout(Duration timeout) {

@@ -71,6 +71,9 @@ public final class ClusterConnection implements AutoCloseable {
   /// Attempts at one request, which take three seconds or more. An election passes in fewer.
   private static final int ATTEMPTS_BEFORE_NOTICE = 8;
 
+  /// For a [conditional][ApiRequest#conditional] request. Beyond two, each is another's change.
+  private static final int MAX_REVISIONS_TRIED = 100;
+
   private final HttpClient http;
   private final List<URI> urls;
   private final NodeRotation nodes;
@@ -181,6 +184,24 @@ public final class ClusterConnection implements AutoCloseable {
   /// @throws IOException if no node answered; the request may or may not have taken effect
   public HttpResponse<byte[]> send(ApiRequest request) throws IOException {
     long startNanos = System.nanoTime();
+    ApiRequest next = request;
+    for (int revisions = 1; ; revisions++) {
+      try {
+        return sendToAnyNode(next, startNanos);
+      } catch (ClusterException refusal) {
+        JsonNode revision = refusal.problem().path("revision");
+        if (refusal.status() != 412
+            || !revision.isIntegralNumber()
+            || revisions == MAX_REVISIONS_TRIED) {
+          throw refusal;
+        }
+        next = request.withHeader(RequestIntegrity.REVISION_HEADER, revision.asString());
+      }
+    }
+  }
+
+  private HttpResponse<byte[]> sendToAnyNode(ApiRequest request, long startNanos)
+      throws IOException {
     Duration timeout = request.timeout();
     int attempts = 0;
     var failed = new HashSet<URI>();
@@ -485,6 +506,7 @@ public final class ClusterConnection implements AutoCloseable {
             .method(request.method(), HttpRequest.BodyPublishers.ofByteArray(request.body()));
     request.headers().forEach(builder::header);
     builder.header(RequestIntegrity.WANT_DIGEST_HEADER, "sha-256=1");
+    builder.header("Cache-Control", "no-cache");
     if (request.body().length > 0) {
       builder.header(RequestIntegrity.DIGEST_HEADER, RequestIntegrity.digest(request.body()));
       builder.header(RequestIntegrity.PATH_HEADER, request.path().split("\\?", 2)[0]);

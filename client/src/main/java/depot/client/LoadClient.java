@@ -49,7 +49,7 @@ public final class LoadClient {
   /// @throws ClusterException with status 409 if the id belongs to other rows
   public Load open(int partition, LoadManifest manifest) throws IOException {
     byte[] body = JsonMapper.shared().writeValueAsBytes(LoadJson.write(manifest));
-    return load(ApiRequest.of("PUT", path(partition, manifest.id()), JSON, body));
+    return load(ApiRequest.of("PUT", path(partition, manifest.id()), JSON, body).conditional());
   }
 
   /// Saves one batch of an open load, exactly once. The last one to arrive completes the load.
@@ -77,7 +77,8 @@ public final class LoadClient {
 
   /// Ends an open load as it stands. Its saved rows stay, and its batches are refused from now on.
   public Load close(int partition, String id) throws IOException {
-    return load(ApiRequest.of("POST", path(partition, id) + "/close", JSON, new byte[0]));
+    return load(
+        ApiRequest.of("POST", path(partition, id) + "/close", JSON, new byte[0]).conditional());
   }
 
   /// Announces a restore, or goes on with one. Plans treat each of these partitions as missing

@@ -31,8 +31,13 @@ public record RemovalClient(ClusterConnection connection, boolean dryRun) {
       throws IOException {
     String path =
         "/v1/partitions/%s/batches/%s".formatted(partition, PartitionClient.pathSegment(batchId));
-    return send(
-        partition, "POST", path + "/retract", DropBinary.MEDIA_TYPE, DropBinary.encode(drops));
+    byte[] body = DropBinary.encode(drops);
+    if (!dryRun) {
+      // A retraction that finds no batch leaves no receipt, so a late copy of it could take a batch
+      // that was saved after the 404. A dry run gets that 404 instead.
+      var _ = new RemovalClient(connection, true).retract(partition, batchId, drops);
+    }
+    return send(partition, "POST", path + "/retract", DropBinary.MEDIA_TYPE, body);
   }
 
   /// The same for a batch of a load, which need not have been saved. The load takes no more

@@ -68,7 +68,7 @@ public record RoadMapClient(ClusterConnection connection) {
     byte[] body = JsonMapper.shared().writeValueAsBytes(Map.of("blocks", blocks));
     HttpResponse<byte[]> reply;
     do {
-      reply = connection.send(ApiRequest.of("PUT", path, "application/json", body));
+      reply = connection.send(ApiRequest.of("PUT", path, "application/json", body).conditional());
     } while (reply.statusCode() == 202);
     return listing(ClusterConnection.json(reply, "hash"));
   }
@@ -90,7 +90,8 @@ public record RoadMapClient(ClusterConnection connection) {
   public void remove(String reference) throws IOException {
     var _ =
         connection.send(
-            ApiRequest.of("DELETE", pathOf(reference), "application/json", new byte[0]));
+            ApiRequest.of("DELETE", pathOf(reference), "application/json", new byte[0])
+                .conditional());
   }
 
   private InputStream open(JsonNode map) {

@@ -26,6 +26,9 @@ public final class RequestIntegrity {
 
   public static final String ANY_IDENTITY = "*";
 
+  /// The revision that the subject of a change must have. A node answers another with 412.
+  public static final String REVISION_HEADER = "Depot-If-Revision";
+
   private static final Pattern SHA_256 = Pattern.compile("(?:^|[,\\s])sha-256=(:[^:]*:)?");
 
   private RequestIntegrity() {}

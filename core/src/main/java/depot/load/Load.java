@@ -11,12 +11,14 @@ import java.util.SequencedMap;
 ///
 /// @param rowsBySender the rows that each of the latest senders was the first to save. A sender
 ///   that lost a reply cannot otherwise tell its own batch from an earlier sender's
+/// @param reopenings how often it was resumed after a closing. Clients are not told
 public record Load(
     int partition,
     LoadManifest manifest,
     State state,
     long savedRows,
-    SequencedMap<String, Long> rowsBySender) {
+    SequencedMap<String, Long> rowsBySender,
+    long reopenings) {
 
   public enum State {
     OPEN,
@@ -52,6 +54,15 @@ public record Load(
           "load '%s' has %s rows, not %s".formatted(manifest.id(), manifest.rows(), savedRows));
     }
     rowsBySender = Collections.unmodifiableSequencedMap(new LinkedHashMap<>(rowsBySender));
+  }
+
+  public Load(
+      int partition,
+      LoadManifest manifest,
+      State state,
+      long savedRows,
+      SequencedMap<String, Long> rowsBySender) {
+    this(partition, manifest, state, savedRows, rowsBySender, 0);
   }
 
   public String id() {

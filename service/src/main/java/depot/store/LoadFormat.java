@@ -16,7 +16,8 @@ import java.util.Optional;
 /// The bytes of loads, in checkpoints, log entries and their answers. Big-endian:
 ///
 /// ```
-/// loads    = count:4 (partition:4 manifest state:1 savedRows:8 count:1 (sender:text rows:8)*)*
+/// loads    = count:4 (partition:4 manifest ('N' reopenings:8)? state:1 savedRows:8
+///            count:1 (sender:text rows:8)*)*
 /// manifest = id:text rows:8 batchRows:4 sha256:32 (restore + 2·hasPeriod + 4·hasParts):1
 ///            period? parts?
 /// period   = first:4 last:4
@@ -41,6 +42,9 @@ public final class LoadFormat {
     bytes.putInt(loads.size());
     for (Load load : loads) {
       bytes.putInt(load.partition()).put(encode(load.manifest()));
+      if (load.reopenings() > 0) {
+        bytes.put((byte) 'N').putLong(load.reopenings());
+      }
       bytes.put(
           switch (load.state()) {
             case OPEN -> (byte) 'O';
@@ -59,8 +63,10 @@ public final class LoadFormat {
     for (int left = bytes.getInt(); left > 0; left--) {
       int partition = bytes.getInt();
       LoadManifest manifest = readManifest(bytes);
+      byte first = bytes.get();
+      long reopenings = first == 'N' ? bytes.getLong() : 0;
       Load.State state =
-          switch (bytes.get()) {
+          switch (first == 'N' ? bytes.get() : first) {
             case 'O' -> Load.State.OPEN;
             case 'C' -> Load.State.COMPLETE;
             case 'R' -> Load.State.RETRACTED;
@@ -72,7 +78,7 @@ public final class LoadFormat {
       for (int more = Byte.toUnsignedInt(bytes.get()); more > 0; more--) {
         senders.put(readText(bytes), bytes.getLong());
       }
-      loads.add(new Load(partition, manifest, state, savedRows, senders));
+      loads.add(new Load(partition, manifest, state, savedRows, senders, reopenings));
     }
     return loads;
   }
@@ -145,7 +151,8 @@ public final class LoadFormat {
         load.rowsBySender().keySet().stream()
             .mapToInt(sender -> encode(sender).length + Long.BYTES)
             .sum();
-    return Integer.BYTES + size(load.manifest()) + 1 + Long.BYTES + 1 + senders;
+    int reopenings = load.reopenings() > 0 ? 1 + Long.BYTES : 0;
+    return Integer.BYTES + size(load.manifest()) + reopenings + 1 + Long.BYTES + 1 + senders;
   }
 
   private static int size(LoadManifest manifest) {

@@ -162,6 +162,18 @@ final class LoadTable {
     return load.isRetracted() ? load : put(inState(load, State.COMPLETE));
   }
 
+  void countReopening(String id) {
+    Load load = require(id);
+    put(
+        new Load(
+            partition,
+            load.manifest(),
+            load.state(),
+            load.savedRows(),
+            load.rowsBySender(),
+            load.reopenings() + 1));
+  }
+
   /// For a load that can never finish. One that has saved rows stays open, so that plans report it.
   void closeIfEmpty(String id) {
     Load load = require(id);
@@ -187,7 +199,7 @@ final class LoadTable {
     // A restored receipt may be of a batch that its load never counted.
     long left = Math.max(0, load.savedRows() - rows);
     State state = load.isRetracted() && rows == 0 ? load.state() : State.RETRACTED;
-    put(new Load(partition, load.manifest(), state, left, load.rowsBySender()));
+    put(new Load(partition, load.manifest(), state, left, load.rowsBySender(), load.reopenings()));
   }
 
   /// Checks a batch that the partition does not have yet.
@@ -227,7 +239,12 @@ final class LoadTable {
     boolean complete = saved == load.manifest().rows() && !load.manifest().restore();
     put(
         new Load(
-            partition, load.manifest(), complete ? State.COMPLETE : State.OPEN, saved, senders));
+            partition,
+            load.manifest(),
+            complete ? State.COMPLETE : State.OPEN,
+            saved,
+            senders,
+            load.reopenings()));
   }
 
   /// A backup's receipts and loads may be restored only once all of its drops are here.
@@ -311,6 +328,11 @@ final class LoadTable {
 
   private static Load inState(Load load, State state) {
     return new Load(
-        load.partition(), load.manifest(), state, load.savedRows(), load.rowsBySender());
+        load.partition(),
+        load.manifest(),
+        state,
+        load.savedRows(),
+        load.rowsBySender(),
+        load.reopenings());
   }
 }

@@ -137,9 +137,23 @@ public final class PartitionStore implements AutoCloseable {
   ///
   /// @throws RefusedException if a restore is under way, or there is no room for the polygons
   public synchronized RemovalResult erase(
-      Digest id, List<Polygon> polygons, boolean dryRun, EntryRules rules) throws IOException {
+      Digest id, List<Polygon> polygons, ErasureScope scope, boolean dryRun, EntryRules rules)
+      throws IOException {
     requireOpen();
-    return noted(remover.erase(id, polygons, dryRun, rules));
+    return noted(remover.erase(id, polygons, scope, dryRun, rules));
+  }
+
+  public RemovalResult erase(Digest id, List<Polygon> polygons, boolean dryRun, EntryRules rules)
+      throws IOException {
+    return erase(id, polygons, ErasureScope.UNKNOWN, dryRun, rules);
+  }
+
+  /// Empty unless this partition has made the erasure with this [key][ErasureScope#keyOf].
+  ///
+  /// @throws RefusedException if a restore is under way
+  public synchronized Optional<ErasureScope> scopeOfErasure(BatchKey key) throws IOException {
+    requireOpen();
+    return remover.scopeOfErasure(key);
   }
 
   RemovalResult erase(Digest id, List<Polygon> polygons, boolean dryRun) throws IOException {
@@ -319,6 +333,11 @@ public final class PartitionStore implements AutoCloseable {
   /// @throws RefusedException if there is no such load, or it is an unfinished restore
   public synchronized Load closeLoad(String id, EntryRules rules) {
     return contents.loads.close(id, rules);
+  }
+
+  /// Adds one to a load's [Load#reopenings].
+  public synchronized void countReopening(String id) {
+    contents.loads.countReopening(id);
   }
 
   /// How many loads and senders of loads it may keep on the heap without opening another. Does not

@@ -68,7 +68,8 @@ final class Remover {
     return result;
   }
 
-  RemovalResult erase(Digest id, List<Polygon> polygons, boolean dryRun, EntryRules rules)
+  RemovalResult erase(
+      Digest id, List<Polygon> polygons, ErasureScope scope, boolean dryRun, EntryRules rules)
       throws IOException {
     Optional<RemovalResult> repeated = repeatOfErasure(id, polygons, dryRun);
     if (repeated.isPresent()) {
@@ -85,7 +86,7 @@ final class Remover {
     } else if (erasure.isEmpty()) {
       record(places -> places.withErased(polygons, contents.version() + 1));
     }
-    return append(erasureKey(id, polygons), erasure, List.of());
+    return append(erasureKey(id, polygons), scope.encode(), erasure, List.of());
   }
 
   /// Takes the dated drops before a month, and refuses any such from now on.
@@ -96,7 +97,9 @@ final class Remover {
       return contents
           .find(key.id())
           .map(earlier -> repeat(earlier, key, dryRun))
-          .orElse(new RemovalResult.Removed(contents.version(), 0, true));
+          .orElseGet(() ->
+              new RemovalResult.Removed(
+                  dryRun ? contents.version() : versionThatExpired(before), 0, true));
     }
     contents.flush();
     Optional<Removal> expiry = contents.removals.expiryOf(space, before, contents.runs.live());
@@ -105,7 +108,17 @@ final class Remover {
     }
     beginRecording();
     contents.expiredBefore = before;
-    return append(key, expiry, List.of());
+    return append(key, NOMINAL_DROPS, expiry, List.of());
+  }
+
+  /// That of the first expiry that covered a month. Each expiry names a later one than the last.
+  private long versionThatExpired(int before) {
+    return IntStream.rangeClosed(before, contents.expiredBefore)
+        .mapToObj(month -> contents.find(Expiry.key(month).id()))
+        .flatMap(Optional::stream)
+        .mapToLong(BatchReceipt::version)
+        .findFirst()
+        .orElse(0);
   }
 
   /// From now on the partition keeps its [UnpurgedPlaces]. The rows of any earlier retraction are
@@ -140,7 +153,16 @@ final class Remover {
     return contents.find(key.id()).map(earlier -> repeat(earlier, key, dryRun));
   }
 
-  private static BatchKey erasureKey(Digest id, List<Polygon> polygons) {
+  Optional<ErasureScope> scopeOfErasure(BatchKey key) {
+    contents.loads.requireNoRestore();
+    return contents
+        .find(key.id())
+        .filter(receipt ->
+            receipt.batch().equals(key) && receipt.drops() != ErasureHistory.RECORD_DROPS)
+        .map(receipt -> ErasureScope.decode(receipt.drops()));
+  }
+
+  static BatchKey erasureKey(Digest id, List<Polygon> polygons) {
     var encoded = new byte[PolygonCodec.size(polygons)];
     PolygonCodec.put(ByteBuffer.wrap(encoded), polygons);
     return new BatchKey(derive(ERASURE_PREFIX, id), Digest.of(List.of(ERASURE_PREFIX, encoded)));
@@ -185,7 +207,7 @@ final class Remover {
         count == 0
             ? Optional.empty()
             : Optional.of(new Removal(contents.version() + 1, since, count, List.of()));
-    return append(key, removal, List.of(left));
+    return append(key, NOMINAL_DROPS, removal, List.of(left));
   }
 
   /// Only its sender vouches for a restored receipt, and a merge cannot subtract drops that are not
@@ -202,10 +224,11 @@ final class Remover {
   }
 
   /// @param removal empty if it takes nothing; it is a version all the same
-  private RemovalResult append(BatchKey key, Optional<Removal> removal, List<Segment> retracted)
+  private RemovalResult append(
+      BatchKey key, int receiptDrops, Optional<Removal> removal, List<Segment> retracted)
       throws IOException {
     long version = contents.version() + 1;
-    var own = new BatchReceipt(key, version, NOMINAL_DROPS);
+    var own = new BatchReceipt(key, version, receiptDrops);
     if (removal.isEmpty()) {
       contents.appendEmpty(own);
     } else {

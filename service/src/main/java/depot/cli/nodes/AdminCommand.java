@@ -231,7 +231,7 @@ public final class AdminCommand implements Callable<Integer> {
     var request =
         ApiRequest.of(
             "POST", "/v1/admin/%s?acceptRisk=true".formatted(path), "application/json", body);
-    ClusterConnection.json(connection.send(request), "partitions");
+    ClusterConnection.json(connection.send(request.conditional()), "partitions");
   }
 
   private int onlyWarn(String risk) {
@@ -265,7 +265,8 @@ public final class AdminCommand implements Callable<Integer> {
     String path =
         "/v1/admin/nodes/%s/%s"
             .formatted(URLEncoder.encode(subject, StandardCharsets.UTF_8), pathSuffix);
-    var reply = connection.send(ApiRequest.of("POST", path, "application/json", new byte[0]));
+    var reply =
+        connection.send(ApiRequest.of("POST", path, "application/json", new byte[0]).conditional());
     String standing = ClusterConnection.json(reply, "standing").path("standing").asString();
     spec.commandLine().getOut().printf("%s is %s%n", subject, standing).flush();
   }

@@ -1,5 +1,6 @@
 package depot.cluster.archive;
 
+import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.membership.BoundedFanOut;
 import depot.cluster.partition.Marks;
 import depot.cluster.partition.Marks.Mark;
@@ -8,6 +9,7 @@ import depot.cluster.partition.PartitionReply;
 import depot.plan.Coverage;
 import depot.plan.OpenLoad;
 import depot.runtime.Timing;
+import depot.store.Digest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -29,7 +31,8 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
   /// Takes some partitions as they stand, and returns those of them that had lost changes.
   ///
   /// Each first skips past its newest mark, since no partition's version falls from plan to plan.
-  public SortedSet<Integer> acceptLosses(Set<Integer> accepted) throws ArchiveUnavailableException {
+  public SortedSet<Integer> acceptLosses(Set<Integer> accepted, ExpectedRevision expected)
+      throws ArchiveUnavailableException {
     Comparison found = records.survey(new TreeSet<>(accepted), Timing.CLIENT_COMMIT);
     requireAnswers(found, accepted);
     SortedSet<Integer> lost = found.lacking().partitions();
@@ -37,6 +40,7 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
       return lost;
     }
     Marks recorded = found.records().marks();
+    expected.require(revisionOf(recorded.restrictedTo(lost)));
     List<Optional<Coverage>> skipped =
         BoundedFanOut.map(
             List.copyOf(lost),
@@ -49,6 +53,12 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
     var _ = records.submit(accept, Timing.CLIENT_COMMIT);
     log.warn("An operator has accepted the loss of changes in partitions {}", lost);
     return lost;
+  }
+
+  /// A loss is named by its partitions' marks, which stay until it is accepted. The result is never
+  /// 0, and fits a double.
+  private static long revisionOf(Marks marks) {
+    return 1 + (Digest.of(List.of(marks.encode())).high() >>> 12);
   }
 
   private Optional<Coverage> skipPast(Mark mark) {

@@ -2,6 +2,9 @@ package depot.cluster.membership;
 
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogClient.Outcome;
+import depot.cluster.catalog.CatalogMap;
+import depot.cluster.catalog.ExpectedRevision;
+import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
@@ -91,34 +94,80 @@ public final class NodeAdministration {
 
   /// Tells the waiting replicas of all the losses before it records any, since the catalog may be
   /// waiting for several of them.
-  public Outcome declareLost(List<Member> nodes) {
+  public Outcome declareLost(List<Member> nodes, ExpectedRevision expected) {
+    requireNotKnownStale(nodes, expected);
     Optional<String> answering = reports.of(nodes).keySet().stream().sorted().findFirst();
     if (answering.isPresent()) {
       return new Outcome.Refused(
           answering.get() + " is answering, so it is not lost: drain it instead");
     }
+    CatalogMap seen = mapAt(nodes, expected);
     BoundedFanOut.map(
         nodes,
         node -> {
           lostNodes.announce(node.id());
           return true;
         });
-    Outcome outcome = record(nodes.getFirst(), NodeState.LOST);
-    for (int i = 1; i < nodes.size() && outcome instanceof Outcome.Accepted; i++) {
-      outcome = record(nodes.get(i), NodeState.LOST);
-    }
-    return outcome;
+    return record(nodes, NodeState.LOST, seen, expected);
   }
 
   /// @param state any but [NodeState#LOST]
-  public Outcome setState(Member node, NodeState state) {
+  public Outcome setState(Member node, NodeState state, ExpectedRevision expected) {
+    requireNotKnownStale(List.of(node), expected);
+    CatalogMap seen = mapAt(List.of(node), expected);
     if (state == NodeState.ACTIVE) {
       lostNodes.announceActivation(node.id());
     }
-    return record(node, state);
+    return record(List.of(node), state, seen, expected);
   }
 
-  private Outcome record(Member node, NodeState state) {
+  /// It rises with each change of any of their records.
+  private static long revisionOf(List<Member> nodes, CatalogMap map) {
+    return nodes.stream().mapToLong(node -> map.requireNode(node.id()).epoch()).max().orElseThrow();
+  }
+
+  /// Spares a client's first request, which only learns the revision, any wait for other nodes.
+  private void requireNotKnownStale(List<Member> nodes, ExpectedRevision expected) {
+    long cached = revisionOf(nodes, cache.map());
+    if (cached > expected.revision()) {
+      expected.require(cached);
+    }
+  }
+
+  /// Replicas hear of a command before the catalog can refuse it, and a node that has just woken
+  /// has an old map. The catalog may be waiting for this very command; its members are then asked.
+  private CatalogMap mapAt(List<Member> nodes, ExpectedRevision expected) {
+    if (expected.isGiven() && !cache.confirmPartitions()) {
+      BoundedFanOut.map(
+          cache.map().replicas(GroupAssignment.CATALOG).stream()
+              .filter(it -> !nodes.contains(it))
+              .toList(),
+          member -> cache.exchange(member.endpoint()));
+    }
+    CatalogMap map = cache.map();
+    expected.require(revisionOf(nodes, map));
+    return map;
+  }
+
+  private Outcome record(
+      List<Member> nodes, NodeState state, CatalogMap seen, ExpectedRevision expected) {
+    for (Member node : nodes) {
+      var change = MapChange.SetNodeState.on(seen, node.id(), state);
+      Outcome outcome =
+          expected.isGiven()
+              ? catalog.change(change, Timing.Membership.NODE_STATE_COMMIT)
+              : recordAtAnyRevision(node, state);
+      if (outcome instanceof Outcome.Refused) {
+        expected.require(revisionOf(nodes, cache.map()));
+      }
+      if (!(outcome instanceof Outcome.Accepted)) {
+        return outcome;
+      }
+    }
+    return new Outcome.Accepted();
+  }
+
+  private Outcome recordAtAnyRevision(Member node, NodeState state) {
     // A refusal brings the map up to date. If the record was newer there, the command is made anew.
     for (int attempt = 1; ; attempt++) {
       var change = MapChange.SetNodeState.on(cache.map(), node.id(), state);

@@ -1,5 +1,6 @@
 package depot.cluster.partition;
 
+import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.FormatLevels;
 import depot.formats.DropBinary;
 import depot.geometry.Days;
@@ -8,9 +9,11 @@ import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.query.PolygonCodec;
 import depot.store.BackupReceipt;
+import depot.store.BatchKey;
 import depot.store.BatchPart;
 import depot.store.Digest;
 import depot.store.EntryRules;
+import depot.store.ErasureScope;
 import depot.store.ImageChunk;
 import depot.store.LoadBatch;
 import depot.store.LoadFormat;
@@ -27,7 +30,7 @@ import java.util.stream.Stream;
 /// ```
 /// command = format:1 partition:4 (pin | retain | save | open | close | list | restore
 ///                                 | retract | erase | purge | strict | record | seal | forget
-///                                 | finish | skip | expire | stage | install)
+///                                 | finish | skip | expire | stage | install | scope | revised)
 /// pin     = 'P'
 /// retain  = 'K' version:8
 /// save    = 'S' part request:8 (0 | 1 load:text sender:text index:4 rows:4) block
@@ -36,7 +39,9 @@ import java.util.stream.Stream;
 /// list    = 'L' state:text id:text sha256:text afterId:text
 /// restore = 'R' load:text loads receipt*
 /// retract = 'T' dryRun:1 (the fields of a save)
-/// erase   = 'E' dryRun:1 id:16 polygons
+/// erase   = 'E' dryRun:1 id:16 polygons | 'A' dryRun:1 id:16 polygons scope:4
+/// scope   = 'B' id:16 content:16
+/// revised = 'Q' revision:8 strict
 /// purge   = 'U' length:4 padding
 /// strict  = 'X' (open | close | restore | retract | erase | purge)
 /// record  = 'Y' (retract | erase | purge)
@@ -168,8 +173,12 @@ sealed interface PartitionCommand {
   /// Removes the drops that are in some polygons at its place in the log.
   ///
   /// @param dryRun only counts them
-  record Erase(int partition, boolean dryRun, Digest id, List<Polygon> polygons)
+  record Erase(int partition, boolean dryRun, Digest id, List<Polygon> polygons, ErasureScope scope)
       implements PartitionCommand {
+    Erase(int partition, boolean dryRun, Digest id, List<Polygon> polygons) {
+      this(partition, dryRun, id, polygons, ErasureScope.UNKNOWN);
+    }
+
     public Erase {
       // An area with no polygon has no limit.
       if (polygons.isEmpty()) {
@@ -179,15 +188,89 @@ sealed interface PartitionCommand {
 
     @Override
     public byte[] encode() {
-      ByteBuffer bytes = header(partition, 'E', 1 + Digest.BYTES + PolygonCodec.size(polygons));
+      int size = 1 + Digest.BYTES + PolygonCodec.size(polygons);
+      ByteBuffer bytes =
+          hasScope() ? header(partition, 'A', size + Integer.BYTES) : header(partition, 'E', size);
       id.write(bytes.put(flag(dryRun)));
       PolygonCodec.put(bytes, polygons);
+      return (hasScope() ? bytes.putInt(scope.encode()) : bytes).array();
+    }
+
+    @Override
+    public int formatLevel() {
+      return hasScope() ? FormatLevels.RELEASE_0_3 : FormatLevels.REMOVALS;
+    }
+
+    private boolean hasScope() {
+      return !scope.equals(ErasureScope.UNKNOWN);
+    }
+  }
+
+  /// Changes nothing. Its answer's `drops` is an erasure's encoded [ErasureScope], or 0 if the
+  /// partition has not made that erasure.
+  record ReadErasureScope(int partition, BatchKey erasure) implements PartitionCommand {
+    @Override
+    public byte[] encode() {
+      ByteBuffer bytes = header(partition, 'B', BatchKey.BYTES);
+      erasure.write(bytes);
       return bytes.array();
     }
 
     @Override
     public int formatLevel() {
-      return FormatLevels.REMOVALS;
+      return FormatLevels.RELEASE_0_3;
+    }
+  }
+
+  /// The opening or closing of a load, which changes it only at the expected revision: 0 before it
+  /// exists, and then one more than its [Load#reopenings]. Otherwise the answer is a conflict,
+  /// whose `version` is the revision.
+  record AtRevision(ExpectedRevision expected, PartitionCommand entry) implements PartitionCommand {
+    public AtRevision {
+      var _ = loadOf(entry);
+    }
+
+    String loadId() {
+      return loadOf(entry);
+    }
+
+    private static String loadOf(PartitionCommand entry) {
+      if (entry.unwrapped() instanceof OpenLoad open) {
+        return open.manifest().id();
+      } else if (entry.unwrapped() instanceof CloseLoad close) {
+        return close.id();
+      }
+      throw new IllegalArgumentException("only a load has a revision");
+    }
+
+    @Override
+    public int partition() {
+      return entry.partition();
+    }
+
+    @Override
+    public byte[] encode() {
+      byte[] inner = entry.encode();
+      int length = inner.length - HEADER_BYTES + 1;
+      return header(partition(), 'Q', Long.BYTES + length)
+          .putLong(expected.revision())
+          .put(inner, HEADER_BYTES - 1, length)
+          .array();
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_3;
+    }
+
+    @Override
+    public PartitionCommand unwrapped() {
+      return entry.unwrapped();
+    }
+
+    @Override
+    public EntryRules rules() {
+      return entry.rules();
     }
   }
 
@@ -345,7 +428,7 @@ sealed interface PartitionCommand {
 
     @Override
     public int formatLevel() {
-      return FormatLevels.RELEASE_0_2;
+      return Math.max(FormatLevels.RELEASE_0_2, entry.formatLevel());
     }
 
     @Override
@@ -498,10 +581,20 @@ sealed interface PartitionCommand {
       case 'T' -> new Retract(readFlag(bytes), Save.read(partition, bytes));
       case 'E' ->
           new Erase(partition, readFlag(bytes), Digest.read(bytes), PolygonCodec.read(bytes));
+      case 'A' ->
+          new Erase(
+              partition,
+              readFlag(bytes),
+              Digest.read(bytes),
+              PolygonCodec.read(bytes),
+              ErasureScope.decode(bytes.getInt()));
+      case 'B' -> new ReadErasureScope(partition, BatchKey.read(bytes));
+      case 'Q' ->
+          new AtRevision(new ExpectedRevision(bytes.getLong()), readWrapped(partition, "X", bytes));
       case 'M' -> new Expire(partition, readFlag(bytes), bytes.getInt());
       case 'U' -> Purge.read(partition, bytes);
       case 'X' -> new Strict(readWrapped(partition, "OCRTEU", bytes));
-      case 'Y' -> new Recorded(readWrapped(partition, "TEU", bytes));
+      case 'Y' -> new Recorded(readWrapped(partition, "TEAU", bytes));
       case 'Z' -> new SealPlaces(partition);
       case 'I' -> StageImage.read(partition, bytes);
       case 'J' -> new InstallImage(partition, LoadFormat.readText(bytes));

@@ -3,6 +3,7 @@ package depot.cluster.partition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.cluster.catalog.DiskLevel;
+import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionReply.Kind;
@@ -267,14 +268,17 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     return dryRun ? sumOf(parts, timeout) : submitParts(parts, timeout);
   }
 
-  /// Has the partition's leader remove the drops in some polygons, from any node.
+  /// Has the partition's leader remove the drops in some polygons, from any node, unless the
+  /// partition was added after this erasure.
   public PartitionReply erase(
       int partition, String id, List<Polygon> polygons, boolean dryRun, Duration timeout)
       throws InterruptedException {
     Digest digest = Digest.of(List.of(id.getBytes(UTF_8)));
-    return forwarder.submit(
-        recorded(new PartitionCommand.Erase(partition, dryRun, digest, polygons)),
-        Timeouts.after(timeout));
+    var erase = new PartitionCommand.Erase(partition, dryRun, digest, polygons);
+    Deadline deadline = Timeouts.after(timeout);
+    return topology.map().formatLevel() >= FormatLevels.RELEASE_0_3
+        ? new ScopedErasures(topology, forwarder).submit(erase, deadline)
+        : forwarder.submit(recorded(erase), deadline);
   }
 
   /// Has the partition's leader remove the dated drops before a month, from any node.
@@ -438,17 +442,40 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   /// Has the partition's leader begin or resume a load, from any node. The answer holds the load.
   public PartitionReply openLoad(int partition, LoadManifest manifest, Duration timeout)
       throws InterruptedException {
-    return forwarder.submit(
-        new PartitionCommand.Strict(new PartitionCommand.OpenLoad(partition, manifest)),
-        Timeouts.after(timeout));
+    return openLoad(partition, manifest, ExpectedRevision.ANY, timeout);
+  }
+
+  /// @throws ExpectedRevision.StaleException if it would resume a closed load of another revision
+  public PartitionReply openLoad(
+      int partition, LoadManifest manifest, ExpectedRevision expected, Duration timeout)
+      throws InterruptedException {
+    return changeLoad(new PartitionCommand.OpenLoad(partition, manifest), expected, timeout);
   }
 
   /// Ends a load as it stands. The answer holds the load.
-  public PartitionReply closeLoad(int partition, String id, Duration timeout)
+  ///
+  /// @throws ExpectedRevision.StaleException if it is unfinished, and of another revision
+  public PartitionReply closeLoad(
+      int partition, String id, ExpectedRevision expected, Duration timeout)
       throws InterruptedException {
-    return forwarder.submit(
-        new PartitionCommand.Strict(new PartitionCommand.CloseLoad(partition, id)),
-        Timeouts.after(timeout));
+    return changeLoad(new PartitionCommand.CloseLoad(partition, id), expected, timeout);
+  }
+
+  /// Below format level 6 a load has no revision.
+  private PartitionReply changeLoad(
+      PartitionCommand change, ExpectedRevision expected, Duration timeout)
+      throws InterruptedException {
+    var strict = new PartitionCommand.Strict(change);
+    PartitionReply reply =
+        forwarder.submit(
+            topology.map().formatLevel() >= FormatLevels.RELEASE_0_3
+                ? new PartitionCommand.AtRevision(expected, strict)
+                : strict,
+            Timeouts.after(timeout));
+    if (reply.kind() == Kind.CONFLICT) {
+      throw new ExpectedRevision.StaleException(reply.version());
+    }
+    return reply;
   }
 
   /// The answer holds a page of loads, read through the log and so never stale.

@@ -10,6 +10,8 @@ import depot.plan.Coverage;
 import depot.raft.StateMachine;
 import depot.store.DurableFiles;
 import depot.store.EntryRules;
+import depot.store.ErasureScope;
+import depot.store.LoadQuery;
 import depot.store.PartitionStore;
 import depot.store.RefusedException;
 import depot.store.RemovalResult;
@@ -311,8 +313,14 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
         Drops drops = dropsOf(batch);
         yield current -> Optional.of(retract(current, batch, drops, dryRun, rules));
       }
-      case PartitionCommand.Erase(int _, boolean dryRun, var id, var polygons) ->
-          current -> Optional.of(answer(current.erase(id, polygons, dryRun, rules)));
+      case PartitionCommand.Erase(int _, boolean dryRun, var id, var polygons, var scope) ->
+          current -> Optional.of(answer(current.erase(id, polygons, scope, dryRun, rules)));
+      case PartitionCommand.ReadErasureScope(int _, var erasure) ->
+          current -> {
+            int scope = current.scopeOfErasure(erasure).map(ErasureScope::encode).orElse(0);
+            return Optional.of(new PartitionReply(Kind.DONE, 0, scope, 0, ""));
+          };
+      case PartitionCommand.AtRevision change -> atRevision(change);
       case PartitionCommand.Expire(int _, boolean dryRun, int before) ->
           current -> Optional.of(answer(current.expire(before, dryRun)));
       case PartitionCommand.Purge _ ->
@@ -334,6 +342,31 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
             current.restore(restoreId, receipts, loads, rules);
             return Optional.of(PartitionReply.of(List.of()));
           };
+    };
+  }
+
+  private StoreAction<PartitionReply> atRevision(PartitionCommand.AtRevision change) {
+    StoreAction<PartitionReply> step = step(change.entry(), change.rules());
+    boolean opens = change.unwrapped() instanceof PartitionCommand.OpenLoad;
+    var query = new LoadQuery("", change.loadId(), "", "");
+    return current -> {
+      Optional<Load> known = current.loads(query).stream().findFirst();
+      long revision = known.map(load -> load.reopenings() + 1).orElse(0L);
+      boolean changesState =
+          known
+              .filter(load ->
+                  opens
+                      ? load.state() == Load.State.COMPLETE && !load.hasAllRows()
+                      : load.isUnfinished())
+              .isPresent();
+      if (changesState && !change.expected().allows(revision)) {
+        return Optional.of(new PartitionReply(Kind.CONFLICT, revision, 0, 0, ""));
+      }
+      Optional<PartitionReply> reply = step.run(current);
+      if (changesState && opens) {
+        current.countReopening(change.loadId());
+      }
+      return reply;
     };
   }
 

@@ -2,6 +2,7 @@ package depot.cluster.roads;
 
 import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.DiskLevel;
+import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
@@ -26,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /// The cluster's road maps, from any node. An [IOException] says that too few nodes answered, and
 /// every call is safe to repeat.
@@ -110,9 +112,11 @@ public final class ClusterRoads implements AutoCloseable {
   ///
   /// @param name the map's own hash gives it no name
   /// @throws IllegalArgumentException if the name or the file is refused
-  public Optional<RoadMapListing> add(String name, List<String> file) throws IOException {
+  public Optional<RoadMapListing> add(String name, List<String> file, ExpectedRevision expected)
+      throws IOException {
     ByRoad.requireReference(name);
     requireUsable();
+    list.require(expected);
     RoadMapListing map = preparer.prepare(file).orElse(null);
     if (map == null) {
       return Optional.empty();
@@ -122,9 +126,11 @@ public final class ClusterRoads implements AutoCloseable {
           "this map's hash is %s, so it cannot be named %s".formatted(map.hash(), name));
     }
     RoadMapListing named = map.answersTo(name) ? map : map.withNames(List.of(name));
+    Predicate<RoadMapListing> isAdded = it -> it.hash().equals(map.hash()) && it.answersTo(name);
+    var command = new RoadMapTable.Command(Optional.of(named), Optional.empty());
     RoadMapListing listed =
-        change(new RoadMapTable.Command(Optional.of(named), Optional.empty())).stream()
-            .filter(it -> it.hash().equals(map.hash()) && it.answersTo(name))
+        change(command, expected, maps -> maps.stream().anyMatch(isAdded)).stream()
+            .filter(isAdded)
             .findAny()
             .orElseThrow(() ->
                 new IllegalArgumentException(
@@ -140,13 +146,17 @@ public final class ClusterRoads implements AutoCloseable {
     List<String> ids = RoadMapBlocks.split(file, (_, block) -> upload(block));
     Optional<RoadMapListing> added;
     do {
-      added = add(name, ids);
+      added = add(name, ids, ExpectedRevision.ANY);
     } while (added.isEmpty());
     return added.get();
   }
 
-  public void remove(RoadMapListing map) throws IOException {
-    var _ = change(new RoadMapTable.Command(Optional.empty(), Optional.of(map.hash())));
+  public void remove(RoadMapListing map, ExpectedRevision expected) throws IOException {
+    list.require(expected);
+    var command = new RoadMapTable.Command(Optional.empty(), Optional.of(map.hash()));
+    var _ =
+        change(
+            command, expected, maps -> maps.stream().noneMatch(it -> it.hash().equals(map.hash())));
   }
 
   /// The nodes that answer and are known to hold all of a map.
@@ -198,8 +208,12 @@ public final class ClusterRoads implements AutoCloseable {
   }
 
   /// A node that misses the news finds it in its next round of upkeep.
-  private List<RoadMapListing> change(RoadMapTable.Command command) throws IOException {
-    List<RoadMapListing> maps = list.submit(command);
+  private List<RoadMapListing> change(
+      RoadMapTable.Command command,
+      ExpectedRevision expected,
+      Predicate<List<RoadMapListing>> isMade)
+      throws IOException {
+    List<RoadMapListing> maps = list.change(command, expected, isMade);
     Thread.startVirtualThread(() -> {
       var _ =
           BoundedFanOut.map(

@@ -1,6 +1,7 @@
 package depot.cluster.roads;
 
 import depot.cluster.catalog.Catalog;
+import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.cluster.rpc.JsonCodec;
@@ -8,6 +9,7 @@ import depot.cluster.rpc.Timeouts;
 import depot.formats.RoadMapListing;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Predicate;
 
 /// Reads and changes the [RoadMapTable], and remembers the newest list that it has seen.
 final class MapList {
@@ -28,10 +30,36 @@ final class MapList {
   List<RoadMapListing> current() throws IOException {
     return topology.map().formatLevel() < FormatLevels.RELEASE_0_2
         ? List.of()
-        : submit(RoadMapTable.Command.READ);
+        : submit(RoadMapTable.Command.READ).maps();
   }
 
-  List<RoadMapListing> submit(RoadMapTable.Command command) throws IOException {
+  /// The list's revision is the number of its changes.
+  void require(ExpectedRevision expected) throws IOException {
+    if (expected.isGiven()) {
+      expected.require(submit(RoadMapTable.Command.READ).changes());
+    }
+  }
+
+  /// Below format level 6 the catalog cannot check the revision, so call [#require] first.
+  ///
+  /// @param isMade whether a list has the change
+  List<RoadMapListing> change(
+      RoadMapTable.Command command,
+      ExpectedRevision expected,
+      Predicate<List<RoadMapListing>> isMade)
+      throws IOException {
+    RoadMapTable.State after =
+        submit(
+            expected.isGiven() && topology.map().formatLevel() >= FormatLevels.RELEASE_0_3
+                ? new RoadMapTable.Command(command.add(), command.remove(), expected.revision())
+                : command);
+    if (!isMade.test(after.maps())) {
+      expected.require(after.changes());
+    }
+    return after.maps();
+  }
+
+  private RoadMapTable.State submit(RoadMapTable.Command command) throws IOException {
     byte[] reply =
         catalog
             .submit(RoadMapTable.NAME, JsonCodec.encode(command), Timeouts.SLOW_CALL)
@@ -42,6 +70,6 @@ final class MapList {
     synchronized (this) {
       newest = state.changes() > newest.changes() ? state : newest;
     }
-    return state.maps();
+    return state;
   }
 }

@@ -1,5 +1,6 @@
 package depot.cluster.roads;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.catalog.CatalogTable;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.LeaderTime;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// The catalog's list of road maps. Each command's reply is the whole list.
 public final class RoadMapTable implements CatalogTable {
@@ -21,8 +23,17 @@ public final class RoadMapTable implements CatalogTable {
   ///
   /// @param add its names are taken from any other map. It is ignored beyond [#MAX_ENTRIES]
   /// @param remove a hash
-  record Command(Optional<RoadMapListing> add, Optional<String> remove) {
+  /// @param seenChanges if given, it is ignored unless the state has this many. It then counts as a
+  ///   change even if the list stays, so that no earlier command that is on its way can undo it
+  record Command(
+      Optional<RoadMapListing> add,
+      Optional<String> remove,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long seenChanges) {
     static final Command READ = new Command(Optional.empty(), Optional.empty());
+
+    Command(Optional<RoadMapListing> add, Optional<String> remove) {
+      this(add, remove, null);
+    }
   }
 
   /// @param changes how many commands have changed the list, which orders two replies
@@ -34,13 +45,17 @@ public final class RoadMapTable implements CatalogTable {
 
   @Override
   public int validate(byte[] command) {
-    var _ = JsonCodec.decodeStored(command, Command.class);
-    return FormatLevels.RELEASE_0_2;
+    return JsonCodec.decodeStored(command, Command.class).seenChanges == null
+        ? FormatLevels.RELEASE_0_2
+        : FormatLevels.RELEASE_0_3;
   }
 
   @Override
   public byte[] apply(byte[] bytes, LeaderTime time) {
     Command command = JsonCodec.decodeStored(bytes, Command.class);
+    if (command.seenChanges != null && command.seenChanges != state.changes) {
+      return JsonCodec.encode(state);
+    }
     var maps = new TreeMap<String, RoadMapListing>();
     state.maps.forEach(map -> maps.put(map.hash(), map));
     command.remove.ifPresent(maps::remove);
@@ -55,7 +70,7 @@ public final class RoadMapTable implements CatalogTable {
                   Stream.concat(old.names().stream(), added.names().stream()).toList()));
     });
     List<RoadMapListing> next = List.copyOf(maps.values());
-    if (!next.equals(state.maps)
+    if ((command.seenChanges != null || !next.equals(state.maps))
         && next.size() <= MAX_ENTRIES
         && next.stream().allMatch(map -> map.names().size() <= MAX_ENTRIES)) {
       state = new State(state.changes + 1, next);

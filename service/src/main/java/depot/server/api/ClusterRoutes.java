@@ -1,5 +1,7 @@
 package depot.server.api;
 
+import static depot.server.api.Revisions.orStale;
+
 import depot.cluster.catalog.CatalogClient.Outcome;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeState;
@@ -30,10 +32,10 @@ public final class ClusterRoutes {
   public void addTo(Router router) {
     router
         .get("/v1/status", _ -> HttpReply.json(200, membership.reports().cluster()))
-        .post("/v1/admin/nodes/{id}/drain", call -> setState(call, NodeState.DRAINING))
-        .post("/v1/admin/nodes/{id}/activate", call -> setState(call, NodeState.ACTIVE))
-        .post("/v1/admin/nodes/{id}/remove", call -> setState(call, NodeState.REMOVED))
-        .post("/v1/admin/nodes/{id}/lost", this::declareLost);
+        .post("/v1/admin/nodes/{id}/drain", orStale(call -> setState(call, NodeState.DRAINING)))
+        .post("/v1/admin/nodes/{id}/activate", orStale(call -> setState(call, NodeState.ACTIVE)))
+        .post("/v1/admin/nodes/{id}/remove", orStale(call -> setState(call, NodeState.REMOVED)))
+        .post("/v1/admin/nodes/{id}/lost", orStale(this::declareLost));
   }
 
   private Member member(String id) {
@@ -56,7 +58,10 @@ public final class ClusterRoutes {
           NodeAdministration.riskOfLosing(ids, membership.reports().cluster())
               + " To go on, add ?acceptRisk=true.");
     }
-    return reply(call.path("id"), NodeState.LOST, membership.administration().declareLost(nodes));
+    return reply(
+        call.path("id"),
+        NodeState.LOST,
+        membership.administration().declareLost(nodes, Revisions.expectedBy(call)));
   }
 
   private HttpReply setState(HttpCall call, NodeState standing) {
@@ -72,7 +77,10 @@ public final class ClusterRoutes {
             obstacle.get() + ": drain it first, and wait for that to end");
       }
     }
-    return reply(id, standing, membership.administration().setState(node, standing));
+    return reply(
+        id,
+        standing,
+        membership.administration().setState(node, standing, Revisions.expectedBy(call)));
   }
 
   private static HttpReply reply(String id, NodeState standing, Outcome outcome) {

@@ -33,7 +33,7 @@ public record ExpiryRoutes(PartitionHost host, PartitionRoutes batches, InstantS
     if (latest.drops() != Days.NONE) {
       reply.put("before", Days.yearMonth((int) latest.drops()).toString());
     }
-    return HttpReply.json(200, reply).withHeader("Cache-Control", "no-store");
+    return HttpReply.json(200, reply);
   }
 
   private HttpReply expire(HttpCall call) throws InterruptedException {

@@ -1,5 +1,6 @@
 package depot.server.api;
 
+import static depot.server.api.Revisions.orStale;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.cluster.catalog.Topology;
@@ -69,9 +70,9 @@ public final class LoadRoutes {
   public void addTo(Router router) {
     router
         .get("/v1/loads", this::list)
-        .put("/v1/partitions/{p}/loads/{id}", this::open)
+        .put("/v1/partitions/{p}/loads/{id}", orStale(this::open))
         .put("/v1/partitions/{p}/loads/{id}/batches/{n}", this::save)
-        .post("/v1/partitions/{p}/loads/{id}/close", this::close)
+        .post("/v1/partitions/{p}/loads/{id}/close", orStale(this::close))
         .post("/v1/partitions/{p}/loads/{id}/receipts", this::restoreReceipts)
         .post("/v1/partitions/{p}/loads/{id}/manifests", this::restoreLoads);
   }
@@ -91,7 +92,8 @@ public final class LoadRoutes {
     if (manifest.restore()) {
       records.skipIds();
     }
-    PartitionReply answer = host.openLoad(partition, manifest, Timing.CLIENT_COMMIT);
+    PartitionReply answer =
+        host.openLoad(partition, manifest, Revisions.expectedBy(call), Timing.CLIENT_COMMIT);
     return HttpReply.json(200, LoadJson.write(loads(partition, answer).getFirst()));
   }
 
@@ -123,7 +125,8 @@ public final class LoadRoutes {
         .anyMatch(load -> load.manifest().restore())) {
       return finishRestore(call, partition);
     }
-    PartitionReply answer = host.closeLoad(partition, id(call), Timing.CLIENT_COMMIT);
+    PartitionReply answer =
+        host.closeLoad(partition, id(call), Revisions.expectedBy(call), Timing.CLIENT_COMMIT);
     if (answer.kind() == PartitionReply.Kind.REJECTED) {
       throw new ProblemException(404, answer.text());
     }

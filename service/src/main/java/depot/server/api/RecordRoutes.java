@@ -1,6 +1,7 @@
 package depot.server.api;
 
 import static depot.server.api.PlanRoutes.orUnavailable;
+import static depot.server.api.Revisions.orStale;
 
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.RecordAdministration;
@@ -27,7 +28,7 @@ public record RecordRoutes(Topology topology, RecordAdministration administratio
     router
         .post("/v1/admin/restore/begin", orUnavailable(this::beginRestore))
         .post("/v1/admin/restore/abandon", orUnavailable(this::abandonRestore))
-        .post("/v1/admin/losses/accept", orUnavailable(this::acceptLosses));
+        .post("/v1/admin/losses/accept", orUnavailable(orStale(this::acceptLosses)));
   }
 
   private HttpReply beginRestore(HttpCall call) throws ArchiveUnavailableException {
@@ -71,7 +72,7 @@ public record RecordRoutes(Topology topology, RecordAdministration administratio
   private HttpReply acceptLosses(HttpCall call) throws ArchiveUnavailableException {
     Set<Integer> partitions = Set.copyOf(partitionsIn(call));
     requireAcceptedRisk(call, "these partitions");
-    return listing(administration.acceptLosses(partitions));
+    return listing(administration.acceptLosses(partitions, Revisions.expectedBy(call)));
   }
 
   // acceptRisk gains complete plans again; there is no figure for that. Off, because those plans

@@ -1,5 +1,7 @@
 package depot.server.api;
 
+import static depot.server.api.Revisions.orStale;
+
 import depot.cluster.roads.ClusterRoads;
 import depot.formats.RoadMapBlocks;
 import depot.formats.RoadMapListing;
@@ -28,8 +30,8 @@ public record RoadRoutes(ClusterRoads roads) {
     router
         .get("/v1/roads", orProblem(this::list))
         .get("/v1/roads/{name}", orProblem(this::describe))
-        .put("/v1/roads/{name}", orProblem(this::add))
-        .delete("/v1/roads/{name}", orProblem(this::remove))
+        .put("/v1/roads/{name}", orProblem(orStale(this::add)))
+        .delete("/v1/roads/{name}", orProblem(orStale(this::remove)))
         .get("/v1/road-blocks/{id}", orProblem(this::download))
         .put("/v1/road-blocks/{id}", orProblem(this::upload));
   }
@@ -37,7 +39,7 @@ public record RoadRoutes(ClusterRoads roads) {
   private static Router.Route orProblem(Router.Route route) {
     return call -> {
       try {
-        return route.answer(call).withHeader("Cache-Control", "no-store");
+        return route.answer(call);
       } catch (IllegalArgumentException refused) {
         throw new ProblemException(422, String.valueOf(refused.getMessage()));
       } catch (IOException failure) {
@@ -69,7 +71,7 @@ public record RoadRoutes(ClusterRoads roads) {
 
   private HttpReply add(HttpCall call) throws IOException {
     return roads
-        .add(call.path("name"), blocksIn(call.body(MAX_LIST_BYTES)))
+        .add(call.path("name"), blocksIn(call.body(MAX_LIST_BYTES)), Revisions.expectedBy(call))
         .map(map -> HttpReply.json(200, map))
         .orElseGet(() -> HttpReply.json(202, Map.of("state", "working")));
   }
@@ -99,7 +101,7 @@ public record RoadRoutes(ClusterRoads roads) {
     call.requireOnlyParameters();
     Optional<RoadMapListing> map = roads.find(call.path("name"));
     if (map.isPresent()) {
-      roads.remove(map.get());
+      roads.remove(map.get(), Revisions.expectedBy(call));
     }
     return HttpReply.of(204, "text/plain", new byte[0]);
   }

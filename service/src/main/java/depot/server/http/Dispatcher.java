@@ -173,6 +173,10 @@ final class Dispatcher extends Handler.Abstract {
     } else {
       reply = withIdentity(reply, request, caller);
     }
+    // Even a plan's files may change: a deletion or a purge withdraws them.
+    if (match.pattern().startsWith("/v1/")) {
+      reply = reply.withHeader("Cache-Control", "no-store");
+    }
     if (request.getHeaders().contains(RequestIntegrity.WANT_DIGEST_HEADER)
         && !reply.headers().containsKey(RequestIntegrity.DIGEST_HEADER)) {
       reply =

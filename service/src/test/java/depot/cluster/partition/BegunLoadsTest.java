@@ -3,6 +3,7 @@ package depot.cluster.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.FakeNetwork;
+import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.geometry.Drops;
 import depot.geometry.Points;
@@ -66,7 +67,7 @@ class BegunLoadsTest {
   void norIsAClosedOneResumed() throws Exception {
     open(ROOM, 2);
     save(ROOM, 0);
-    host.closeLoad(0, id(ROOM), TIMEOUT);
+    host.closeLoad(0, id(ROOM), ExpectedRevision.ANY, TIMEOUT);
     fill();
 
     assertThat(open(ROOM, 2)).isEqualTo(Kind.REFUSED);

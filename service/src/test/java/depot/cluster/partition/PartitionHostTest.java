@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import depot.KnownBug;
 import depot.cluster.FakeNetwork;
+import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.partition.PartitionReply.Kind;
@@ -368,7 +369,7 @@ class PartitionHostTest {
   @Test
   void theEntriesOfLoadsAreStrict() throws Exception {
 
-    outsider().closeLoad(0, "a", TIMEOUT);
+    outsider().closeLoad(0, "a", ExpectedRevision.ANY, TIMEOUT);
 
     var close = new PartitionCommand.CloseLoad(0, "a");
     assertThat(group.applied).containsExactly(new PartitionCommand.Strict(close));

@@ -10,6 +10,7 @@ import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.RecordAdministration;
 import depot.cluster.archive.RecordCheck;
 import depot.cluster.archive.Requester;
+import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.jobs.PlanJobRunner;
@@ -144,7 +145,8 @@ class RecordedCutsTest {
     assertThat(records().objectionTo(pin(0), () -> {})).get().asString().contains("accept-loss");
     assertThat(records().objectionTo(pin(1), () -> {})).isEmpty();
 
-    assertThat(administration().acceptLosses(Set.of(0, 1))).containsExactly(0);
+    assertThat(administration().acceptLosses(Set.of(0, 1), ExpectedRevision.ANY))
+        .containsExactly(0);
     assertThat(missing()).isEmpty();
     assertThat(plan(question).coverage().drops()).isEqualTo(1 + 2 + 5 + 6 + 7);
   }
@@ -159,7 +161,7 @@ class RecordedCutsTest {
     groups.getFirst().putBack(old);
     assertRefused(UNSEARCHED, "version 3 of partition 0 is gone", 0);
 
-    administration().acceptLosses(Set.of(0));
+    administration().acceptLosses(Set.of(0), ExpectedRevision.ANY);
     assertThat(plan(UNSEARCHED).coverage().entryOf(0).orElseThrow())
         .returns(4L, Coverage.Entry::version)
         .returns(1L, Coverage.Entry::drops);

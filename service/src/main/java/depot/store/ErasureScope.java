@@ -1,0 +1,35 @@
+package depot.store;
+
+import depot.geometry.Polygon;
+import java.util.List;
+
+/// The partitions that the cluster had when an erasure was first made. Any drop of a later one
+/// arrived after that erasure.
+///
+/// It is kept in the erasure's receipt, in place of a count of drops, so every backup has it.
+///
+/// @param exact false if the catalog did not confirm the number, so that there may have been more
+public record ErasureScope(int partitions, boolean exact) {
+  /// That of an erasure from before format level 6.
+  public static final ErasureScope UNKNOWN = new ErasureScope(0, false);
+
+  public ErasureScope {
+    if (partitions < 0 || partitions >= Integer.MAX_VALUE / 2) {
+      throw new IllegalArgumentException("an erasure of %s partitions".formatted(partitions));
+    }
+  }
+
+  /// The key of an erasure's receipt.
+  public static BatchKey keyOf(Digest id, List<Polygon> polygons) {
+    return Remover.erasureKey(id, polygons);
+  }
+
+  public static ErasureScope decode(int code) {
+    return new ErasureScope(Math.floorDiv(code - 1, 2), code % 2 == 0);
+  }
+
+  /// Positive, since backups keep only receipts that have drops.
+  public int encode() {
+    return 1 + 2 * partitions + (exact ? 1 : 0);
+  }
+}
