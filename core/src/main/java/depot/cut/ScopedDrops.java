@@ -119,6 +119,11 @@ public record ScopedDrops(DropSource all, SortedSet<Integer> only, List<DropFilt
   }
 
   @Override
+  public Set<Integer> onlySlow() {
+    return all.onlySlow();
+  }
+
+  @Override
   public long bytesMoved() {
     return all.bytesMoved();
   }

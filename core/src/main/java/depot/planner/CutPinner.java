@@ -68,10 +68,12 @@ final class CutPinner {
     return partitions.stream().filter(away::contains).toList();
   }
 
-  /// Those of the partitions that the last cut lacked that are known to be unavailable. The
-  /// question may have had too little time left to tell of the others.
+  /// Those of the partitions that the last cut lacked that are known to be unavailable. The others
+  /// are only slow, or the question had too little time left to tell.
   List<Integer> unavailable() {
-    return unavailable;
+    var slow = new HashSet<>(drops.onlySlow());
+    slow.removeAll(failedOnce);
+    return unavailable.stream().filter(partition -> !slow.contains(partition)).toList();
   }
 
   private List<Integer> seenAway(Cut cut, double waitedSeconds) {

@@ -40,6 +40,11 @@ final class StepTimer {
     return seconds;
   }
 
+  /// From the request to the last charge, or to this timer's start.
+  double chargedSeconds() {
+    return chargedSeconds;
+  }
+
   /// Names a method that another step used. It is charged nothing.
   void name(String method) {
     add(new Plan.Step(method, 0, 0));

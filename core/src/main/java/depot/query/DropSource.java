@@ -57,6 +57,11 @@ public interface DropSource {
     return Set.of();
   }
 
+  /// Partitions whose pins are late, but which are known to have a leader that can be reached.
+  default Set<Integer> onlySlow() {
+    return Set.of();
+  }
+
   /// Runs a query on each partition of a cut, once, at exactly the cut's version. On a cluster it
   /// stops on every node when the deadline passes or is cancelled, or the thread is interrupted.
   <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline deadline);

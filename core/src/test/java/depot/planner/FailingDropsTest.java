@@ -65,6 +65,7 @@ class FailingDropsTest {
   private final NetCache memory = new NetCache();
   private long summaryBytes;
   private Set<Integer> longAbsent = Set.of();
+  private Set<Integer> onlySlow = Set.of();
   private Set<Integer> lastWanted = Set.of();
   private boolean doubled;
   private double seconds = AN_INSTANT;
@@ -566,6 +567,25 @@ class FailingDropsTest {
     assertExact(plan, batches.get(0).concat(batches.get(2)));
   }
 
+  @Test
+  void aRefusalListsThePartitionThatIsDownAndNotTheSlowOne() {
+    unpinned.addAll(List.of(1, 2));
+    onlySlow = Set.of(1);
+
+    assertThat(((PlanOutcome.Unavailable) ask(false, null)).missing()).containsExactly(2);
+  }
+
+  @Test
+  void aRefusalNamesTheStepThatWasSlow() {
+    unpinned.add(1);
+    onlySlow = Set.of(1);
+
+    var refusal = (PlanOutcome.Unavailable) ask(false, null);
+
+    assertThat(refusal.missing()).isEmpty();
+    assertThat(refusal.reason()).contains("The time went to pinning the partitions (9.7 s)");
+  }
+
   private PlanOutcome ask(boolean allowPartial, @Nullable Plan earlier) {
     return ask(
         Question.of(9, seconds)
@@ -649,6 +669,11 @@ class FailingDropsTest {
     @Override
     public Set<Integer> absentFor(double seconds) {
       return longAbsent;
+    }
+
+    @Override
+    public Set<Integer> onlySlow() {
+      return onlySlow;
     }
 
     @Override

@@ -199,6 +199,13 @@ public final class CheckedDrops implements DropSource {
   }
 
   @Override
+  public Set<Integer> onlySlow() {
+    var slow = new HashSet<>(drops.onlySlow());
+    slow.removeAll(known.missing());
+    return slow;
+  }
+
+  @Override
   public Space space() {
     return drops.space();
   }

@@ -28,6 +28,10 @@ final class CompactionThrottle {
     throttleEndNanos = nanoClock.getAsLong() + THROTTLE_NANOS;
   }
 
+  boolean isThrottling() {
+    return throttleEndNanos - nanoClock.getAsLong() > 0;
+  }
+
   /// A yield point, for one merge to call every few milliseconds.
   Runnable yieldPoint() {
     return new Runnable() {

@@ -168,6 +168,14 @@ final class LeaderForwarder {
         || likeliestFirst(partition).stream().anyMatch(peers.detector()::isSuspected);
   }
 
+  /// Whether this node's replica knows a leader, and neither that nor most replicas are suspected.
+  boolean hasAnsweringLeader(int partition) {
+    List<String> replicas = topology.map().replicas(partition).stream().map(Member::id).toList();
+    List<String> answering = peers.detector().unsuspected(replicas);
+    return 2 * answering.size() > replicas.size()
+        && believedLeader(partition).filter(answering::contains).isPresent();
+  }
+
   private boolean isLeaderInDoubt(int partition) {
     String last = lastLeader.get(partition);
     return leaderless.contains(partition) || (last != null && peers.detector().isSuspected(last));

@@ -19,6 +19,12 @@ public interface PartitionAccess {
   /// leader. Empty if none answered in time.
   Optional<Coverage> pin(int partition, Duration timeout);
 
+  /// Whether this node's own replica has a leader, which answers calls as most replicas do. A pin
+  /// then only waits for their disks. This makes no call and writes nothing.
+  default boolean isLed(int partition) {
+    return false;
+  }
+
   /// Runs a reader over this node's own replica at exactly a version. The snapshot is valid only
   /// until the reader returns.
   ///

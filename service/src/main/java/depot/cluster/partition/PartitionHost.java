@@ -198,6 +198,11 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     return throttle.yieldPoint();
   }
 
+  /// Whether a question has just pinned or queried through this node.
+  public boolean servesQuestion() {
+    return throttle.isThrottling();
+  }
+
   public DiskLevel diskLevel() {
     return disk.level(
         hosted.keySet().stream()
@@ -553,6 +558,11 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
       Thread.currentThread().interrupt();
       return Optional.empty();
     }
+  }
+
+  @Override
+  public boolean isLed(int partition) {
+    return !isRecovering(partition) && forwarder.hasAnsweringLeader(partition);
   }
 
   /// After a power cut all replicas are, and their calls to each other would only slow that.

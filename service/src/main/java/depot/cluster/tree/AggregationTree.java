@@ -383,6 +383,11 @@ public final class AggregationTree {
     }
 
     @Override
+    public Set<Integer> onlySlow() {
+      return cutOffDetector.onlySlow();
+    }
+
+    @Override
     public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline deadline) {
       return ask(cut, query, deadline, deadline);
     }

@@ -12,6 +12,7 @@ import depot.search.Deadline;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -29,8 +30,9 @@ import org.slf4j.LoggerFactory;
 ///
 /// The planner is cut off from a partition if a witness pins it both before and after a pin of its
 /// own that fails. So neither a partition that comes back nor one that goes down meanwhile is
-/// blamed on the planner. No call is made until a partition is in doubt. These pins are padded, so
-/// they also show a path that loses only large messages.
+/// blamed on the planner. No call is made until a partition is in doubt. These pins are
+/// [padded][TreeOperation.Pin], so they also show a path that loses only large messages, and wait
+/// for no disk.
 ///
 /// A planner that can call nobody has no witness. If its replicas still hear their peers, the fault
 /// is its own, and it counts as cut off from every partition that it cannot pin.
@@ -60,6 +62,9 @@ final class CutOffDetector {
   /// client that polls it sees that.
   private static final Duration ISOLATION_MEMORY = Duration.ofSeconds(10);
 
+  /// Longer than a round that waits for other partitions, which are down.
+  private static final Duration ANSWER_MEMORY = Duration.ofSeconds(5);
+
   private final Topology topology;
   private final Peers peers;
   private final FailureDetector failures;
@@ -67,6 +72,7 @@ final class CutOffDetector {
   private final BiFunction<SortedSet<Integer>, Deadline, Set<Integer>> pin;
   private final BooleanSupplier hearsPeers;
   private final Set<Integer> stalled = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Deadline> answered = new ConcurrentHashMap<>();
   private Set<Integer> downInLastRound = Set.of();
   private Deadline lackedLately = Timeouts.after(Duration.ZERO);
   private volatile Reach reach = Reach.FULL;
@@ -92,6 +98,12 @@ final class CutOffDetector {
 
   Reach reach() {
     return reach;
+  }
+
+  /// The partitions that were lately in doubt, and answered their last probe.
+  Set<Integer> onlySlow() {
+    answered.values().removeIf(Deadline::passed);
+    return Set.copyOf(answered.keySet());
   }
 
   /// Notes that a pin or query makes no progress on a partition.
@@ -126,10 +138,14 @@ final class CutOffDetector {
     outages.end(up);
     var lacking = new TreeSet<>(doubted);
     boolean mute = !doubted.isEmpty() && isMute();
-    if (!up.isEmpty() || mute) {
+    if (!up.isEmpty() || mute || topology.map().members().size() == 1) {
       Duration timeout =
           Timeouts.within(Timeouts.after(MAX_OWN_PIN_TIMEOUT), failures.stretch(OWN_PIN_TIMEOUT));
       lacking.removeAll(pin.apply(doubted, Timeouts.after(timeout)));
+    }
+    for (int partition : doubted) {
+      answered.compute(
+          partition, (_, _) -> lacking.contains(partition) ? null : Timeouts.after(ANSWER_MEMORY));
     }
     if (mute && isMute()) {
       lackedLately = lacking.isEmpty() ? lackedLately : Timeouts.after(ISOLATION_MEMORY);

@@ -108,7 +108,9 @@ sealed interface TreeOperation<R> {
 
   /// Asks for the current version.
   ///
-  /// @param kind a padded pin fails where a query would, on a path that loses only full packets. It
+  /// @param kind a padded pin is a probe, whose versions mean nothing. It fails where a query
+  ///   would, on a path that loses only full packets. A replica that has a leader answers it
+  ///   without writing: probes are sent when pins are slow, and would keep slow disks busy. It
   ///   needs format level 5
   record Pin(Kind kind) implements CoverageOnly {
     /// More than a jumbo frame.
@@ -130,6 +132,9 @@ sealed interface TreeOperation<R> {
 
     @Override
     public Optional<CoveredResult<CoverageOnly>> run(Coverage.Entry entry, Context context) {
+      if (kind == Kind.PADDED_PIN && context.partitions().isLed(entry.partition())) {
+        return Optional.of(new CoveredResult<>(Coverage.of(entry), this));
+      }
       return context
           .partitions()
           .pin(entry.partition(), Timeouts.within(context.deadline(), Timeouts.CALL))

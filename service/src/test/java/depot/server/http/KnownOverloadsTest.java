@@ -33,7 +33,7 @@ class KnownOverloadsTest {
 
     KnownBug.expectFailure(
         "KL25",
-        "no plan that keeps the guaranteed factor was ready",
+        "no plan was ready 10 s after",
         () -> assertThat(outcome).as("the first plan").isInstanceOf(PlanOutcome.Issued.class));
   }
 
@@ -48,7 +48,7 @@ class KnownOverloadsTest {
 
     KnownBug.expectFailure(
         "IC4",
-        "no plan that keeps the guaranteed factor was ready",
+        "no plan was ready 10 s after",
         () -> assertThat(outcome).isInstanceOf(PlanOutcome.Issued.class));
   }
 
