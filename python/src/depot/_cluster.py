@@ -18,7 +18,7 @@ import numpy as np
 
 from depot import _area, _points
 from depot._errors import DepotError
-from depot._http import Connection
+from depot._http import CONDITIONAL, Connection
 from depot._plan import Plan, Progress, site_records, warn_of_misplaced_depots
 
 # The other names that a cluster knows for a column of depots' codes.
@@ -117,7 +117,7 @@ class Cluster:
         if days.any():
             self._require_unexpired(partition, load, sha256, _points.first_date(days))
         own = {"partition": partition, "id": load, "rows": len(array), "savedRows": int}
-        opened = self._connection.json("PUT", path, manifest, expect=own)
+        opened = self._connection.json("PUT", path, manifest, CONDITIONAL, expect=own)
         if opened["savedRows"] == len(array):
             return 0
         batch_rows = opened["batchRows"]
@@ -148,7 +148,7 @@ class Cluster:
             raise self._refused_midway(error, partition, load) from None
         finally:
             pool.shutdown(cancel_futures=True)
-        saved = self._connection.json("PUT", path, manifest, expect=own)
+        saved = self._connection.json("PUT", path, manifest, CONDITIONAL, expect=own)
         if saved["savedRows"] != len(array):
             detail = (
                 f"every batch was acknowledged, but load {load!r} of partition {partition} has"
@@ -229,7 +229,8 @@ class Cluster:
         if not blocks:
             raise ValueError(f"{file} is not a road map of depot's. Make one with 'depot roads import'")
         path = "/v1/roads/" + quote(name, safe="")
-        while (added := self._connection.json("PUT", path, {"blocks": blocks})).get("state") == "working":
+        body = {"blocks": blocks}
+        while (added := self._connection.json("PUT", path, body, CONDITIONAL)).get("state") == "working":
             pass
         return str(added["hash"])
 
@@ -256,15 +257,23 @@ class Cluster:
             columns[kind] = {**columns.get(kind, {}), **table}
         if columns:
             body["columns"] = columns
-        headers = {"Prefer": "respond-async", "Idempotency-Key": str(uuid.uuid4())}
+        headers = {"Prefer": "respond-async", "Idempotency-Key": str(uuid.uuid4()), **CONDITIONAL}
+
+        def ask() -> str:
+            accepted = self._connection.json("POST", "/v1/plans", body, headers, expect={"request": str})
+            return "/v1/requests/" + quote(accepted["request"], safe="")
+
         start = time.monotonic()
-        accepted = self._connection.json("POST", "/v1/plans", body, headers, expect={"request": str})
-        path = "/v1/requests/" + quote(accepted["request"], safe="")
+        path = None
         try:
+            path = ask()
             plan = self.get(self._wait(path, progress, start))
-        except KeyboardInterrupt:
+        except DepotError:
+            raise
+        except BaseException:
+            # An interrupted question may have been taken. Its key finds it.
             with contextlib.suppress(DepotError):
-                self._connection.json("DELETE", path)
+                self._connection.json("DELETE", path or ask())
             raise
         warn_of_misplaced_depots(plan)
         return plan

@@ -18,6 +18,12 @@ from depot._errors import TRANSIENT_STATUSES, DepotError, NoReply
 
 _FIRST_PAUSE_SECONDS = 0.05
 _MAX_PAUSE_SECONDS = 2.0
+_REVISION_HEADER = "Depot-If-Revision"
+_MAX_REVISIONS_TRIED = 100
+
+# For a change that a later one may undo. It takes effect only with its subject's current revision,
+# which the connection learns from a refusal. Nobody does that for a copy left in a paused node.
+CONDITIONAL = {_REVISION_HEADER: "0"}
 
 
 class _NoRedirects(urllib.request.HTTPRedirectHandler):
@@ -33,6 +39,7 @@ class Connection:
         if not self._urls or not all(u.startswith(("http://", "https://")) for u in self._urls):
             raise ValueError(f"expected URLs like http://127.0.0.1:7400, not {urls!r}")
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
+        self._headers["Cache-Control"] = "no-cache"
         self._retry_seconds = retry_seconds
         self._current = 0
         self._identity = _identity.parse(identity) if identity else None
@@ -59,6 +66,7 @@ class Connection:
         deadline = time.monotonic() + self._retry_seconds
         pause = _FIRST_PAUSE_SECONDS
         foreign = set()
+        revisions = silences = 0
         while True:
             node = self._current
             try:
@@ -73,13 +81,24 @@ class Connection:
                     finding = f"it is of cluster {stated}" if stated else _refusal(request, status, reply)
                     detail = f"{self._urls[node]} did not answer as cluster {self._identity}: {finding}"
                     raise DepotError(detail, 421, {"detail": detail})
+                if reply_headers.get("Depot-Path") not in (None, headers.get("Depot-Path")):
+                    raise NoReply(f"{request.host} gave the reply to another request")
                 # A node's only redirect leads from a request to its plan.
                 if status < 300 or (status == 303 and method == "GET" and "/v1/requests/" in path):
                     return _parse(request, reply, expect or {}), reply_headers
                 raise _refusal(request, status, reply)
             except DepotError as error:
+                if error.status == 412 and "revision" in error.problem and revisions < _MAX_REVISIONS_TRIED:
+                    revisions += 1
+                    headers[_REVISION_HEADER] = str(error.problem["revision"])
+                    continue
                 elsewhere = error.status == 421 and node in foreign and len(foreign) < len(self._urls)
-                if not (error.is_transient or elsewhere) or time.monotonic() + pause > deadline:
+                # Silent nodes can use up all the time before a live one has had its turn.
+                silent = isinstance(error, NoReply) and self._identity is not None
+                silences += silent
+                untried = silent and silences < len(self._urls)
+                late = time.monotonic() + pause > deadline and not untried
+                if not (error.is_transient or elsewhere) or late:
                     raise
             self._current = (node + 1) % len(self._urls)
             time.sleep(random.uniform(pause / 2, pause))

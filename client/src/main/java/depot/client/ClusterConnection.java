@@ -204,6 +204,7 @@ public final class ClusterConnection implements AutoCloseable {
       throws IOException {
     Duration timeout = request.timeout();
     int attempts = 0;
+    var tried = new HashSet<URI>();
     var failed = new HashSet<URI>();
     var foreign = new HashSet<URI>();
     for (long backoffMillis = FIRST_BACKOFF_MILLIS;
@@ -226,6 +227,9 @@ public final class ClusterConnection implements AutoCloseable {
             response.headers().firstValue(RequestIntegrity.DIGEST_HEADER).orElse(""),
             response.body())) {
           throw noReply(node, new IOException("its reply was damaged on the way"));
+        }
+        if (!answersItsRequest(response)) {
+          throw noReply(node, new IOException("the reply to another request came in its place"));
         }
         if (isSuccess(response)) {
           hedges.noteSuccess();
@@ -256,7 +260,10 @@ public final class ClusterConnection implements AutoCloseable {
             case ClusterException problem -> request.retryable().test(problem);
             default -> true;
           };
-      if (!retryable || !hasTimeLeft(Duration.ofNanos(System.nanoTime() - startNanos), timedOut)) {
+      // A vote, which chooses no node, asks every URL.
+      tried.addAll(chosen.map(List::of).orElse(urls));
+      Duration spent = Duration.ofNanos(System.nanoTime() - startNanos);
+      if (!retryable || !hasTimeLeft(spent, timedOut, tried.containsAll(urls))) {
         throw failure;
       }
       // Keep using a node that is only busy. Any other failure may be particular to this node.
@@ -343,6 +350,12 @@ public final class ClusterConnection implements AutoCloseable {
     return Optional.of(node);
   }
 
+  private static boolean answersItsRequest(HttpResponse<?> reply) {
+    Optional<String> answered = reply.headers().firstValue(RequestIntegrity.PATH_HEADER);
+    return answered.isEmpty()
+        || answered.equals(reply.request().headers().firstValue(RequestIntegrity.PATH_HEADER));
+  }
+
   /// A transient refusal says nothing: a node that is starting does not know its cluster yet.
   private boolean isFromStranger(HttpResponse<?> reply) {
     return !identityIn(reply.headers()).equals(pinned.join())
@@ -422,11 +435,12 @@ public final class ClusterConnection implements AutoCloseable {
         cause);
   }
 
-  private boolean hasTimeLeft(Duration spent, boolean timedOut) {
+  private boolean hasTimeLeft(Duration spent, boolean timedOut, boolean triedEveryUrl) {
     boolean slowHandshake =
         timedOut && urls.stream().anyMatch(url -> url.getScheme().equals("https"));
     return spent.compareTo(retryTimeout) < 0
         && (everReached
+            || !triedEveryUrl
             || spent.compareTo(slowHandshake ? SLOW_FIRST_CONTACT_TIMEOUT : FIRST_CONTACT_TIMEOUT)
                 < 0);
   }

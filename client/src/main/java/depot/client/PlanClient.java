@@ -146,6 +146,7 @@ public final class PlanClient {
             .hedgedAfter(HEDGE_DELAY.plusMillis(json.length / QUESTION_BYTES_PER_MILLISECOND))
             .withHeader("Prefer", "respond-async")
             .withHeader("Idempotency-Key", UUID.randomUUID().toString())
+            .conditional()
             .retryingOnly(problem -> isRetryable(problem) || problem.status() == 429);
     JsonNode taken = ClusterConnection.json(connection.send(request), "request");
     return new Pending(

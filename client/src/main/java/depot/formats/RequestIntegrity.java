@@ -17,7 +17,8 @@ public final class RequestIntegrity {
   /// Asks for a [#DIGEST_HEADER] in the reply.
   public static final String WANT_DIGEST_HEADER = "Want-Content-Digest";
 
-  /// A second copy of the path, which names a batch and its partition.
+  /// A second copy of the path, which names a batch and its partition. A batch's acknowledgment
+  /// repeats it.
   public static final String PATH_HEADER = "Depot-Path";
 
   /// In a reply, the identity of the node's cluster. In a request, that of the cluster for which it

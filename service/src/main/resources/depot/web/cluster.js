@@ -53,7 +53,10 @@ function requireCurrent(plan, age, waitedSeconds) {
 async function ask(question, onAccepted, onProgress) {
   const askedAtMillis = Date.now();
   const accepted = await call('/v1/plans', {
-    method: 'POST', body: JSON.stringify(question), headers: {'Content-Type': 'application/json', Prefer: 'respond-async'},
+    method: 'POST',
+    body: JSON.stringify(question),
+    // A proxy may send it to a second node. A page without TLS has no randomUUID.
+    headers: {'Content-Type': 'application/json', Prefer: 'respond-async', 'Idempotency-Key': crypto.getRandomValues(new Uint32Array(4)).join('-'), 'Depot-If-Revision': '0'},
   });
   const request = {path: accepted.headers.get('Location'), askedAtMillis};
   onAccepted(request);

@@ -24,12 +24,15 @@ import picocli.CommandLine.ParameterException;
 final class ConfigFile implements IDefaultValueProvider {
   static final String OPTION = "--config";
 
-  private static final Pattern SETTING = Pattern.compile("([a-z-]{1,20})\\s*=\\s*(.+)");
+  private static final Pattern SETTING = Pattern.compile("([a-z][a-z0-9-]*)\\s*=\\s*(.+)");
 
   /// The start of a variable and, if it is well formed, its source, its name and what follows that.
   /// picocli would take one that is unset or misspelt for "null", or for no value at all.
   private static final Pattern VARIABLE =
       Pattern.compile("(?<!\\$)\\$\\{(?:(env:|sys:)?+([^:${}]+)(}|:-}?))?");
+
+  /// A longer unknown name might be a secret.
+  private static final Pattern QUOTABLE_NAME = Pattern.compile("[a-z-]{1,20}");
 
   private static final List<String> NOT_SETTINGS = List.of(OPTION, "--help", "--version");
 
@@ -76,7 +79,9 @@ final class ConfigFile implements IDefaultValueProvider {
       require(
           command.optionsMap().containsKey(option) && !NOT_SETTINGS.contains(option),
           number,
-          "has the unknown setting '%s'".formatted(name));
+          QUOTABLE_NAME.matcher(name).matches()
+              ? "has the unknown setting '%s'".formatted(name)
+              : "has an unknown setting");
       requireVariablesSet(setting.group(2), number);
       require(values.put(option, setting.group(2)) == null, number, "repeats '" + name + "'");
     }

@@ -69,10 +69,17 @@ public final class PlanRequests {
   ///
   /// @param repeatable the id may have been submitted before
   /// @param secondsElapsed since it arrived
+  /// @param refusalIsFinal its client never asks again under this id, so after a refusal it can
+  ///   only be a late copy
   public record Submission(
-      String id, boolean repeatable, Question question, Requester caller, double secondsElapsed) {
+      String id,
+      boolean repeatable,
+      Question question,
+      Requester caller,
+      double secondsElapsed,
+      boolean refusalIsFinal) {
     public Submission(String id, boolean repeatable, Question question, Requester caller) {
-      this(id, repeatable, question, caller, 0);
+      this(id, repeatable, question, caller, 0, false);
     }
   }
 
@@ -170,8 +177,8 @@ public final class PlanRequests {
       return new SubmissionResult(RequestAdmission.FULL, false);
     }
     // A plan that was listed already is a replay, even if it grows too old during the look-up.
-    if (admission.replay().isPresent()) {
-      return admission.replay().get();
+    if (admission.replayFor(submission).isPresent()) {
+      return admission.replayFor(submission).get();
     }
     SubmissionResult result = answer(submission, admission, deadline, status, disconnected);
     if (submission.caller() != Requester.SCHEDULE
@@ -240,7 +247,9 @@ public final class PlanRequests {
       // The schedule asks again at once, and tells nobody that it was refused.
       if (isTriedAfresh(end)
           && asked.requester() != Requester.SCHEDULE
-          && (client.mayHaveStrayPlanner() || admission.note().isPresent())) {
+          && (client.mayHaveStrayPlanner()
+              || admission.note().isPresent()
+              || mustBeNoted(submission, end))) {
         PlanChainReply closed =
             admission.lookedUp()
                 ? notes.close(submission.id(), admission.note().orElse(null), asked, end)
@@ -272,10 +281,16 @@ public final class PlanRequests {
     return state instanceof RequestState.Refusal && !(state instanceof RequestState.Withdrawn);
   }
 
+  /// Whether the catalog must remember a refusal, for a late copy. Being busy is not one: the
+  /// client asks again at once.
+  private static boolean mustBeNoted(Submission submission, RequestState refusal) {
+    return submission.refusalIsFinal() && !(refusal instanceof RequestState.Busy);
+  }
+
   /// Warms up the calls that a request makes to the catalog and to a planner, and starts nothing.
   public void warmUp(Question question) {
     var submission = new Submission(WARM_UP_REQUEST, true, question, Requester.USER);
-    var _ = admissions.admit(submission).replay();
+    var _ = admissions.admit(submission).replayFor(submission);
     PlanJob asked = PlanJob.of(question, Requester.USER);
     var client =
         new PlanJobClient(planners, submission.id(), asked, Deadline.after(0, nanoClock), null);
@@ -310,8 +325,8 @@ public final class PlanRequests {
     if (admission == null) {
       return new SubmissionResult(RequestAdmission.FULL, false);
     }
-    if (admission.replay().isPresent()) {
-      return admission.replay().get();
+    if (admission.replayFor(submission).isPresent()) {
+      return admission.replayFor(submission).get();
     }
     PlanJob asked = PlanJob.of(submission.question(), admission.requester());
     var client =
@@ -320,10 +335,10 @@ public final class PlanRequests {
     // No planner begins before this client's next call, which comes only once the note is stored.
     RequestState state = client.place(admission.planner());
     boolean replayed = client.joined() || admission.isWorking();
-    if (isTriedAfresh(state) && admission.isWorking()) {
+    if (isTriedAfresh(state) && (admission.isWorking() || mustBeNoted(submission, state))) {
       state =
           RequestNotes.stateIn(
-                  notes.close(submission.id(), admission.note().orElseThrow(), asked, state))
+                  notes.close(submission.id(), admission.note().orElse(null), asked, state))
               .orElse(state);
     } else if (state instanceof RequestState.Working) {
       String attempt = RequestNotes.attemptOf(admission.note().orElse(null));
@@ -333,7 +348,9 @@ public final class PlanRequests {
       reopenIfRefused(submission.id(), admission);
       String text = JsonMapper.shared().writeValueAsString(note);
       PlanChainReply trace = archive.trace(submission.id(), text);
-      if (!admission.lookedUp() && isTriedAfresh(RequestNotes.stateIn(trace).orElse(state))) {
+      if (!admission.lookedUp()
+          && !submission.refusalIsFinal()
+          && isTriedAfresh(RequestNotes.stateIn(trace).orElse(state))) {
         // The catalog was too slow to say before that it had been refused.
         String refusal = Objects.requireNonNull(trace.note());
         archive.reopen(submission.id(), refusal);

@@ -49,10 +49,12 @@ final class RequestAdmission {
       boolean lookedUp,
       Optional<String> planner) {
     /// The final state of a request that must not be run again.
-    Optional<SubmissionResult> replay() {
+    Optional<SubmissionResult> replayFor(Submission submission) {
       return noted
-          .filter(
-              it -> it instanceof RequestState.Published || it instanceof RequestState.Withdrawn)
+          .filter(it ->
+              it instanceof RequestState.Published
+                  || it instanceof RequestState.Withdrawn
+                  || (it instanceof RequestState.Refusal && submission.refusalIsFinal()))
           .map(end -> new SubmissionResult(end, true));
     }
 

@@ -96,7 +96,7 @@ public record RequestRoutes(
                 .map(RequestRoutes::summary)
                 .toList());
     overview.unreachablePlanners().forEach(tree.putArray("unreachablePlanners")::add);
-    return HttpReply.json(200, tree).withHeader("Cache-Control", "no-store");
+    return HttpReply.json(200, tree);
   }
 
   /// The read token sees only the schedule's requests. A what-if's radius, or the reason for its
@@ -135,12 +135,12 @@ public record RequestRoutes(
     RequestState state = requests.state(request).orElseThrow(() -> unknown(request));
     ObjectNode description = describe(request, state);
     if (!(state instanceof RequestState.Published(PlanListing plan, _))) {
-      return HttpReply.json(200, description).withHeader("Cache-Control", "no-store");
+      return HttpReply.json(200, description);
     }
     // A browser follows a redirect, and hides its headers from the page.
     HttpReply reply =
         call.query("redirect").filter("false"::equals).isPresent()
-            ? HttpReply.json(200, description).withHeader("Cache-Control", "no-store")
+            ? HttpReply.json(200, description)
             : HttpReply.json(303, description).withHeader("Location", PlanRoutes.pathOf(plan.id()));
     // Not in the body, which is the same on every node and for ever.
     return plan.cutBegan() == null
@@ -173,7 +173,8 @@ public record RequestRoutes(
         repeatable,
         question.askedOn(requests.today()),
         callerOf(call),
-        received.secondsElapsed());
+        received.secondsElapsed(),
+        repeatable && Revisions.expectedBy(call).isGiven());
   }
 
   private Question question(byte[] body) throws InterruptedException {

@@ -173,6 +173,10 @@ final class Dispatcher extends Handler.Abstract {
     } else {
       reply = withIdentity(reply, request, caller);
     }
+    String statedPath = request.getHeaders().get(RequestIntegrity.PATH_HEADER);
+    if (statedPath != null && reply.status() == 200 && SAVES.contains(match.pattern())) {
+      reply = reply.withHeader(RequestIntegrity.PATH_HEADER, statedPath);
+    }
     // Even a plan's files may change: a deletion or a purge withdraws them.
     if (match.pattern().startsWith("/v1/")) {
       reply = reply.withHeader("Cache-Control", "no-store");

@@ -423,7 +423,7 @@ class PlanRequestsTest {
         new PlanArchive(
             topology, peers, new FakeCatalog().withLog((_, _, _) -> never.join()), directory, 0);
     var node = new PlanRequests(topology, peers, archive, System::nanoTime, InstantSource.system());
-    var almostDue = new PlanRequests.Submission("a", true, LONG, USER, 609.8);
+    var almostDue = new PlanRequests.Submission("a", true, LONG, USER, 609.8, false);
 
     assertThat(node.answer(almostDue, () -> false).state())
         .isInstanceOfSatisfying(
