@@ -42,13 +42,27 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
   /// The map's density is fetched this long before the plan is due, so that it delays no file.
   private static final double DENSITY_LEAD_SECONDS = 4;
 
+  /// An interrupt waits for the reply, since only that names the request to withdraw.
+  private PlanClient.Pending ask(Question question) throws IOException {
+    var taken = new CompletableFuture<ShutdownCleanup.Cleanup>();
+    try (var _ = new ShutdownCleanup(() -> taken.join().run())) {
+      try {
+        PlanClient.Pending pending = new PlanClient(connection).ask(question);
+        taken.complete(pending::withdraw);
+        return pending;
+      } finally {
+        taken.complete(() -> {});
+      }
+    }
+  }
+
   /// An interrupted command withdraws its question, which frees the planner for others.
   @Override
   public Answer answer(Question question, Consumer<Space> checkSpace) throws IOException {
     Space space = new PartitionClient(connection).shape().space();
     checkSpace.accept(space);
     long startNanos = System.nanoTime();
-    PlanClient.Pending pending = new PlanClient(connection).ask(withinLimits(question));
+    PlanClient.Pending pending = ask(withinLimits(question));
     var densityDue = new CompletableFuture<Boolean>();
     CompletableFuture<JsonNode> density =
         densityDue
