@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
@@ -53,6 +54,9 @@ public final class PlanClient {
   /// A caller that has waited for less has only fetched a plan that was there already.
   private static final double MIN_WAIT_SECONDS = 1;
 
+  /// Each further read of the latest plan means that another thread got a newer one meanwhile.
+  private static final int MAX_READS_OF_LATEST = 20;
+
   private final ClusterConnection connection;
   private final LongSupplier nanoClock;
   private final AtomicLong newestSeen = new AtomicLong();
@@ -74,6 +78,11 @@ public final class PlanClient {
     /// The time for which [#ask] waited.
     private final long askingNanos;
 
+    private long planId;
+
+    /// When the plan's cut becomes too old. Empty if it was before the wait began.
+    private OptionalLong staleAtNanos = OptionalLong.empty();
+
     private Pending(String path, long askingNanos) {
       this.path = path;
       this.askingNanos = askingNanos;
@@ -92,9 +101,12 @@ public final class PlanClient {
         HttpResponse<byte[]> reply = connection.send(poll);
         JsonNode status = ClusterConnection.json(reply, "state");
         if (status.has("plan")) {
-          long id = status.get("plan").asLong();
-          requireCurrent(id, reply, (nanoClock.getAsLong() - startNanos) / 1e9);
-          return getAtOnce(id);
+          planId = status.get("plan").asLong();
+          staleAtNanos = staleAtNanos(reply, startNanos);
+          requireCurrent();
+          Plan plan = getAtOnce(planId);
+          requireCurrent();
+          return plan;
         }
         if (status.has("radius")) {
           progress.accept(
@@ -108,6 +120,25 @@ public final class PlanClient {
       }
     }
 
+    /// For how much longer [#requireCurrent] passes, if it can fail at all.
+    public Optional<Duration> currentFor() {
+      return staleAtNanos.stream()
+          .mapToObj(end -> Duration.ofNanos(end - nanoClock.getAsLong()))
+          .findAny();
+    }
+
+    /// Repeats the last check of [#await], for a caller that has since waited for something else.
+    public void requireCurrent() throws ClusterException {
+      if (currentFor().filter(Duration::isNegative).isPresent()) {
+        String detail =
+            ("plan %s is published, but it came over 10 s after its cut began, so it may lack"
+                    + " newer drops. See 'depot status', and ask again")
+                .formatted(planId);
+        throw ClusterException.of(
+            503, JsonMapper.shared().createObjectNode().put("detail", detail).put("plan", planId));
+      }
+    }
+
     /// Frees the planner. Unless the request has a plan already, it gets none.
     public void withdraw() throws IOException {
       connection.send(ApiRequest.of("DELETE", path, "text/plain", new byte[0]));
@@ -116,20 +147,15 @@ public final class PlanClient {
 
   /// A plan that was too old before the wait began is what a caller that comes back later expects.
   /// One of unknown age may be as old as the wait. A node of an earlier release gives no age.
-  private static void requireCurrent(long id, HttpResponse<?> reply, double waitedSeconds)
-      throws ClusterException {
+  private OptionalLong staleAtNanos(HttpResponse<?> reply, long waitBeganNanos) {
+    double waitedSeconds = (nanoClock.getAsLong() - waitBeganNanos) / 1e9;
     String given = reply.headers().firstValue("Depot-Cut-Age").orElse("0");
     double age = given.equals("unknown") ? waitedSeconds : Double.parseDouble(given);
-    if (waitedSeconds > MIN_WAIT_SECONDS
-        && age > MAX_CUT_AGE_SECONDS
-        && age <= waitedSeconds + MAX_CUT_AGE_SECONDS) {
-      String detail =
-          ("plan %s is published, but word of it came over 10 s after its cut began, so it may lack"
-                  + " newer drops. See 'depot status', and ask again")
-              .formatted(id);
-      throw ClusterException.of(
-          503, JsonMapper.shared().createObjectNode().put("detail", detail).put("plan", id));
-    }
+    double allowedSeconds = waitedSeconds + MAX_CUT_AGE_SECONDS - age;
+    return allowedSeconds < 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(
+            waitBeganNanos + (long) (1e9 * Math.max(allowedSeconds, MIN_WAIT_SECONDS)));
   }
 
   /// Asks a question and waits for its plan.
@@ -209,7 +235,20 @@ public final class PlanClient {
   }
 
   private Optional<Plan> latestWhere(String condition) throws IOException {
-    String path = "/v1/plans/latest?atLeast=" + newestSeen.get() + condition;
+    for (int read = 0; read < MAX_READS_OF_LATEST; read++) {
+      long atLeast = newestSeen.get();
+      Optional<Plan> plan = readIfAny("/v1/plans/latest?atLeast=" + atLeast + condition);
+      if (plan.map(Plan::id).orElse(atLeast) >= newestSeen.get()) {
+        return plan;
+      }
+    }
+    throw ClusterException.of(
+        409,
+        "no reply was as new as plan %s, which this client has seen. Ask again"
+            .formatted(newestSeen));
+  }
+
+  private Optional<Plan> readIfAny(String path) throws IOException {
     try {
       return Optional.of(withCertificate(connection.send(hedgedGet(path)), Map.of()));
     } catch (ClusterException problem) {

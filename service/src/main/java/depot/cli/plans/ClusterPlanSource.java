@@ -17,11 +17,13 @@ import depot.plan.SiteCodes;
 import depot.plan.SiteColumns;
 import depot.planner.PlanOutcome;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -56,6 +58,9 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
     }
   }
 
+  /// The wait for the density ends this long before the plan would be too old to hand over.
+  private static final Duration DENSITY_MARGIN = Duration.ofSeconds(2);
+
   /// An interrupted command withdraws its question, which frees the planner for others.
   @Override
   public Answer answer(Question question, Consumer<Space> checkSpace) throws IOException {
@@ -84,13 +89,22 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
     } finally {
       densityDue.cancel(false);
     }
+    pending
+        .currentFor()
+        .ifPresent(left -> {
+          var _ = density.orTimeout(left.minus(DENSITY_MARGIN).toNanos(), TimeUnit.NANOSECONDS);
+        });
+    JsonNode shown = NullNode.getInstance();
     try {
-      return new Answer(new PlanOutcome.Issued(plan), density.join());
+      shown = density.join();
     } catch (CompletionException failure) {
+      Throwable cause = Objects.requireNonNull(failure.getCause());
       terminal.warn(
-          "the map will show no drops: " + Objects.requireNonNull(failure.getCause()).getMessage());
-      return new Answer(new PlanOutcome.Issued(plan), NullNode.getInstance());
+          "the map will show no drops: "
+              + (cause instanceof TimeoutException ? "they came too late" : cause.getMessage()));
     }
+    pending.requireCurrent();
+    return new Answer(new PlanOutcome.Issued(plan), shown);
   }
 
   private JsonNode density() {
