@@ -10,6 +10,7 @@ import depot.cli.plans.ClusterPlanSource;
 import depot.cli.plans.PlanOutput;
 import depot.cli.plans.VerifyCommand;
 import depot.client.ClusterConnection;
+import depot.client.ClusterException;
 import depot.plan.Question;
 import depot.store.DurableFiles;
 import depot.web.MapPage;
@@ -20,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -37,6 +39,7 @@ final class DemoCommand implements Callable<Integer> {
   private static final int PARTITIONS = 12;
   private static final int SITES = 2_000;
   private static final long SEED = 1;
+  private static final int MAX_QUESTIONS = 5;
 
   @Spec private CommandSpec spec;
 
@@ -69,6 +72,16 @@ final class DemoCommand implements Callable<Integer> {
         int exit = show(clusterFile, workload, question, terminal);
         terminal.note("5. Stopping the cluster. 'depot up' starts one that stays.");
         return exit;
+      } catch (IOException failure) {
+        // The logs go with the cluster.
+        if (Files.exists(ClusterFile.file(directory))) {
+          for (ClusterFile.Entry node : ClusterFile.read(directory).nodes()) {
+            if (Files.exists(Path.of(node.log()))) {
+              terminal.note(LocalCluster.logTail(node));
+            }
+          }
+        }
+        throw failure;
       } finally {
         remove(directory);
       }
@@ -85,11 +98,37 @@ final class DemoCommand implements Callable<Integer> {
       terminal.note("2. Ingesting drops across the United States");
       WorkloadWriter.ofAll(workload, threads, terminal).sendTo(connection);
       terminal.note("3. Planning");
-      PlanOutput.deliver(cluster.answer(question, _ -> {}), out, terminal);
+      PlanOutput.deliver(
+          askUntilAnswered(question, asked -> cluster.answer(asked, _ -> {}), terminal::note),
+          out,
+          terminal);
       terminal.note("4. Verifying the plan against every drop, with none of the planner's code");
       int exit = VerifyCommand.verify(out, cluster, threads, terminal);
       terminal.result("See the map: " + out.resolve(MapPage.FILE_NAME).toUri());
       return exit;
+    }
+  }
+
+  interface Asker<T> {
+    T ask(Question question) throws IOException;
+  }
+
+  /// A cluster refuses a question that it cannot answer in time, as on a busy machine.
+  static <T> T askUntilAnswered(Question first, Asker<T> cluster, Consumer<String> note)
+      throws IOException {
+    Question question = first;
+    for (int asked = 1; ; asked++) {
+      try {
+        return cluster.ask(question);
+      } catch (ClusterException refusal) {
+        if (refusal.status() != 503 || asked == MAX_QUESTIONS) {
+          throw refusal;
+        }
+        question = question.withSeconds(question.seconds() + Question.DEFAULT_SECONDS);
+        note.accept(
+            "Asking again with %.0f seconds, since the question was refused: %s"
+                .formatted(question.seconds(), refusal.getMessage()));
+      }
     }
   }
 

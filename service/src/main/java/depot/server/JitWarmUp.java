@@ -4,11 +4,14 @@ import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
+import depot.cluster.jobs.IdlePlanners;
 import depot.cluster.jobs.PlanJobServer;
 import depot.cluster.partition.PartitionHost;
 import depot.cut.NetCache;
 import depot.files.PolygonValidator;
+import depot.formats.Gazetteer;
 import depot.formats.QuestionJson;
+import depot.geometry.Space;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.planner.PlanOutcome;
@@ -25,15 +28,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// Makes the JVM load and compile the planning code before the first real question. It costs
-/// processor time and resident memory, so a node that holds few drops skips it. See
-/// journal/decisions/first-plan.md.
+/// processor time and resident memory, so a node that holds few drops skips most of it, and all of
+/// it yields to any question. See journal/decisions/first-plan.md.
 final class JitWarmUp implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(JitWarmUp.class);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Duration QUIET_PERIOD = Duration.ofSeconds(30);
   private static final long MIN_DROPS = 500_000;
 
-  /// A planner with this many cores warms up at once, without waiting for drops.
+  /// A planner with this many cores rehearses searches at once, without waiting for drops.
   private static final int MIN_CORES_TO_START_AT_ONCE = 8;
 
   static final int SITES = 300;
@@ -76,14 +79,19 @@ final class JitWarmUp implements AutoCloseable {
   private void run() {
     boolean planner = topology.self().has(NodeRole.PLANNER);
     try {
-      if (!planner || Runtime.getRuntime().availableProcessors() < MIN_CORES_TO_START_AT_ONCE) {
+      if (!planner) {
         awaitDrops();
+      } else if (topology.map().space() == Space.GEO) {
+        Gazetteer.load();
       }
       var drops = new WarmUpDropSource(topology.map().space());
-      PlanOutcome sample = rehearse(drops, planner ? SITES : 1, 0);
+      PlanOutcome sample =
+          whileIdle(stop -> rehearse(drops, planner ? SITES : 1, new NetCache(), 0, stop));
+      if (Runtime.getRuntime().availableProcessors() < MIN_CORES_TO_START_AT_ONCE) {
+        awaitDrops();
+      }
       for (int search = 0; planner && search < SEARCHES; search++) {
-        awaitIdlePlanner();
-        rehearse(drops, SITES, new NetCache(), SEARCH_SECONDS, this::isPlanning);
+        whileIdle(stop -> rehearse(drops, SITES, new NetCache(), SEARCH_SECONDS, stop));
       }
       // Once drops arrive, a first plan may be seconds away, and what it needs goes first.
       boolean solidIsDue = planner && drops.space().axes() == 2 && !rehearseSolid(this::holdsDrops);
@@ -92,15 +100,13 @@ final class JitWarmUp implements AutoCloseable {
       rehearseCalls(sample);
       if (topology.isFirstPlanner()) {
         for (int draft = 0; draft < 2; draft++) {
-          awaitIdlePlanner();
-          rehearse(drops, TYPICAL_SITES, 0);
+          whileIdle(stop -> rehearse(drops, TYPICAL_SITES, new NetCache(), 0, stop));
         }
-        awaitIdlePlanner();
         encode(
-            planning
-                .jobRunner()
-                .dryRun(
-                    TYPICAL_SITES, Deadline.after(0, System::nanoTime).orWhen(this::isPlanning)));
+            whileIdle(stop ->
+                planning
+                    .jobRunner()
+                    .dryRun(TYPICAL_SITES, Deadline.after(0, System::nanoTime).orWhen(stop))));
       }
       runQueryRounds(EARLY_ROUNDS, ROUNDS);
       log.info("Warmed up");
@@ -121,16 +127,15 @@ final class JitWarmUp implements AutoCloseable {
 
   /// Searches on drops that fill an area, and says whether it got through them all. They share a
   /// cache: each would otherwise spend its time on fetching hulls, and never anneal.
-  private boolean rehearseSolid(BooleanSupplier stop)
-      throws ArchiveUnavailableException, InterruptedException {
+  private boolean rehearseSolid(BooleanSupplier stop) throws IOException, InterruptedException {
     if (stop.getAsBoolean()) {
       return false;
     }
     var solid = WarmUpDropSource.solid(topology.map().space());
     var cache = new NetCache();
     for (int search = 0; search < SEARCHES && !stop.getAsBoolean(); search++) {
-      awaitIdlePlanner();
-      rehearse(solid, WarmUpDropSource.SOLID_SITES, cache, SEARCH_SECONDS, this::isPlanning);
+      whileIdle(
+          asked -> rehearse(solid, WarmUpDropSource.SOLID_SITES, cache, SEARCH_SECONDS, asked));
     }
     return !stop.getAsBoolean();
   }
@@ -144,32 +149,36 @@ final class JitWarmUp implements AutoCloseable {
     } while (partitions.dropsHeld() - before >= MIN_DROPS);
   }
 
-  private boolean isPlanning() {
-    return topology.self().has(NodeRole.PLANNER) && planning.jobRunner().isBusy();
-  }
-
   private void awaitDrops() throws InterruptedException {
     while (topology.self().has(NodeRole.DATA) && !holdsDrops()) {
       Thread.sleep(POLL_INTERVAL);
     }
   }
 
-  /// A real question needs the cores, and warms the code up by itself.
-  private void awaitIdlePlanner() throws InterruptedException {
-    while (isPlanning()) {
+  /// A real question needs the cores, and warms the code up by itself. Data nodes are too many to
+  /// poll the planners, and go by the queries that they get.
+  private <T> T whileIdle(IdlePlanners.Rehearsal<T> work) throws IOException, InterruptedException {
+    if (topology.self().has(NodeRole.PLANNER)) {
+      return planning.requests().idlePlanners(planning.jobRunner()::isBusy).run(work);
+    }
+    while (partitions.servesQuestion()) {
       Thread.sleep(POLL_INTERVAL);
     }
+    return work.run(partitions::servesQuestion);
   }
 
   /// Runs sample queries. The pause lets the compiler finish, so that the next round runs the
   /// compiled code.
   private void runQueryRounds(int fromRound, int toRound) throws IOException, InterruptedException {
     for (int round = fromRound; round < toRound; round++) {
-      awaitIdlePlanner();
-      Deadline deadline = Deadline.after(ROUND_SECONDS, System::nanoTime);
-      for (int query = 0; query < QUERIES_PER_ROUND && !deadline.passed(); query++) {
-        partitions.warmUp(round * QUERIES_PER_ROUND + query);
-      }
+      int firstTurn = round * QUERIES_PER_ROUND;
+      whileIdle(stop -> {
+        Deadline deadline = Deadline.after(ROUND_SECONDS, System::nanoTime).orWhen(stop);
+        for (int query = 0; query < QUERIES_PER_ROUND && !deadline.passed(); query++) {
+          partitions.warmUp(firstTurn + query);
+        }
+        return deadline;
+      });
       Thread.sleep(POLL_INTERVAL);
     }
   }
@@ -185,12 +194,7 @@ final class JitWarmUp implements AutoCloseable {
   }
 
   /// Computes a plan for synthetic drops, in this process.
-  static PlanOutcome rehearse(WarmUpDropSource drops, int sites, double seconds)
-      throws ArchiveUnavailableException {
-    return rehearse(drops, sites, new NetCache(), seconds, () -> false);
-  }
-
-  private static PlanOutcome rehearse(
+  static PlanOutcome rehearse(
       WarmUpDropSource drops, int sites, NetCache cache, double seconds, BooleanSupplier cancelled)
       throws ArchiveUnavailableException {
     Question question = Question.of(sites, seconds).withThreads(THREADS);

@@ -19,7 +19,7 @@ class DemoIT {
   @Test
   void theDemoPlansOnARealClusterAndLeavesOnlyThePlan() throws IOException, InterruptedException {
     Path temporary = Files.createDirectory(directory.resolve("temporary"));
-    Path log = directory.resolve("log");
+    Path log = directory.resolve("demo.log");
     Process demo =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -73,8 +73,8 @@ class DemoIT {
       demo.waitFor();
 
       assertThat(lines).anyMatch(line -> line.startsWith("5."));
-      assertThat(temporary).isEmptyDirectory();
-      assertThat(nodes).hasSize(3).noneMatch(ProcessHandle::isAlive);
+      assertThat(temporary).as("after %s", lines).isEmptyDirectory();
+      assertThat(nodes).as("after %s", lines).hasSize(3).noneMatch(ProcessHandle::isAlive);
     } finally {
       nodes.forEach(ProcessHandle::destroyForcibly);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import depot.cluster.archive.ArchiveUnavailableException;
+import depot.cut.NetCache;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
@@ -24,7 +25,8 @@ class JitWarmUpTest {
   void aWarmUpPlanGoesThroughEveryFormat(Space space) throws ArchiveUnavailableException {
     var drops = new WarmUpDropSource(space);
     for (int sites : List.of(1, JitWarmUp.SITES)) {
-      assertThat(JitWarmUp.rehearse(drops, sites, 0)).isInstanceOf(PlanOutcome.Issued.class);
+      assertThat(JitWarmUp.rehearse(drops, sites, new NetCache(), 0, () -> false))
+          .isInstanceOf(PlanOutcome.Issued.class);
     }
   }
 

@@ -247,7 +247,8 @@ public final class LocalCluster {
                     status.problems().stream().findFirst().map(it -> "; " + it).orElse(""))));
   }
 
-  private static String logTail(ClusterFile.Entry node) throws IOException {
+  /// The last lines of a node's log, for a message.
+  public static String logTail(ClusterFile.Entry node) throws IOException {
     List<String> lines = Files.readAllLines(Path.of(node.log()), StandardCharsets.ISO_8859_1);
     return "%s ends with%n%s"
         .formatted(

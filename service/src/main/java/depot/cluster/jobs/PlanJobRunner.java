@@ -14,7 +14,9 @@ import depot.cluster.tree.Reach;
 import depot.cut.Cut;
 import depot.cut.NetCache;
 import depot.cut.RefusalDeadline;
+import depot.formats.Gazetteer;
 import depot.formats.PlanSize;
+import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.PlanProgress;
@@ -141,6 +143,10 @@ public final class PlanJobRunner implements PlanJobServer.Work {
     Optional<String> tooLarge = PlanSize.objection(question);
     if (tooLarge.isPresent()) {
       return () -> Optional.of(new RequestState.Unanswerable(tooLarge.get()));
+    }
+    if (tree.drops().space() == Space.GEO) {
+      // A plan names its sites' towns, and must not wait for them while its cut ages.
+      Gazetteer.load();
     }
     ArchivePublisher publication =
         archive.publisherFor(

@@ -118,6 +118,11 @@ public final class PlanRequests {
     return LocalDate.ofInstant(calendar.instant(), ZoneOffset.UTC);
   }
 
+  /// @param busyHere whether this node is answering a question
+  public IdlePlanners idlePlanners(BooleanSupplier busyHere) {
+    return new IdlePlanners(planners, busyHere);
+  }
+
   /// When a question must have been answered or refused.
   ///
   /// @param asked began when it arrived
