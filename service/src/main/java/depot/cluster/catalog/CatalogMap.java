@@ -25,6 +25,7 @@ public final class CatalogMap implements ClusterMap {
   /// @param enrolments the nodes' records
   /// @param identity drawn at random when the cluster was founded
   /// @param growth absent until partitions are added, which needs format level 5
+  /// @param backupStore absent until the cluster has had one at format level 6
   public record Update(
       String identity,
       ClusterConfig charter,
@@ -33,11 +34,25 @@ public final class CatalogMap implements ClusterMap {
       long epoch,
       List<NodeRecord> enrolments,
       List<GroupAssignment> assignments,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PartitionGrowth growth) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PartitionGrowth growth,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean backupStore) {
+    public Update(
+        String identity,
+        ClusterConfig charter,
+        int formatLevel,
+        long since,
+        long epoch,
+        List<NodeRecord> enrolments,
+        List<GroupAssignment> assignments,
+        @Nullable PartitionGrowth growth) {
+      this(identity, charter, formatLevel, since, epoch, enrolments, assignments, growth, null);
+    }
+  }
 
   private final String identity;
   private final ClusterConfig config;
   private final @Nullable PartitionGrowth growth;
+  private final @Nullable Boolean backupStore;
   private final int formatLevel;
   private final long epoch;
   private final SortedMap<String, NodeRecord> nodeRecords;
@@ -50,6 +65,7 @@ public final class CatalogMap implements ClusterMap {
     this.identity = update.identity();
     this.config = update.charter();
     this.growth = update.growth();
+    this.backupStore = update.backupStore();
     this.formatLevel = update.formatLevel();
     this.epoch = update.epoch();
     this.nodeRecords = new TreeMap<>(nodeRecords);
@@ -88,7 +104,8 @@ public final class CatalogMap implements ClusterMap {
         epoch,
         nodeRecords.values().stream().filter(record -> record.epoch() > known).toList(),
         assignments.values().stream().filter(record -> record.epoch() > known).toList(),
-        growth);
+        growth,
+        backupStore);
   }
 
   /// The next epoch's map, with records that carry that epoch; or this one if there are none.
@@ -100,7 +117,16 @@ public final class CatalogMap implements ClusterMap {
     }
     CatalogMap next =
         updatedBy(
-            new Update(identity, config, formatLevel, epoch, epoch + 1, records, assigned, growth));
+            new Update(
+                identity,
+                config,
+                formatLevel,
+                epoch,
+                epoch + 1,
+                records,
+                assigned,
+                growth,
+                backupStore));
     assigned.forEach(next::requireDistinctMachines);
     records.forEach(
         record -> assignmentsOf(record.member().id()).forEach(next::requireDistinctMachines));
@@ -142,13 +168,34 @@ public final class CatalogMap implements ClusterMap {
   /// The next epoch's map, at another format level.
   CatalogMap atFormatLevel(int level) {
     return updatedBy(
-        new Update(identity, config, level, epoch, epoch + 1, List.of(), List.of(), growth));
+        new Update(
+            identity, config, level, epoch, epoch + 1, List.of(), List.of(), growth, backupStore));
   }
 
   /// The next epoch's map, with more partitions planned or open.
   CatalogMap with(PartitionGrowth grown) {
     return updatedBy(
-        new Update(identity, config, formatLevel, epoch, epoch + 1, List.of(), List.of(), grown));
+        new Update(
+            identity,
+            config,
+            formatLevel,
+            epoch,
+            epoch + 1,
+            List.of(),
+            List.of(),
+            grown,
+            backupStore));
+  }
+
+  CatalogMap withBackupStore() {
+    return updatedBy(
+        new Update(
+            identity, config, formatLevel, epoch, epoch + 1, List.of(), List.of(), growth, true));
+  }
+
+  @Override
+  public boolean hasHadBackupStore() {
+    return backupStore != null;
   }
 
   @Override

@@ -52,4 +52,9 @@ public interface ClusterMap {
   /// The nodes that hold a partition, its preferred leader first. Empty until the cluster has
   /// formed; one more than usual while a replica moves.
   List<Member> replicas(int partition);
+
+  /// Whether any node has had a backup store, at format level 6 or later.
+  default boolean hasHadBackupStore() {
+    return false;
+  }
 }

@@ -278,6 +278,20 @@ public sealed interface MapChange {
     }
   }
 
+  /// See [ClusterMap#hasHadBackupStore].
+  @JsonTypeName("record-backup-store")
+  record RecordBackupStore() implements MapChange {
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_3;
+    }
+
+    @Override
+    public CatalogMap applyTo(CatalogMap map) {
+      return map.hasHadBackupStore() ? map : map.withBackupStore();
+    }
+  }
+
   private static NodeRecord known(CatalogMap map, String node) {
     return map.nodeRecord(node)
         .orElseThrow(() -> new IllegalArgumentException("there is no node '%s'".formatted(node)));
