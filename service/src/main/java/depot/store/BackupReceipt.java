@@ -19,6 +19,12 @@ public record BackupReceipt(BatchKey batch, int drops) {
     }
   }
 
+  /// The month before which drops have expired, if one encoded receipt is an expiry's; otherwise
+  /// [Days#NONE].
+  public static int expiredBefore(byte[] encoded) {
+    return Expiry.monthOf(Digest.read(ByteBuffer.wrap(encoded)));
+  }
+
   public static byte[] encode(List<BackupReceipt> page) {
     var bytes = ByteBuffer.allocate(page.size() * BYTES);
     for (BackupReceipt receipt : page) {

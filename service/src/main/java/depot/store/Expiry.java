@@ -26,16 +26,23 @@ final class Expiry {
 
   /// The latest month that an expiry among some receipts names, or [Days#NONE].
   static int latestAmong(Stream<BatchReceipt> receipts) {
-    return receipts
-        .map(BatchReceipt::id)
-        .filter(id -> id.high() == ID_PREFIX)
-        .mapToInt(id -> Math.clamp(id.low() / IDS_PER_MONTH, Days.NONE, Days.monthOf(Days.LAST)))
-        .max()
-        .orElse(Days.NONE);
+    return receipts.mapToInt(it -> monthOf(it.id())).max().orElse(Days.NONE);
+  }
+
+  /// [Days#NONE] unless the id is an expiry's.
+  static int monthOf(Digest id) {
+    return id.high() == ID_PREFIX
+        ? Math.clamp(id.low() / IDS_PER_MONTH, Days.NONE, Days.monthOf(Days.LAST))
+        : Days.NONE;
   }
 
   static int latestIn(SortedRun run) {
-    return latestAmong(
-        run.receipts().from(new Digest(ID_PREFIX, 0)).takeWhile(it -> it.id().high() == ID_PREFIX));
+    return latestAmong(receiptsIn(run));
+  }
+
+  static Stream<BatchReceipt> receiptsIn(SortedRun run) {
+    return run.receipts()
+        .from(new Digest(ID_PREFIX, 0))
+        .takeWhile(it -> it.id().high() == ID_PREFIX);
   }
 }

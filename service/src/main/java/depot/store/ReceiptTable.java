@@ -77,7 +77,10 @@ record ReceiptTable(MemorySegment bytes) {
   }
 
   private BatchReceipt read(long row) {
-    byte[] encoded = bytes.asSlice(row * ROW_BYTES, ROW_BYTES).toArray(JAVA_BYTE);
+    return decodeRow(bytes.asSlice(row * ROW_BYTES, ROW_BYTES).toArray(JAVA_BYTE), row);
+  }
+
+  static BatchReceipt decodeRow(byte[] encoded, long row) {
     return BatchReceipt.read(RecordChecksum.verify(encoded, row, "the receipt"));
   }
 }

@@ -34,8 +34,12 @@ record RunFooter(
       throw new DamagedSegmentException(
           "a run of %s bytes is too short to have a footer".formatted(file.byteSize()));
     }
-    ByteBuffer bytes =
-        RecordChecksum.verify(file.asSlice(body).toArray(JAVA_BYTE), body, "the footer");
+    return decode(file.asSlice(body).toArray(JAVA_BYTE), body);
+  }
+
+  /// @param body how many bytes come before it
+  static RunFooter decode(byte[] encoded, long body) {
+    ByteBuffer bytes = RecordChecksum.verify(encoded, body, "the footer");
     int magic = bytes.getInt();
     byte format = bytes.get();
     if (magic != MAGIC) {

@@ -22,9 +22,11 @@ import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.Md5Utils;
+import software.amazon.awssdk.utils.StringUtils;
 
 /// Objects under a prefix of a bucket. The client is given its endpoint, region and key, and an
 /// empty profile, so it looks nothing up and calls no other host.
@@ -117,12 +119,24 @@ public final class S3Store implements ObjectStore {
   public SortedMap<String, Long> list(String folder) throws IOException {
     return call(() -> {
       var sizes = new TreeMap<String, Long>();
-      client
-          .listObjectsV2Paginator(it -> it.bucket(bucket).prefix(prefix + folder + "/"))
-          .contents()
-          .forEach(object -> sizes.put(object.key().substring(prefix.length()), object.size()));
+      for (ListObjectsV2Response page :
+          client.listObjectsV2Paginator(it -> it.bucket(bucket).prefix(prefix + folder + "/"))) {
+        if (!isListingOf(prefix + folder + "/", page)) {
+          throw new IllegalArgumentException("its reply is not a listing");
+        }
+        page.contents()
+            .forEach(object -> sizes.put(object.key().substring(prefix.length()), object.size()));
+      }
       return sizes;
     });
+  }
+
+  /// The client takes any reply of 200, even a blank one, for a last page.
+  private static boolean isListingOf(String folder, ListObjectsV2Response page) {
+    return page.isTruncated() != null
+        && !(page.isTruncated() && StringUtils.isEmpty(page.nextContinuationToken()))
+        && page.contents().stream()
+            .allMatch(it -> it.key() != null && it.key().startsWith(folder) && it.size() != null);
   }
 
   @Override

@@ -55,6 +55,15 @@ public final class PartitionImages {
                         : Optional.of(store.lastRemoval())));
   }
 
+  /// Whether this node's replica has reached the mark's version by another history.
+  public boolean hasPartedFrom(Marks.Mark mark) {
+    return local
+        .apply(mark.partition())
+        .flatMap(here -> here.digestAt(mark.version()))
+        .filter(digest -> digest != mark.digest())
+        .isPresent();
+  }
+
   /// See [PartitionCommand.StageImage]. From any node.
   public PartitionReply stage(int partition, String restoreId, ImageChunk chunk, Duration timeout)
       throws InterruptedException {

@@ -10,6 +10,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -25,6 +27,9 @@ final class BlockFiles {
 
   /// When each block was last stored or asked to be held, or else first seen by this process.
   private final Map<String, Long> wantedAtNanos = new HashMap<>();
+
+  /// Those whose last read failed. They count as absent, but stay: the failure may pass.
+  private final Set<String> unreadable = ConcurrentHashMap.newKeySet();
 
   BlockFiles(Path directory, BooleanSupplier hasRoom, LongSupplier nanoClock) {
     this.directory = directory;
@@ -43,6 +48,7 @@ final class BlockFiles {
         }
         DurableFiles.createDirectories(directory);
         DurableFiles.replace(fileOf(id), block);
+        unreadable.remove(id);
       }
       DurableFiles.sync(directory);
     }
@@ -53,6 +59,7 @@ final class BlockFiles {
   Optional<byte[]> read(String id) throws IOException {
     try {
       byte[] block = Files.readAllBytes(fileOf(id));
+      unreadable.remove(id);
       if (RoadMapBlocks.idOf(block).equals(id)) {
         return Optional.of(block);
       }
@@ -61,14 +68,15 @@ final class BlockFiles {
     } catch (NoSuchFileException _) {
       // It is not here.
     } catch (IOException e) {
-      log.warn("{} cannot be read: {}", fileOf(id), e.toString());
+      log.warn("{} cannot be read, and will be fetched again: {}", fileOf(id), e.toString());
+      unreadable.add(id);
     }
     return Optional.empty();
   }
 
   /// Whether the block is here. If so, it stays for as long as a new one would.
   synchronized boolean renew(String id) {
-    boolean here = Files.exists(fileOf(id));
+    boolean here = !unreadable.contains(id) && Files.exists(fileOf(id));
     if (here) {
       wantedAtNanos.put(id, nanoClock.getAsLong());
     }
@@ -90,6 +98,7 @@ final class BlockFiles {
     if (isUnwantedSince(id, nanos)) {
       Files.deleteIfExists(fileOf(id));
       wantedAtNanos.remove(id);
+      unreadable.remove(id);
     }
   }
 

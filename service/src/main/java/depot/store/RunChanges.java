@@ -1,0 +1,31 @@
+package depot.store;
+
+import java.io.IOException;
+import java.util.function.Consumer;
+
+/// Reads which batches and removals a run holds, from a copy that is not on this disk. It reads the
+/// footer and the receipts, and none of the drops.
+public final class RunChanges {
+  /// @param shareOfDigest a version's digest is the sum of this over the changes up to it
+  /// @param isFiller whether it only uses up a version, and stands for nothing that a client sent
+  public record Change(BatchKey key, long version, long shareOfDigest, boolean isFiller) {}
+
+  public interface Bytes {
+    byte[] read(long offset, int length) throws IOException;
+  }
+
+  private RunChanges() {}
+
+  /// In order of id.
+  public static void forEach(Bytes file, long fileBytes, Consumer<Change> sink) throws IOException {
+    long body = fileBytes - RunFooter.BYTES;
+    RunFooter footer = RunFooter.decode(file.read(body, RunFooter.BYTES), body);
+    for (long row = 0; row < footer.receiptsBytes() / ReceiptTable.ROW_BYTES; row++) {
+      long offset = footer.segmentBytes() + row * ReceiptTable.ROW_BYTES;
+      BatchReceipt receipt = ReceiptTable.decodeRow(file.read(offset, ReceiptTable.ROW_BYTES), row);
+      sink.accept(
+          new Change(
+              receipt.batch(), receipt.version(), receipt.shareOfDigest(), receipt.drops() == 0));
+    }
+  }
+}
