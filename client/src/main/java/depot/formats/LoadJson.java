@@ -4,6 +4,7 @@ import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.load.LoadPeriod;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Optional;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -11,6 +12,13 @@ import tools.jackson.databind.node.ObjectNode;
 
 /// A load as the API and a backup give it.
 public final class LoadJson {
+  private static final List<String> MANIFEST_MEMBERS =
+      List.of("id", "rows", "batchRows", "sha256", "restore", "period", "parts", "fingerprints");
+
+  /// A load as it was listed may be sent back as its own manifest.
+  private static final List<String> LISTED_MEMBERS =
+      List.of("partition", "state", "savedRows", "closed", "rowsBySender");
+
   private LoadJson() {}
 
   /// The body of a request that opens a load.
@@ -30,6 +38,9 @@ public final class LoadJson {
     manifest.period().ifPresent(period -> json.put("period", period.toString()));
     if (!manifest.parts().isEmpty()) {
       manifest.parts().forEach(json.putArray("parts")::add);
+    }
+    if (!manifest.fingerprints().isEmpty()) {
+      manifest.fingerprints().forEach(json.putArray("fingerprints")::add);
     }
     return json;
   }
@@ -63,8 +74,21 @@ public final class LoadJson {
         senders);
   }
 
-  /// @throws IllegalArgumentException if a field is absent or out of range
-  public static LoadManifest readManifest(String id, JsonNode json) {
+  /// The body of a request that opens a load.
+  ///
+  /// @throws IllegalArgumentException if a member is unknown, absent or out of range
+  public static LoadManifest readOpening(String id, JsonNode json) {
+    for (String name : json.propertyNames()) {
+      if (!MANIFEST_MEMBERS.contains(name) && !LISTED_MEMBERS.contains(name)) {
+        throw new IllegalArgumentException(
+            "a manifest has no member %s, only %s; no load was opened"
+                .formatted(BadInputException.quote(name), String.join(", ", MANIFEST_MEMBERS)));
+      }
+    }
+    return readManifest(id, json);
+  }
+
+  private static LoadManifest readManifest(String id, JsonNode json) {
     return new LoadManifest(
         id,
         json.path("rows").asLong(0),
@@ -74,6 +98,14 @@ public final class LoadJson {
         json.hasNonNull("period")
             ? Optional.of(LoadPeriod.parse(json.path("period").asString("")))
             : Optional.empty(),
-        json.path("parts").valueStream().map(part -> part.asString("")).toList());
+        ids(json, "parts"),
+        ids(json, "fingerprints"));
+  }
+
+  private static List<String> ids(JsonNode json, String name) {
+    if (json.hasNonNull(name) && !json.path(name).isArray()) {
+      throw new IllegalArgumentException("a manifest's %s are a list of ids".formatted(name));
+    }
+    return json.path(name).valueStream().map(id -> id.asString("")).toList();
   }
 }

@@ -82,15 +82,26 @@ public record Load(
     return isOpen() || (state == State.RETRACTED && savedRows > 0);
   }
 
-  /// Why another load of its partition may not be opened, if their periods overlap or it is a part
-  /// of this one. One that has ended with no rows claims nothing.
+  /// Why another load of its partition may not be opened, if their periods overlap or it repeats
+  /// rows of this one. One that has ended with no rows claims nothing.
   public Optional<String> overlapWith(LoadManifest other) {
     if ((!isOpen() && savedRows == 0) || id().equals(other.id())) {
       return Optional.empty();
-    } else if (manifest.parts().contains(other.id())) {
+    } else if (manifest.parts().contains(other.id())
+        || !Collections.disjoint(manifest.parts(), other.fingerprints())) {
       return Optional.of(
           "these rows are a part of load '%s' of partition %s, so they would count twice. To send that load again, give all its files and --period %s; if these are new deliveries, give a new id with --load"
               .formatted(id(), partition, manifest.period().orElseThrow()));
+    } else if (!other.fingerprints().isEmpty()
+        && (manifest.isKnownAs(other.id())
+            || other.fingerprints().stream().anyMatch(manifest::isKnownAs))) {
+      return Optional.of(
+          "these are the rows of load '%s' of partition %s, read with other options or to other digits, so they would count twice. To finish or retract that load, give the rows and options that it had. To save these all the same, give a new id with --load"
+              .formatted(id(), partition));
+    } else if (isUnfinishedUnderChosenId(other)) {
+      return Optional.of(
+          "these are the rows of load '%s' of partition %s, which has saved %s of them. To finish that load, give its id; if these are new deliveries, give a new id"
+              .formatted(id(), partition, savedRows));
     }
     return manifest
         .period()
@@ -100,9 +111,19 @@ public record Load(
                 .formatted(other.period().orElseThrow(), own, id(), partition));
   }
 
-  /// A measure of its size: the load, each of its senders and each of its parts count as one.
+  private boolean isUnfinishedUnderChosenId(LoadManifest other) {
+    return manifest.fingerprints().isEmpty()
+        && !hasAllRows()
+        && !isRetracted()
+        && !other.fingerprints().isEmpty()
+        && other.isNamedByHash()
+        && manifest.hasSamePlacesAs(other);
+  }
+
+  /// A measure of its size: the load, each of its senders, each of its parts and each pair of its
+  /// fingerprints count as one.
   public int records() {
-    return 1 + rowsBySender.size() + manifest.parts().size();
+    return 1 + rowsBySender.size() + manifest.parts().size() + manifest.fingerprints().size() / 2;
   }
 
   public boolean hasAllRows() {

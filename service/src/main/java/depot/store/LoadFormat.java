@@ -18,8 +18,9 @@ import java.util.Optional;
 /// ```
 /// loads    = count:4 (partition:4 manifest ('N' reopenings:8)? state:1 savedRows:8
 ///            count:1 (sender:text rows:8)*)*
-/// manifest = id:text rows:8 batchRows:4 sha256:32 (restore + 2·hasPeriod + 4·hasParts):1
-///            period? parts?
+/// manifest = id:text rows:8 batchRows:4 sha256:32
+///            (restore + 2·hasPeriod + 4·hasParts + 8·hasFingerprints):1 period? parts?
+///            fingerprints:parts?
 /// period   = first:4 last:4
 /// parts    = count:2 id:16*
 /// state    = 'O' (open) | 'C' (complete) | 'R' (retracted) | 'P' (retracted in part)
@@ -33,6 +34,7 @@ public final class LoadFormat {
   private static final int RESTORE = 1;
   private static final int HAS_PERIOD = 2;
   private static final int HAS_PARTS = 4;
+  private static final int HAS_FINGERPRINTS = 8;
 
   private LoadFormat() {}
 
@@ -94,11 +96,14 @@ public final class LoadFormat {
             (byte)
                 ((manifest.restore() ? RESTORE : 0)
                     | (manifest.period().isPresent() ? HAS_PERIOD : 0)
-                    | (manifest.parts().isEmpty() ? 0 : HAS_PARTS)));
+                    | (manifest.parts().isEmpty() ? 0 : HAS_PARTS)
+                    | (manifest.fingerprints().isEmpty() ? 0 : HAS_FINGERPRINTS)));
     manifest.period().ifPresent(period -> bytes.putInt(period.first()).putInt(period.last()));
-    if (!manifest.parts().isEmpty()) {
-      bytes.putShort((short) manifest.parts().size());
-      manifest.parts().forEach(part -> bytes.put(HexFormat.of().parseHex(part)));
+    for (List<String> ids : List.of(manifest.parts(), manifest.fingerprints())) {
+      if (!ids.isEmpty()) {
+        bytes.putShort((short) ids.size());
+        ids.forEach(id -> bytes.put(HexFormat.of().parseHex(id)));
+      }
     }
     return bytes.array();
   }
@@ -119,7 +124,8 @@ public final class LoadFormat {
         (flags & HAS_PERIOD) == 0
             ? Optional.empty()
             : Optional.of(new LoadPeriod(bytes.getInt(), bytes.getInt())),
-        (flags & HAS_PARTS) == 0 ? List.of() : readParts(bytes));
+        (flags & HAS_PARTS) == 0 ? List.of() : readParts(bytes),
+        (flags & HAS_FINGERPRINTS) == 0 ? List.of() : readParts(bytes));
   }
 
   private static List<String> readParts(ByteBuffer bytes) {
@@ -162,6 +168,11 @@ public final class LoadFormat {
         + SHA256_BYTES
         + 1
         + (manifest.period().isPresent() ? 2 * Integer.BYTES : 0)
-        + (manifest.parts().isEmpty() ? 0 : Short.BYTES + PART_BYTES * manifest.parts().size());
+        + size(manifest.parts())
+        + size(manifest.fingerprints());
+  }
+
+  private static int size(List<String> ids) {
+    return ids.isEmpty() ? 0 : Short.BYTES + PART_BYTES * ids.size();
   }
 }

@@ -129,7 +129,7 @@ final class LoadTable {
   }
 
   private void requireNoOverlap(LoadManifest manifest) {
-    for (Load other : withPeriod.values()) {
+    for (Load other : (manifest.fingerprints().isEmpty() ? withPeriod : all).values()) {
       other
           .overlapWith(manifest)
           .ifPresent(reason -> {
@@ -321,6 +321,7 @@ final class LoadTable {
   private static int mostRecordsOf(Load load) {
     return 1
         + load.manifest().parts().size()
+        + load.manifest().fingerprints().size() / 2
         + (load.isOpen()
             ? Math.min(MAX_SENDERS, load.manifest().batches())
             : load.rowsBySender().size());

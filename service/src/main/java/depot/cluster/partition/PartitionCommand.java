@@ -328,7 +328,9 @@ sealed interface PartitionCommand {
 
     @Override
     public int formatLevel() {
-      if (manifest.period().isPresent()) {
+      if (!manifest.fingerprints().isEmpty()) {
+        return FormatLevels.RELEASE_0_3;
+      } else if (manifest.period().isPresent()) {
         return FormatLevels.RELEASE_0_2;
       }
       return manifest.rows() == 0 ? FormatLevels.REMOVALS : FormatLevels.FIRST;
@@ -377,7 +379,9 @@ sealed interface PartitionCommand {
 
     @Override
     public int formatLevel() {
-      if (loads.stream().anyMatch(load -> load.manifest().period().isPresent())) {
+      if (loads.stream().anyMatch(load -> !load.manifest().fingerprints().isEmpty())) {
+        return FormatLevels.RELEASE_0_3;
+      } else if (loads.stream().anyMatch(load -> load.manifest().period().isPresent())) {
         return FormatLevels.RELEASE_0_2;
       }
       return loads.stream().anyMatch(load -> load.isRetracted() || load.manifest().rows() == 0)

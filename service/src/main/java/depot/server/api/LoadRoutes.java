@@ -3,6 +3,7 @@ package depot.server.api;
 import static depot.server.api.Revisions.orStale;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.Batch;
 import depot.cluster.partition.PartitionHost;
@@ -79,8 +80,9 @@ public final class LoadRoutes {
 
   private HttpReply open(HttpCall call) throws InterruptedException {
     int partition = batches.partition(call);
+    call.requireOnlyParameters();
     LoadManifest manifest =
-        parse(() -> LoadJson.readManifest(id(call), json(call, MAX_MANIFEST_BYTES)));
+        fingerprinted(parse(() -> LoadJson.readOpening(id(call), json(call, MAX_MANIFEST_BYTES))));
     if (manifest.restore()) {
       requireAdministrator(call);
     }
@@ -97,6 +99,16 @@ public final class LoadRoutes {
     return HttpReply.json(200, LoadJson.write(loads(partition, answer).getFirst()));
   }
 
+  /// A load that is named by its hash is compared with the others, whichever client opens it.
+  private LoadManifest fingerprinted(LoadManifest manifest) {
+    if (topology.map().formatLevel() < FormatLevels.RELEASE_0_3) {
+      return manifest.withFingerprints(List.of());
+    }
+    return manifest.isNamedByHash() && manifest.fingerprints().isEmpty()
+        ? manifest.withFingerprints(List.of(manifest.id()))
+        : manifest;
+  }
+
   private HttpReply save(HttpCall call) throws InterruptedException {
     int partition = batches.partition(call);
     String id = id(call);
@@ -107,7 +119,8 @@ public final class LoadRoutes {
             id,
             !RestoreId.matches(id),
             batch -> position(call, batch).batchId(),
-            batch -> host.save(partition, batch, position(call, batch), Timing.CLIENT_COMMIT));
+            batch -> host.save(partition, batch, position(call, batch), Timing.CLIENT_COMMIT),
+            "sender");
     return batches.replyToBatch(
         call, partition, "batch %s of load '%s'".formatted(call.path("n"), id), outcome);
   }
@@ -183,6 +196,7 @@ public final class LoadRoutes {
   private HttpReply restore(HttpCall call, List<BackupReceipt> receipts, List<Load> loads)
       throws InterruptedException {
     int partition = batches.partition(call);
+    call.requireOnlyParameters();
 
     var _ =
         loads(partition, host.restore(partition, id(call), receipts, loads, Timing.CLIENT_COMMIT));
