@@ -33,7 +33,7 @@ public final class ColumnSample {
     var options =
         new ChunkReader.Options(
             ColumnMapping.parse(coordinates, Optional.empty()),
-            new RowRules(true, false, () -> false, EpsgCatalog.INSTANCE),
+            new RowRules(true, RowRules.Edition.CURRENT, () -> false, EpsgCatalog.INSTANCE),
             _ -> {},
             true);
     try (ChunkReader reader = ChunkReader.open(file, options)) {
