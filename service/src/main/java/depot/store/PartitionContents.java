@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -58,6 +59,10 @@ final class PartitionContents {
   /// The month before which dated drops have expired, or [Days#NONE].
   int expiredBefore;
 
+  /// No later version is a removal, not even one that took nothing; 0 if none is. It is that of the
+  /// latest, unless a checkpoint had kept only a bound.
+  long lastRemoval;
+
   /// The latest removal that a purge has had to wait for.
   private long purging;
 
@@ -83,6 +88,7 @@ final class PartitionContents {
     try {
       openCheckpoint(manifest, checkpoint);
       expiredBefore = runs.live().stream().mapToInt(Expiry::latestIn).max().orElse(Days.NONE);
+      lastRemoval = lastRemovalInCheckpoint();
       if (loads.anyRestore()) {
         limitPendingRetractions();
       }
@@ -90,6 +96,17 @@ final class PartitionContents {
       files().forEach(SortedRun::release);
       throw failure;
     }
+  }
+
+  /// A retraction that took nothing is passed over: it would take nothing if it came again.
+  private long lastRemovalInCheckpoint() {
+    var versions = new ArrayList<>(List.of(removals.latestUpTo(version())));
+    runs.live().stream().flatMap(Expiry::receiptsIn).forEach(it -> versions.add(it.version()));
+    unpurged.ifPresent(places -> {
+      versions.add(places.forgottenUpTo());
+      places.bySeal().values().forEach(it -> versions.addAll(it.erased().values()));
+    });
+    return Math.min(version(), Collections.max(versions));
   }
 
   long version() {

@@ -17,12 +17,18 @@ public final class PartitionImage implements AutoCloseable {
 
   private final StoreManifest state;
   private final List<SortedRun> held;
+  private final long lastRemoval;
   private final VersionDigests digests;
   private final Set<PartitionImage> open;
 
   /// @param open has this image until it is closed
   PartitionImage(
-      StoreManifest state, List<SortedRun> live, VersionDigests digests, Set<PartitionImage> open) {
+      StoreManifest state,
+      List<SortedRun> live,
+      long lastRemoval,
+      VersionDigests digests,
+      Set<PartitionImage> open) {
+    this.lastRemoval = lastRemoval;
     this.digests = digests;
     this.state = state;
     this.held = live;
@@ -50,9 +56,9 @@ public final class PartitionImage implements AutoCloseable {
         && digestAt(version) == digest;
   }
 
-  /// The version of its latest removal, or 0.
+  /// See [PartitionContents#lastRemoval].
   public long lastRemoval() {
-    return state.removals().isEmpty() ? 0 : state.removals().getLast().version();
+    return lastRemoval;
   }
 
   /// End to end from version 0.

@@ -446,12 +446,13 @@ public final class PartitionStore implements AutoCloseable {
   public synchronized PartitionImage image() throws IOException {
     requireOpen();
     contents.flush();
-    return new PartitionImage(contents.manifest(), contents.runs.live(), digests, openImages);
+    return new PartitionImage(
+        contents.manifest(), contents.runs.live(), contents.lastRemoval, digests, openImages);
   }
 
-  /// The version of the latest removal, or 0.
+  /// See [PartitionContents#lastRemoval].
   public synchronized long lastRemoval() {
-    return contents.removals.latestUpTo(contents.version());
+    return contents.lastRemoval;
   }
 
   /// Keeps a chunk of the image that a restore brings, if it is the next of its file. Returns how

@@ -228,6 +228,7 @@ final class Remover {
       BatchKey key, int receiptDrops, Optional<Removal> removal, List<Segment> retracted)
       throws IOException {
     long version = contents.version() + 1;
+    contents.lastRemoval = version;
     var own = new BatchReceipt(key, version, receiptDrops);
     if (removal.isEmpty()) {
       contents.appendEmpty(own);
