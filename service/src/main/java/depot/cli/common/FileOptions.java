@@ -109,8 +109,8 @@ public final class FileOptions {
   private final List<String> warningsOfSites = new ArrayList<>();
   private final ReferenceSystemCheck systems = new ReferenceSystemCheck();
   private final List<RowTally.Count> siteCounts = new ArrayList<>();
-  private final Map<DropFile, RowRules.Edition> editions = new ConcurrentHashMap<>();
   private final Map<DropFile, ColumnSample> samples = new ConcurrentHashMap<>();
+  private final Map<DropFile, RowRules.Edition> editions = new ConcurrentHashMap<>();
   private TargetSpace target = new TargetSpace(Optional::empty);
   private boolean dropsDecideSpace = true;
   private RowTally tally = new RowTally();
@@ -300,11 +300,7 @@ public final class FileOptions {
       samples.clear();
     }
     Predicate<String> isThere =
-        name ->
-            own
-                || others.parallelStream()
-                    .anyMatch(
-                        file -> file.partitionInPath(name).isPresent() || sample(file).has(name));
+        name -> own || others.parallelStream().anyMatch(file -> sample(file).has(name));
     partition = givenOrNoted(partition, noted.partitionColumn(), isThere);
     count = givenOrNoted(count, noted.countColumn(), isThere);
     weight = givenOrNoted(weight, noted.weightColumn(), isThere);
