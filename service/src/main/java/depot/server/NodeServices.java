@@ -140,6 +140,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
         new Backups(
             topology.map().identity(),
             topology,
+            catalog,
             peers,
             partitions,
             planning.archive().backup(),

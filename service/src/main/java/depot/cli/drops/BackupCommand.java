@@ -138,10 +138,23 @@ public final class BackupCommand implements Callable<Integer> {
       }
       boolean hasMaps =
           shape.space() != Space.GEO || RoadMapBackup.in(directory).save(connection, terminal);
-      var backup =
-          new BackupManifest(shape.space().toString(), copies.stream().map(Copy::part).toList());
-      backup.write(directory);
       long unchecked = copies.stream().filter(Copy::unchecked).count();
+      var warnings = new ArrayList<String>();
+      if (unchecked > 0) {
+        warnings.add(
+            "this backup was taken without the catalog, so %s of its partitions may lack changes"
+                .formatted(unchecked));
+      }
+      if (!hasMaps) {
+        warnings.add("this backup may lack road maps that its cluster had; add them again");
+      }
+      var backup =
+          new BackupManifest(
+              shape.space().toString(),
+              copies.stream().map(Copy::part).toList(),
+              RoadMapBackup.in(directory).sha256(),
+              warnings);
+      backup.write(directory);
       if (unchecked > 0) {
         terminal.warn(
             "the catalog did not answer, so %s of %s partitions may lack changes that they have lost, or their latest batches. The backup can be restored, but keep the one before it, and take another once the catalog has a leader"

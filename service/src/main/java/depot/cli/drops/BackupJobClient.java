@@ -27,15 +27,17 @@ record BackupJobClient(ClusterConnection connection, Terminal terminal) {
   Optional<BackupSummary> run(BackupJob job, String activity) throws IOException {
     var request =
         ApiRequest.of(
-            "PUT",
-            "/v1/admin/backup-jobs/" + UUID.randomUUID(),
-            "application/json",
-            JsonMapper.shared().writeValueAsBytes(job));
+                "PUT",
+                "/v1/admin/backup-jobs/" + UUID.randomUUID(),
+                "application/json",
+                JsonMapper.shared().writeValueAsBytes(job))
+            .conditional();
     Backups.JobStatus status = send(request, Backups.JobStatus.class, "done");
     while (!status.done()) {
       terminal.progress(activity + ": " + status.activity());
       status = send(request, Backups.JobStatus.class, "done");
     }
+    status.warning().ifPresent(terminal::warn);
     return status.backup();
   }
 

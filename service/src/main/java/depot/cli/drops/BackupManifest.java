@@ -3,11 +3,14 @@ package depot.cli.drops;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import depot.geometry.Days;
 import depot.geometry.Space;
 import depot.load.LoadManifest;
+import depot.store.BackupReceipt;
 import depot.store.Digest;
 import depot.store.DurableFiles;
 import depot.store.RestoreId;
+import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -31,8 +34,16 @@ import tools.jackson.databind.json.JsonMapper;
 /// were erased there, `17.erasures` has its `ErasureHistory`. The manifest is written last, so a
 /// directory that has it is complete.
 ///
-/// @param sha256 of the rest of the manifest; null in a backup from before format level 3
-record BackupManifest(String space, List<Part> partitions, @Nullable String sha256) {
+/// @param sha256 of the space and the parts; null in a backup from before format level 3
+/// @param roadsSha256 see [RoadMapBackup#sha256]
+/// @param warnings what the backup may lack. The checksum covers neither this nor `roadsSha256`, so
+///   release 0.2.0 still reads the manifest
+record BackupManifest(
+    String space,
+    List<Part> partitions,
+    @Nullable String sha256,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String roadsSha256,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings) {
   static final String NAME = "backup.json";
 
   private static final String EMPTY_SHA256 = HexFormat.of().formatHex(Digest.sha256().digest());
@@ -89,7 +100,17 @@ record BackupManifest(String space, List<Part> partitions, @Nullable String sha2
     this(space, partitions, checksum(space, partitions));
   }
 
+  BackupManifest(String space, List<Part> partitions, @Nullable String sha256) {
+    this(space, partitions, sha256, null, List.of());
+  }
+
+  BackupManifest(
+      String space, List<Part> partitions, @Nullable String roadsSha256, List<String> warnings) {
+    this(space, partitions, checksum(space, partitions), roadsSha256, warnings);
+  }
+
   BackupManifest {
+    warnings = List.copyOf(Objects.requireNonNullElse(warnings, List.of()));
     var _ = Space.named(space);
     partitions = partitions.stream().sorted(Comparator.comparingInt(Part::partition)).toList();
     List<Integer> numbers = partitions.stream().map(Part::partition).toList();
@@ -189,6 +210,29 @@ record BackupManifest(String space, List<Part> partitions, @Nullable String sha2
     String json = JsonMapper.shared().valueToTree(this).toPrettyString();
     DurableFiles.replace(directory.resolve(NAME), json.getBytes(US_ASCII));
     DurableFiles.sync(directory);
+  }
+
+  /// The month before which drops have expired in every partition, or [Days#NONE].
+  int expiredBefore(Path directory) throws IOException {
+    int inAll = Integer.MAX_VALUE;
+    for (Part part : partitions) {
+      inAll =
+          Math.min(
+              inAll,
+              part.hasIds() ? latestExpiryIn(receiptsOf(directory, part.partition())) : Days.NONE);
+    }
+    return partitions.isEmpty() ? Days.NONE : inAll;
+  }
+
+  private static int latestExpiryIn(Path receipts) throws IOException {
+    int month = Days.NONE;
+    try (InputStream in = new BufferedInputStream(Files.newInputStream(receipts))) {
+      var receipt = new byte[BackupReceipt.BYTES];
+      while (in.readNBytes(receipt, 0, receipt.length) == receipt.length) {
+        month = Math.max(month, BackupReceipt.expiredBefore(receipt));
+      }
+    }
+    return month;
   }
 
   long drops() {

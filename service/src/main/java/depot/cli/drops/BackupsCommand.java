@@ -5,6 +5,7 @@ import depot.cli.common.ExitCode;
 import depot.cli.common.PlanSummaryText;
 import depot.cli.common.Terminal;
 import depot.client.ClusterConnection;
+import depot.cluster.backup.BackupDefects;
 import depot.cluster.backup.BackupJob;
 import depot.cluster.backup.BackupSummary;
 import depot.cluster.backup.Backups;
@@ -48,6 +49,7 @@ public final class BackupsCommand {
                     it.plans(),
                     it.bytes()));
       }
+      listing.backups().forEach(backup -> warnOfDefects(backup, terminal));
       if (listing.owned()) {
         listing
             .problem()
@@ -61,8 +63,8 @@ public final class BackupsCommand {
     return ExitCode.DONE;
   }
 
-  // --full gains a backup that shares no file with the others, and so none of their damage. Off,
-  // because it sends every byte again. Turn it on if the store may have damaged a file. See
+  // --full gains a backup that shares no file with the others, and so no later damage to them. Off,
+  // because it sends every byte again. Turn it on for a second copy of every file. See
   // journal/decisions/cluster-backups.md.
   @Command(
       name = "take",
@@ -117,12 +119,29 @@ public final class BackupsCommand {
       terminal.result(
           "Restored %s from backup %s. Send again whatever came after %s"
               .formatted(contents(backup), backup.id(), backup.takenAt()));
+      warnOfRemovals(backup, terminal);
       if (!takeOver && !listing.owned()) {
         terminal.warn(
             "this cluster takes no backups, since the store is still the other's. If that one is gone, run this again with --take-over");
       }
     }
     return ExitCode.DONE;
+  }
+
+  private static void warnOfDefects(BackupSummary backup, Terminal terminal) {
+    if (backup.defects().filter(BackupDefects::damaged).isPresent()) {
+      terminal.warn("backup %s is damaged, and cannot be restored".formatted(backup.id()));
+    }
+    warnOfRemovals(backup, terminal);
+  }
+
+  private static void warnOfRemovals(BackupSummary backup, Terminal terminal) {
+    int partitions = backup.defects().map(it -> it.lacksRemovalsIn().size()).orElse(0);
+    if (partitions > 0) {
+      terminal.warn(
+          "backup %s lacks later removals in %s; after a restore of it, make them again"
+              .formatted(backup.id(), PlanSummaryText.count(partitions, "partition")));
+    }
   }
 
   private static String contents(BackupSummary backup) {

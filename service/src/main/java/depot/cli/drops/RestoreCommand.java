@@ -8,8 +8,10 @@ import depot.client.ClusterConnection;
 import depot.client.ClusterException;
 import depot.client.LoadClient;
 import depot.client.PartitionClient;
+import depot.client.RemovalClient;
 import depot.cluster.membership.ClusterStatus;
 import depot.formats.LoadJson;
+import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.geometry.Space;
 import depot.load.Load;
@@ -30,6 +32,7 @@ import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -76,7 +79,7 @@ public final class RestoreCommand implements Callable<Integer> {
           PARTITIONS_AT_ONCE,
           part -> layouts.put(part, backup.requireIntact(directory, part)));
       RoadMapBackup roads = RoadMapBackup.in(directory);
-      List<RoadMapBackup.Entry> maps = roads.readIntact();
+      List<RoadMapBackup.Entry> maps = roads.readIntact(backup.roadsSha256());
       if (layouts.values().stream().anyMatch(layout -> layout.weighted() || layout.dated())) {
         new PartitionClient(connection).requireColumns();
       }
@@ -105,12 +108,34 @@ public final class RestoreCommand implements Callable<Integer> {
           part -> {
             Load load = Objects.requireNonNull(loads.get(part));
             restore(client, Objects.requireNonNull(layouts.get(part)), part, load, meter);
+            if (!part.equals(parts.getFirst())) {
+              client.finishRestore(part.partition(), load.id());
+            }
           });
+      // One partition ends last, so the restore counts as unfinished until the expiry holds.
+      expireOtherPartitions(connection, backup);
+      if (!parts.isEmpty()) {
+        client.finishRestore(parts.getFirst().partition(), parts.getFirst().load().id());
+      }
       terminal.result("Restored %,d drops from %s".formatted(backup.drops(), directory));
-      roads.restore(maps, connection);
-      maps.forEach(map -> terminal.result("Restored the road map " + map.hash()));
+      roads.restore(maps, connection, terminal);
+      backup.warnings().forEach(terminal::warn);
     }
-    return ExitCode.DONE;
+    return backup.warnings().isEmpty() ? ExitCode.DONE : ExitCode.FAILED;
+  }
+
+  /// A partition that is planned after this takes the expiry from the others when it opens.
+  private void expireOtherPartitions(ClusterConnection connection, BackupManifest backup)
+      throws IOException {
+    int before = backup.expiredBefore(directory);
+    if (before != Days.NONE) {
+      int planned = new PartitionClient(connection).confirmedCounts().planned();
+      ParallelTasks.forEach(
+          IntStream.range(backup.partitions().size(), planned).boxed().toList(),
+          PARTITIONS_AT_ONCE,
+          partition ->
+              new RemovalClient(connection, false).expire(partition, Days.yearMonth(before)));
+    }
   }
 
   private static void begin(LoadClient client, List<BackupManifest.Part> parts) throws IOException {
@@ -205,7 +230,6 @@ public final class RestoreCommand implements Callable<Integer> {
     if (part.erasuresSha256() != null) {
       sendReceipts(client, load, BackupManifest.erasuresOf(directory, load.partition()));
     }
-    client.finishRestore(load.partition(), load.id());
   }
 
   private static void sendReceipts(LoadClient client, Load load, Path file) throws IOException {

@@ -4,6 +4,7 @@ import depot.cli.common.Terminal;
 import depot.client.ClusterConnection;
 import depot.client.ClusterException;
 import depot.client.RoadMapClient;
+import depot.cluster.backup.RoadMapRestore;
 import depot.formats.DraftFile;
 import depot.formats.RoadMapBlocks;
 import depot.formats.RoadMapListing;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -88,9 +90,14 @@ record RoadMapBackup(Path directory) {
     }
   }
 
-  /// @throws IllegalArgumentException if a file is damaged
-  List<Entry> readIntact() throws IOException {
-    if (!Files.exists(directory)) {
+  /// @param sha256 that [#sha256] gave; null too in a backup of release 0.2.0, which may have maps
+  /// @throws IllegalArgumentException if a file is missing or damaged
+  List<Entry> readIntact(@Nullable String sha256) throws IOException {
+    if (sha256 != null && !sha256.equals(sha256())) {
+      throw new IllegalArgumentException(
+          index()
+              + " is missing or has changed, so nothing was restored. Copy the backup with its folder of road maps");
+    } else if (!Files.exists(directory)) {
       return List.of();
     }
     List<Entry> entries;
@@ -107,12 +114,20 @@ record RoadMapBackup(Path directory) {
     return entries;
   }
 
-  void restore(List<Entry> entries, ClusterConnection connection) throws IOException {
+  void restore(List<Entry> entries, ClusterConnection connection, Terminal terminal)
+      throws IOException {
+    var client = new RoadMapClient(connection);
     for (Entry entry : entries) {
-      for (String name : entry.names.isEmpty() ? List.of(entry.hash) : entry.names) {
-        var _ = new RoadMapClient(connection).add(fileOf(entry), name);
-      }
+      RoadMapRestore.restore(
+              entry.hash, entry.names, client.list(), name -> client.add(fileOf(entry), name))
+          .forEach(terminal::warn);
+      terminal.result("Restored the road map " + entry.hash);
     }
+  }
+
+  /// Of the list of maps; null if there is none.
+  @Nullable String sha256() throws IOException {
+    return Files.exists(index()) ? BackupManifest.sha256(index()) : null;
   }
 
   private Path index() {

@@ -5,7 +5,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -38,23 +38,13 @@ record BackupContents(
         partitions.stream().mapToLong(StoredPartition::drops).sum(),
         plans.size(),
         files().mapToLong(StoredFile::bytes).sum(),
-        sentBytes);
+        sentBytes,
+        Optional.empty());
   }
 
-  /// With each of these later images that has a removal which it lacks. That goes for partitions
-  /// added since, too: their batches would otherwise count when they are sent again.
-  BackupContents withRemovalsOf(Map<Integer, StoredPartition> later, int level) {
-    var needed = new TreeMap<>(later);
-    needed.entrySet().removeIf(it -> it.getValue().lastRemoval() <= lastRemovalIn(it.getKey()));
-    for (int added = partitions.size(); needed.higherKey(added) != null; added++) {
-      needed.put(added, Objects.requireNonNull(later.get(added)));
-    }
-    return with(needed, level);
-  }
-
-  /// 0 if it has none, or lacks that partition.
-  long lastRemovalIn(int partition) {
-    return partition < partitions.size() ? partitions.get(partition).lastRemoval() : 0;
+  /// Empty if it is older than the partition.
+  Optional<StoredPartition> partition(int number) {
+    return number < partitions.size() ? Optional.of(partitions.get(number)) : Optional.empty();
   }
 
   /// @param later in place of its own, or straight after them

@@ -1,9 +1,10 @@
 package depot.cluster.backup;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.objectstore.ObjectStore;
 import depot.cluster.rpc.JsonCodec;
 import java.io.IOException;
-import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -11,28 +12,48 @@ import java.util.Optional;
 ///
 /// @param owner the identity of the one cluster that may change the store
 /// @param backups the oldest first
-record BackupIndex(String owner, List<Entry> backups) {
+/// @param finishedJobs the latest, the oldest first. Kept from format level 6
+record BackupIndex(
+    String owner,
+    List<Entry> backups,
+    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<List<FinishedJob>> finishedJobs) {
   static final BackupIndex EMPTY = new BackupIndex("", List.of());
+
+  private static final int MAX_FINISHED_JOBS = 1_000;
+
+  /// @param key see [Backups.Request#keyIn]
+  /// @param backup the one that it took or restored
+  record FinishedJob(String key, BackupSummary backup) {}
+
+  BackupIndex(String owner, List<Entry> backups) {
+    this(owner, backups, Optional.empty());
+  }
 
   /// @param contents its [BackupContents]
   record Entry(BackupSummary summary, StoredFile contents) {
     BackupContents read(ObjectStore store) throws IOException {
       return JsonCodec.decodeStored(contents.read(store), BackupContents.class);
     }
+  }
 
-    Entry withTime(Instant takenAt) {
-      return new Entry(
-          new BackupSummary(
-              summary.id(),
-              takenAt,
-              summary.space(),
-              summary.partitions(),
-              summary.drops(),
-              summary.plans(),
-              summary.bytes(),
-              summary.sentBytes()),
-          contents);
-    }
+  /// The highest id so far, or 0. A backup goes only when one with a higher id comes.
+  long lastId() {
+    return backups.stream().mapToLong(it -> it.summary().id()).max().orElse(0);
+  }
+
+  Optional<BackupSummary> resultOf(String jobKey) {
+    return finishedJobs.stream()
+        .flatMap(List::stream)
+        .filter(job -> job.key().equals(jobKey))
+        .map(FinishedJob::backup)
+        .findAny();
+  }
+
+  BackupIndex with(FinishedJob job) {
+    var jobs = new ArrayList<>(finishedJobs.orElse(List.of()));
+    jobs.add(job);
+    jobs.subList(0, Math.max(0, jobs.size() - MAX_FINISHED_JOBS)).clear();
+    return new BackupIndex(owner, backups, Optional.of(jobs));
   }
 
   boolean isWritableBy(String cluster) {

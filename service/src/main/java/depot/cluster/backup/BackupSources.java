@@ -2,22 +2,70 @@ package depot.cluster.backup;
 
 import depot.cluster.archive.ArchiveBackup;
 import depot.cluster.archive.RecordCheck;
+import depot.cluster.catalog.CatalogClient;
+import depot.cluster.catalog.FormatLevels;
+import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Topology;
 import depot.cluster.objectstore.ObjectStore;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.roads.ClusterRoads;
+import depot.runtime.Timing;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
 
 /// What a job reads, and what a restore fills.
 record BackupSources(
     String identity,
     Topology topology,
+    CatalogClient catalog,
     ObjectStore store,
     PartitionHost partitions,
     PartitionTransfers transfers,
     ArchiveBackup archive,
     RecordCheck records,
     ClusterRoads roads) {
+
+  int formatLevel() {
+    return topology.map().formatLevel();
+  }
+
+  /// @throws BackupRefusedException if the store is another cluster's
+  Optional<BackupIndex.Entry> newestBackup() throws IOException {
+    return Claim.readIndex(store).requireWritableBy(identity).newest();
+  }
+
+  /// A backup, if the newest is too old. One from the future shows that a clock has been wrong.
+  Optional<BackupJob> dueBackup(Duration interval, Instant now) throws IOException {
+    Optional<BackupIndex.Entry> newest = newestBackup();
+    boolean due =
+        interval.isPositive()
+            && (newest.isEmpty()
+                ? records.hasAnyVersion()
+                : Duration.between(newest.get().summary().takenAt(), now).abs().compareTo(interval)
+                    >= 0)
+            && !records.isRestoring();
+    return due ? Optional.of(new BackupJob.Take(false)) : Optional.empty();
+  }
+
+  /// Takes a turn at the store.
+  ///
+  /// @param owner the cluster whose store it must be
+  StoredBackups claimStore(String owner) throws IOException {
+    if (!recordStore()) {
+      throw new IOException("the catalog does not answer; see 'depot status'");
+    }
+    return new StoredBackups(store, owner, this::formatLevel);
+  }
+
+  /// From now on, no node concludes from a few others that the cluster keeps no backups. Returns
+  /// false if the catalog does not answer.
+  boolean recordStore() {
+    return formatLevel() < FormatLevels.RELEASE_0_3
+        || topology.map().hasHadBackupStore()
+        || catalog.confirmAndRefresh(new MapChange.RecordBackupStore(), Timing.CLIENT_COMMIT);
+  }
 
   boolean hasPartition(int partition) throws IOException {
     return partition >= 0

@@ -1,12 +1,15 @@
 package depot.cluster.backup;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
+import java.util.Optional;
 
 /// What is listed of a backup.
 ///
 /// @param takenAt it has every batch and plan that was acknowledged before then
 /// @param bytes of all that a restore reads
 /// @param sentBytes the part that was not in the store when it was taken
+/// @param defects kept from format level 6
 public record BackupSummary(
     long id,
     Instant takenAt,
@@ -15,4 +18,18 @@ public record BackupSummary(
     long drops,
     int plans,
     long bytes,
-    long sentBytes) {}
+    long sentBytes,
+    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<BackupDefects> defects) {
+  BackupSummary with(BackupDefects found) {
+    return new BackupSummary(
+        id,
+        takenAt,
+        space,
+        partitions,
+        drops,
+        plans,
+        bytes,
+        sentBytes,
+        Optional.of(found).filter(it -> !it.equals(BackupDefects.NONE)));
+  }
+}

@@ -3,13 +3,17 @@ package depot.cluster.backup;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.archive.ArchiveBackup;
 import depot.cluster.archive.RecordCheck;
+import depot.cluster.catalog.CatalogClient;
+import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
+import depot.cluster.membership.BoundedFanOut;
 import depot.cluster.objectstore.ObjectStore;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.roads.ClusterRoads;
+import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.runtime.PeriodicTask;
@@ -19,6 +23,7 @@ import java.time.InstantSource;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /// The cluster's backups, from any node. The first member of the catalog that answers, and has a
@@ -31,14 +36,22 @@ public final class Backups implements AutoCloseable {
   private static final RpcMethod<RpcMethod.Empty, TaskState> SCHEDULE =
       RpcMethod.of("backup.schedule", TaskState.class);
 
-  record Request(String id, BackupJob job) {}
+  /// @param revision the job does not start unless this is the [highest id][BackupIndex#lastId]
+  record Request(String id, BackupJob job, Optional<Long> revision) {
+    /// What a job is remembered by. Another cluster, or another job, may use the same id.
+    String keyIn(String cluster) {
+      return StoredFile.digestOf(
+          JsonCodec.encode(new Request(cluster + " " + id, job, Optional.empty())));
+    }
+  }
 
   /// @param activity what it is doing; empty once it is done
   /// @param backup the one that it took or restored
   public record JobStatus(
       boolean done,
       String activity,
-      @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<BackupSummary> backup) {}
+      @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<BackupSummary> backup,
+      @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<String> warning) {}
 
   /// @param owned whether this cluster may write to the store
   /// @param backups the oldest first
@@ -61,13 +74,15 @@ public final class Backups implements AutoCloseable {
   private final Peers peers;
   private final Optional<ObjectStore> store;
   private final Optional<BackupCoordinator> coordinator;
-  private final Optional<PeriodicTask> schedule;
+  private final Optional<BackupSchedule> schedule;
+  private final Optional<PeriodicTask> rounds;
 
   /// @param identity the cluster's
   /// @param settings empty if this node has no store
   public Backups(
       String identity,
       Topology topology,
+      CatalogClient catalog,
       Peers peers,
       PartitionHost partitions,
       ArchiveBackup archive,
@@ -80,13 +95,40 @@ public final class Backups implements AutoCloseable {
     this.peers = peers;
     store = settings.map(BackupSettings::store);
     var transfers = new PartitionTransfers(identity, topology, peers, partitions.images(), store);
-    coordinator =
-        settings.map(it ->
-            new BackupCoordinator(
-                new BackupSources(
-                    identity, topology, it.store(), partitions, transfers, archive, records, roads),
-                it,
-                clock));
+    if (settings.isPresent()) {
+      BackupSettings given = settings.get();
+      var cluster =
+          new BackupSources(
+              identity,
+              topology,
+              catalog,
+              given.store(),
+              partitions,
+              transfers,
+              archive,
+              records,
+              roads);
+      var jobs = new BackupCoordinator(cluster, given, clock);
+      var own =
+          new BackupSchedule(
+              List.of(
+                  new UnstoredRemovals(cluster),
+                  () -> cluster.dueBackup(given.interval(), clock.instant())),
+              jobs::runToEnd);
+      coordinator = Optional.of(jobs);
+      schedule = Optional.of(own);
+      rounds =
+          Optional.of(
+              PeriodicTask.withFixedDelay(
+                  Threads.daemon("backup-schedule"),
+                  BackupTiming.CHECK_DELAY,
+                  BackupTiming.CHECK_DELAY,
+                  () -> keepSchedule(cluster, own)));
+    } else {
+      coordinator = Optional.empty();
+      schedule = Optional.empty();
+      rounds = Optional.empty();
+    }
     peers.serve(
         JOB,
         (request, _) ->
@@ -99,16 +141,10 @@ public final class Backups implements AutoCloseable {
                 : problem()
                     .map(it -> TaskState.of(TaskState.Phase.FAILED, it))
                     .orElse(TaskState.DONE));
-    schedule =
-        coordinator.map(own ->
-            PeriodicTask.withFixedDelay(
-                Threads.daemon("backup-schedule"),
-                BackupTiming.CHECK_DELAY,
-                BackupTiming.CHECK_DELAY,
-                () -> keepSchedule(own)));
   }
 
-  private void keepSchedule(BackupCoordinator own) throws InterruptedException {
+  private void keepSchedule(BackupSources cluster, BackupSchedule own) throws InterruptedException {
+    var _ = cluster.recordStore();
     List<String> members = candidates();
     int rank = members.indexOf(topology.self().id());
     if (rank >= 0
@@ -123,7 +159,7 @@ public final class Backups implements AutoCloseable {
 
   /// Why this node fails to keep the schedule. Empty too if another keeps it.
   public Optional<String> problem() {
-    return coordinator.flatMap(BackupCoordinator::problem);
+    return schedule.flatMap(BackupSchedule::problem);
   }
 
   /// Empty if this node has no store.
@@ -149,7 +185,8 @@ public final class Backups implements AutoCloseable {
   /// the cluster keeps no backups.
   ///
   /// @throws IOException if no coordinator answers, though there may be one
-  public Optional<JobStatus> poll(String id, BackupJob job) throws IOException, JobFailedException {
+  public Optional<JobStatus> poll(String id, BackupJob job, ExpectedRevision expected)
+      throws IOException, JobFailedException {
     if (!isAtFormatLevel()) {
       // Only this node's map may be behind.
       topology.refreshPartitions();
@@ -158,16 +195,50 @@ public final class Backups implements AutoCloseable {
       }
     }
     var withoutStore = new HashSet<String>();
-    TaskState state = askCoordinator(JOB, new Request(id, job), withoutStore::add).orElse(null);
-    if (state == null && (store.isPresent() || 2 * withoutStore.size() < candidates().size())) {
+    var request =
+        new Request(
+            id,
+            job,
+            Optional.of(expected)
+                .filter(ExpectedRevision::isGiven)
+                .map(ExpectedRevision::revision));
+    TaskState state = askCoordinator(JOB, request, withoutStore::add).orElse(null);
+    if (state == null && !keepsNoBackups(withoutStore)) {
       throw new IOException(noCoordinator());
     } else if (state == null) {
       return Optional.empty();
+    } else if (state.phase() == TaskState.Phase.STALE) {
+      throw new ExpectedRevision.StaleException(Long.parseLong(state.detail()));
     } else if (state.phase() != TaskState.Phase.RUNNING && state.phase() != TaskState.Phase.DONE) {
       throw new JobFailedException(state.detail());
     }
     return Optional.of(
-        new JobStatus(state.phase() == TaskState.Phase.DONE, state.detail(), state.backup()));
+        state.phase() == TaskState.Phase.DONE
+            ? new JobStatus(
+                true, "", state.backup(), Optional.of(state.detail()).filter(it -> !it.isEmpty()))
+            : new JobStatus(false, state.detail(), Optional.empty(), Optional.empty()));
+  }
+
+  /// Once the cluster has had a store, any node that is silent may still have it.
+  ///
+  /// @param withoutStore the members of the catalog that have said that they have none
+  private boolean keepsNoBackups(Set<String> withoutStore) {
+    if (store.isPresent()) {
+      return false;
+    } else if (topology.map().formatLevel() < FormatLevels.RELEASE_0_3) {
+      return withoutStore.containsAll(candidates());
+    } else if (2 * withoutStore.size() >= candidates().size()
+        && topology.confirmPartitions()
+        && !topology.map().hasHadBackupStore()) {
+      return true;
+    }
+    return !BoundedFanOut.map(
+            topology.map().members(),
+            node ->
+                peers
+                    .tryCall(node.id(), SCHEDULE, new RpcMethod.Empty(), BackupTiming.POLL_TIMEOUT)
+                    .equals(Optional.of(TaskState.noStore())))
+        .contains(false);
   }
 
   private String noCoordinator() {
@@ -205,6 +276,6 @@ public final class Backups implements AutoCloseable {
 
   @Override
   public void close() {
-    schedule.ifPresent(PeriodicTask::closeNow);
+    rounds.ifPresent(PeriodicTask::closeNow);
   }
 }

@@ -27,6 +27,9 @@ import java.util.regex.Pattern;
 /// and adds only objects of its own. So the objects up to this claim that the index does not need
 /// are never needed again, however late they are deleted. This needs no lease, no clock and no
 /// conditional write.
+///
+/// An empty index, under the number 0, comes before the first file. So files without an index show
+/// that one is missing from the store, or from its listing.
 record Claim(String name) {
   static final String DATA = "data";
   private static final String INDEX = "index";
@@ -35,29 +38,38 @@ record Claim(String name) {
 
   /// A turn after all the others so far.
   static Claim take(ObjectStore store) throws IOException {
+    Set<String> keys = store.list(INDEX).keySet();
+    if (keys.stream().noneMatch(Claim::isIndex) && readIndex(store).equals(BackupIndex.EMPTY)) {
+      store.put(numbered(0).key("index"), JsonCodec.encodeChecked(BackupIndex.EMPTY));
+    }
     long last =
-        store.list(INDEX).keySet().stream()
+        keys.stream()
             .map(KEY::matcher)
             .filter(Matcher::matches)
             .mapToLong(key -> Long.parseLong(key.group(2)))
             .max()
             .orElse(0);
-    var claim =
-        new Claim("%012d-%016x".formatted(last + 1, UUID.randomUUID().getLeastSignificantBits()));
+    Claim claim = numbered(last + 1);
     store.put(claim.key("claim"), new byte[0]);
     return claim;
+  }
+
+  private static Claim numbered(long number) {
+    return new Claim("%012d-%016x".formatted(number, UUID.randomUUID().getLeastSignificantBits()));
+  }
+
+  private static boolean isIndex(String key) {
+    return key.endsWith(".index") && KEY.matcher(key).matches();
   }
 
   static BackupIndex readIndex(ObjectStore store) throws IOException {
     for (int read = 0; read < MAX_READS; read++) {
       Optional<String> key =
-          store.list(INDEX).reversed().keySet().stream()
-              .filter(it -> it.endsWith(".index") && KEY.matcher(it).matches())
-              .findFirst();
-      if (key.isEmpty()) {
+          store.list(INDEX).reversed().keySet().stream().filter(Claim::isIndex).findFirst();
+      if (key.isEmpty() && store.list(DATA).keySet().stream().noneMatch(KEY.asMatchPredicate())) {
         return BackupIndex.EMPTY;
       }
-      Optional<byte[]> bytes = store.get(key.get());
+      Optional<byte[]> bytes = key.isEmpty() ? Optional.empty() : store.get(key.get());
       if (bytes.isPresent()) {
         try {
           return JsonCodec.decodeStored(bytes.get(), BackupIndex.class);
@@ -70,7 +82,8 @@ record Claim(String name) {
       }
     }
     throw new IOException(
-        "the backup store %s lists an index that it does not have".formatted(store));
+        "the index of the backup store %s is missing. Put its folder index/ back; or, if no backup there is wanted, empty the store"
+            .formatted(store));
   }
 
   String newKey() {
@@ -105,11 +118,12 @@ record Claim(String name) {
 
   /// Replaces the index, and deletes what that does not need.
   ///
-  /// @param files all that its backups hold, their contents included
+  /// @param files all that its backups hold, their contents included. A backup whose contents are
+  ///   not among them may hold any file up to those, so all such stay
   void commit(ObjectStore store, BackupIndex index, List<StoredFile> files) throws IOException {
     SortedMap<String, Long> data = store.list(DATA);
     for (StoredFile file : files) {
-      if (!file.isIn(data)) {
+      if (wrote(file.key()) && !file.isIn(data)) {
         requireLatest(store);
         throw file.damaged(store);
       }
@@ -118,6 +132,12 @@ record Claim(String name) {
     requireLatest(store);
 
     var unneeded = new TreeSet<>(data.keySet());
+    for (BackupIndex.Entry backup : index.backups()) {
+      if (!files.contains(backup.contents())) {
+        Claim writer = writerOf(backup.contents().key()).orElse(this);
+        unneeded.removeIf(key -> writer.isUpToThis(key).orElse(false));
+      }
+    }
     unneeded.addAll(store.list(INDEX).keySet());
     unneeded.remove(key("index"));
     files.stream().flatMap(StoredFile::keys).forEach(unneeded::remove);
@@ -127,9 +147,11 @@ record Claim(String name) {
 
   /// Empty for an object that depot did not write.
   private Optional<Boolean> isUpToThis(String key) {
-    return Optional.of(KEY.matcher(key))
-        .filter(Matcher::matches)
-        .map(it -> it.group(1).compareTo(name) <= 0);
+    return writerOf(key).map(writer -> writer.name.compareTo(name) <= 0);
+  }
+
+  private static Optional<Claim> writerOf(String key) {
+    return Optional.of(KEY.matcher(key)).filter(Matcher::matches).map(it -> new Claim(it.group(1)));
   }
 
   private String key(String kind) {

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import depot.cluster.archive.RecordAdministration;
 import depot.cluster.catalog.ClusterMap;
 import depot.cluster.catalog.FormatLevels;
+import depot.cluster.partition.PartitionReply;
+import depot.geometry.Days;
 import depot.load.LoadManifest;
 import depot.plan.Coverage;
 import depot.runtime.Timing;
@@ -12,11 +14,14 @@ import depot.store.Digest;
 import depot.store.LoadQuery;
 import depot.store.RestoreId;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
 /// Brings one backup into a new cluster. Every step is safe to repeat, and to run on two nodes at
@@ -28,12 +33,14 @@ final class ClusterRestore {
   private final BackupIndex index;
   private final BackupIndex.Entry entry;
   private final BackupContents contents;
+  private final List<String> warnings = new ArrayList<>();
 
-  ClusterRestore(BackupSources cluster, long id, PolledTasks.Task task) throws IOException {
+  ClusterRestore(BackupSources cluster, BackupIndex index, long id, PolledTasks.Task task)
+      throws IOException {
     this.cluster = cluster;
     this.records = new RecordAdministration(cluster.records(), cluster.partitions());
     this.task = task;
-    this.index = Claim.readIndex(cluster.store());
+    this.index = index;
     this.entry =
         index.backups().stream()
             .filter(it -> it.summary().id() == id)
@@ -44,11 +51,33 @@ final class ClusterRestore {
     this.contents = entry.read(cluster.store());
   }
 
-  BackupSummary run(boolean takeOver) throws IOException, InterruptedException {
+  /// @param jobKey under which a take-over is remembered
+  TaskState run(boolean takeOver, String jobKey) throws IOException, InterruptedException {
     int count = cluster.partitionCount();
-    int restored = contents.partitions().size();
     requireUsable(count);
-    requireNewOrBegun(count);
+    // A finished restore must not bring back what has been deleted since.
+    if (!requireNewOrBegun(count) || cluster.records().isRestoring()) {
+      restore(count);
+    } else {
+      requireNotAbandoned(
+          records.markRestoring(IntStream.range(0, contents.partitions().size()).boxed().toList()));
+    }
+    if (takeOver && !index.isWritableBy(cluster.identity())) {
+      StoredBackups backups = cluster.claimStore(index.owner());
+      task.requireCaller();
+      backups.moveLast(entry);
+      backups.commit(
+          cluster.identity(), Optional.of(new BackupIndex.FinishedJob(jobKey, entry.summary())));
+    }
+    return new TaskState(
+        TaskState.Phase.DONE,
+        String.join("; ", warnings),
+        Optional.of(entry.summary()),
+        Optional.empty());
+  }
+
+  private void restore(int count) throws IOException, InterruptedException {
+    int restored = contents.partitions().size();
     // With every partition missing, no new plan can take the id of an old one.
     requireNotAbandoned(records.markRestoring(IntStream.range(0, count).boxed().toList()));
     // All are opened first: from then on a partition holds other batches back until it is restored.
@@ -64,27 +93,53 @@ final class ClusterRestore {
     // Before the partitions, so that the schedule finds its map.
     for (StoredRoadMap map : contents.roadMaps()) {
       task.report("the road map " + map.hash());
-      map.restore(cluster);
+      warnings.addAll(map.restore(cluster));
     }
     restorePlans();
-    Runnable counter = task.counter(count, "partitions");
+    Runnable counter = task.counter(restored, "partitions");
+    var expiredBefore = new AtomicInteger(Integer.MAX_VALUE);
     InParallel.forEachBelow(
-        count,
+        restored,
         partition -> {
-          if (partition < restored) {
-            cluster
-                .transfers()
-                .download(
-                    new PartitionTransfers.Download(
-                        partition, loadOf(partition).id(), contents.partitions().get(partition)));
+          cluster
+              .transfers()
+              .download(
+                  new PartitionTransfers.Download(
+                      partition, loadOf(partition).id(), contents.partitions().get(partition)));
+          PartitionReply expiry =
+              PartitionTransfers.requireDone(
+                  cluster.partitions().latestExpiry(partition, Timing.CLIENT_COMMIT));
+          expiredBefore.accumulateAndGet((int) expiry.drops(), Math::min);
+          // Partition 0 ends last, so the restore counts as unfinished until every step is done.
+          if (partition > 0) {
+            requireNotAbandoned(records.finishRestore(partition));
           }
-          requireNotAbandoned(records.finishRestore(partition));
           counter.run();
         });
-    if (takeOver && !index.isWritableBy(cluster.identity())) {
-      new StoreUpdate(cluster, index.owner(), task).takeOver(entry);
+    expireOtherPartitions(expiredBefore.get());
+    InParallel.forEach(
+        IntStream.range(restored, count).boxed().toList(),
+        partition -> requireNotAbandoned(records.finishRestore(partition)));
+    requireNotAbandoned(records.finishRestore(0));
+  }
+
+  /// A partition that is planned after this takes the expiry from the others when it opens.
+  private void expireOtherPartitions(int before) throws IOException {
+    if (before == Days.NONE) {
+      return;
     }
-    return entry.summary();
+    var _ = cluster.partitionCount();
+    InParallel.forEach(
+        IntStream.range(contents.partitions().size(), cluster.topology().map().plannedPartitions())
+            .boxed()
+            .toList(),
+        partition -> {
+          var _ =
+              PartitionTransfers.requireDone(
+                  cluster
+                      .partitions()
+                      .expire(partition, Days.yearMonth(before), false, Timing.CLIENT_COMMIT));
+        });
   }
 
   private void restorePlans() throws IOException, InterruptedException {
@@ -99,10 +154,15 @@ final class ClusterRestore {
     cluster.archive().restore(contents.ids());
   }
 
-  /// Its id names this backup and this very image.
+  /// Its id names this backup and this very image. It names this cluster too, since later backups
+  /// hold the load, and bring it to other clusters.
   private LoadManifest loadOf(int partition) {
     String image =
-        entry.summary().id() + " " + contents.partitions().get(partition).manifest().key();
+        cluster.identity()
+            + " "
+            + entry.summary().id()
+            + " "
+            + contents.partitions().get(partition).manifest().key();
     String sha256 = HexFormat.of().formatHex(Digest.sha256().digest(image.getBytes(UTF_8)));
     return new LoadManifest(RestoreId.of(sha256, sha256), 0, 1, sha256, true);
   }
@@ -125,8 +185,9 @@ final class ClusterRestore {
     }
   }
 
-  /// The partitions check this too, but only this stops the whole restore before it begins.
-  private void requireNewOrBegun(int count) throws IOException {
+  /// The partitions check this too, but only this stops the whole restore before it begins. Returns
+  /// whether it has begun.
+  private boolean requireNewOrBegun(int count) throws IOException {
     // Read first: whatever this restore has made by then, on any node, has its load by the next
     // read.
     boolean hasPlans = cluster.archive().newestId() > 0;
@@ -161,6 +222,7 @@ final class ClusterRestore {
       throw new BackupRefusedException(
           "this cluster has had plans or another restore, so nothing was restored; restore into a new cluster");
     }
+    return begun.get();
   }
 
   /// @param id empty for any

@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 
 /// A [BoundedFanOut] of steps that may fail. The first failure stops the rest.
@@ -34,6 +35,21 @@ final class InParallel {
     } catch (UncheckedIOException e) {
       throw Objects.requireNonNull(e.getCause());
     }
+  }
+
+  /// The same for steps that read files from the store.
+  static <T> void readEach(List<T> items, Step<T> step) throws IOException {
+    var turns = new Semaphore(StoredFile.AT_ONCE);
+    forEach(
+        items,
+        item -> {
+          turns.acquire();
+          try {
+            step.on(item);
+          } finally {
+            turns.release();
+          }
+        });
   }
 
   static void forEachBelow(int count, Step<Integer> step) throws IOException {

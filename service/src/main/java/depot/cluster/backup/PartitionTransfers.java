@@ -1,5 +1,6 @@
 package depot.cluster.backup;
 
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
@@ -38,9 +39,8 @@ final class PartitionTransfers {
   private static final RpcMethod<Claim, Boolean> LACKS_CLAIM =
       RpcMethod.of("backup.lacks-claim", Claim.class, Boolean.class);
 
-  /// Each holds a block or two on the heap.
-  private static final int AT_ONCE =
-      Math.clamp(2L * Runtime.getRuntime().availableProcessors(), 4, 16);
+  private static final RpcMethod<Marks.Mark, Boolean> HAS_PARTED =
+      RpcMethod.of("backup.has-parted", Marks.Mark.class, Boolean.class);
 
   /// @param pinned the image descends from it
   record Upload(Claim claim, Marks.Mark pinned, Optional<StoredPartition> earlier) {}
@@ -63,7 +63,8 @@ final class PartitionTransfers {
     this.peers = peers;
     this.images = images;
     peers.serve(LACKS_CLAIM, (claim, _) -> store.isPresent() && !claim.isIn(store.get()));
-    var tasks = new PolledTasks("backup-transfer", AT_ONCE);
+    peers.serve(HAS_PARTED, (mark, _) -> images.hasPartedFrom(mark));
+    var tasks = new PolledTasks("backup-transfer", StoredFile.AT_ONCE);
     peers.serve(
         UPLOAD,
         (request, _) ->
@@ -99,6 +100,15 @@ final class PartitionTransfers {
         .select(() -> replicas(reached.partition(), ""))
         .firstAnswer(node ->
             peers.tryCall(node, LAST_REMOVAL, reached, Timeouts.CALL).filter(it -> it >= 0));
+  }
+
+  /// Whether the partition is known to have reached the mark's version by another history.
+  boolean hasPartedFrom(Marks.Mark mark) {
+    return topology.map().formatLevel() >= FormatLevels.RELEASE_0_3
+        && peers
+            .select(() -> replicas(mark.partition(), ""))
+            .firstAnswer(node -> peers.tryCall(node, HAS_PARTED, mark, Timeouts.CALL))
+            .orElse(false);
   }
 
   StoredPartition upload(Upload request) throws IOException, InterruptedException {

@@ -4,7 +4,6 @@ import depot.cluster.archive.ArchiveBackup;
 import depot.cluster.archive.PlanListing;
 import depot.cluster.objectstore.ObjectStore;
 import depot.cluster.partition.Marks;
-import depot.cluster.rpc.JsonCodec;
 import depot.plan.Coverage;
 import depot.runtime.Timing;
 import java.io.IOException;
@@ -19,83 +18,41 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/// One change of the store's backups, under one [Claim].
+/// One job's change of the [StoredBackups]: it has the cluster send what they need.
 final class StoreUpdate {
-  private static final Logger log = LoggerFactory.getLogger(StoreUpdate.class);
-
-  private record Backup(BackupIndex.Entry entry, BackupContents contents) {}
-
   private final BackupSources cluster;
   private final ObjectStore store;
   private final PolledTasks.Task task;
+  private final StoredBackups backups;
   private final Claim claim;
-  private final BackupIndex index;
-  private final Map<String, Long> sizes;
 
-  /// Those whose contents can be read, the oldest first.
-  private final List<Backup> backups = new ArrayList<>();
-
-  /// @param owner the cluster whose store it must be
-  StoreUpdate(BackupSources cluster, String owner, PolledTasks.Task task) throws IOException {
+  StoreUpdate(BackupSources cluster, StoredBackups backups, PolledTasks.Task task)
+      throws IOException {
     this.cluster = cluster;
     this.store = cluster.store();
     this.task = task;
-    // A stranger's claim would stop the owner's backup.
-    var _ = Claim.readIndex(store).requireWritableBy(owner);
-    claim = Claim.take(store);
-    index = Claim.readIndex(store).requireWritableBy(owner);
-    if (index.backups().isEmpty()) {
+    this.backups = backups;
+    this.claim = backups.claim();
+    if (backups.index().backups().isEmpty()) {
       cluster.transfers().requireShared(claim);
-    }
-    sizes = store.list(Claim.DATA);
-    for (BackupIndex.Entry entry : index.backups()) {
-      try {
-        backups.add(new Backup(entry, entry.read(store)));
-      } catch (BackupRefusedException damaged) {
-        log.warn("Backup {} cannot be restored: {}", entry.summary().id(), damaged.getMessage());
-      }
     }
   }
 
-  /// Adds a backup. Only then do the oldest go, and those that have lost a file.
+  /// Adds a backup. The caller commits it.
   BackupSummary take(boolean full, int kept, Instant takenAt) throws IOException {
-    BackupContents contents;
     try {
-      contents = storeCut(newest().filter(_ -> !full));
+      BackupContents contents = storeCut(full);
+      task.report("reading the new files back");
+      return backups.add(contents, takenAt, cluster.topology().map().space().toString(), kept);
     } catch (IOException failure) {
       claim.abandon(store);
       throw failure;
     }
-    BackupSummary summary =
-        contents.summary(
-            index.backups().stream().mapToLong(it -> it.summary().id()).max().orElse(0) + 1,
-            takenAt,
-            cluster.topology().map().space().toString(),
-            contents
-                .files()
-                .filter(file -> claim.wrote(file.key()))
-                .mapToLong(StoredFile::bytes)
-                .sum());
-    backups.removeIf(old -> !isWhole(old));
-    backups.add(write(summary, contents));
-    backups.subList(0, Math.max(0, backups.size() - kept)).clear();
-    commitWith(
-        IntStream.range(0, summary.partitions())
-            .boxed()
-            .collect(Collectors.toMap(it -> it, contents.partitions()::get)));
-    return summary;
   }
 
-  private boolean isWhole(Backup backup) {
-    return backup.contents().files().allMatch(file -> file.isIn(sizes));
-  }
-
-  private BackupContents storeCut(Optional<BackupContents> earlier) throws IOException {
+  private BackupContents storeCut(boolean full) throws IOException {
     // The plans come first, so that none of them is ahead of the drops.
     ArchiveBackup.Listed archive = cluster.archive().list();
     int count = cluster.partitionCount();
@@ -103,23 +60,23 @@ final class StoreUpdate {
     var cut = new ConcurrentLinkedQueue<Marks.Mark>();
     InParallel.forEachBelow(count, partition -> cut.add(requireSound(pin(partition))));
 
+    task.report("checking the stored files");
+    Optional<BackupContents> earlier = full ? Optional.empty() : backups.shareable();
     List<BackupContents.StoredPlan> plans = storePlans(archive.plans(), earlier);
     var images = new ConcurrentSkipListMap<Integer, StoredPartition>();
     Runnable counter = task.counter(count, "partitions");
     InParallel.forEach(
         List.copyOf(cut),
         mark -> {
-          images.put(mark.partition(), storeImage(mark, earlier));
+          images.put(
+              mark.partition(),
+              storeImage(mark, earlier.flatMap(it -> it.partition(mark.partition()))));
           counter.run();
         });
 
-    List<StoredRoadMap> maps =
-        earlier.stream()
-            .flatMap(it -> it.roadMaps().stream())
-            .filter(map -> map.file().isIn(sizes))
-            .toList();
+    List<StoredRoadMap> maps = earlier.map(BackupContents::roadMaps).orElse(List.of());
     return new BackupContents(
-        formatLevel(),
+        cluster.formatLevel(),
         List.copyOf(images.values()),
         plans,
         archive.ids(),
@@ -127,24 +84,53 @@ final class StoreUpdate {
   }
 
   /// See [BackupJob.StoreRemovals]. It commits even if nothing changes, since a backup from before
-  /// the removals may be under way on another node.
+  /// the removals may be under way on another node. A partition that fails holds no other back.
   void storeRemovals(Set<Integer> partitions) throws IOException {
-    requireAllReadable();
     for (int partition : partitions) {
       if (!cluster.hasPartition(partition)) {
         throw new BackupRefusedException("there is no partition " + partition);
       }
     }
-    List<Integer> asked = backups.isEmpty() ? List.of() : partitionsToStore(partitions);
+    List<Integer> asked =
+        backups.index().backups().isEmpty() ? List.of() : partitionsToStore(partitions);
+    task.report("checking the stored files");
+    Map<Integer, StoredPartition> earlier = backups.shareable(asked);
     var images = new ConcurrentSkipListMap<Integer, StoredPartition>();
+    var failures = new ConcurrentSkipListMap<Integer, Exception>();
     Runnable counter = task.counter(asked.size(), "partitions");
     InParallel.forEach(
         asked,
         partition -> {
-          images.put(partition, storeImage(requireSound(pin(partition)), newest()));
+          try {
+            images.put(
+                partition,
+                storeImage(
+                    requireSound(pin(partition)), Optional.ofNullable(earlier.get(partition))));
+          } catch (IOException | BackupRefusedException failure) {
+            failures.put(partition, failure);
+          }
           counter.run();
         });
-    commitWith(images);
+    task.report("reading the new files back");
+    backups.storeRemovals(images);
+    if (partitions.isEmpty()) {
+      backups.lackRemovalFrom(asked.size());
+    }
+    commit(Optional.empty());
+    if (!failures.isEmpty()) {
+      Exception first = failures.firstEntry().getValue();
+      if (first instanceof BackupRefusedException refusal) {
+        throw refusal;
+      }
+      throw new IOException(first.getMessage(), first);
+    }
+  }
+
+  void commit(Optional<BackupIndex.FinishedJob> job) throws IOException {
+    task.report("listing it, and deleting what has expired");
+    // A later loss of these versions is then noticed, and none of their numbers is used again.
+    cluster.records().recordAll();
+    backups.commit(cluster.identity(), job);
   }
 
   /// A backup can gain a partition only together with all the earlier ones that it lacks.
@@ -152,45 +138,15 @@ final class StoreUpdate {
   /// @param asked none for all
   private List<Integer> partitionsToStore(Set<Integer> asked) throws IOException {
     int inEveryBackup =
-        backups.stream().mapToInt(it -> it.contents().partitions().size()).min().orElseThrow();
+        backups.index().backups().stream()
+            .mapToInt(it -> it.summary().partitions())
+            .min()
+            .orElseThrow();
     return IntStream.range(
             0, asked.isEmpty() ? cluster.partitionCount() : Collections.max(asked) + 1)
         .filter(it -> asked.isEmpty() || asked.contains(it) || it >= inEveryBackup)
         .boxed()
         .toList();
-  }
-
-  /// Makes this cluster the owner, unless the backup that it has restored has changed since. That
-  /// one becomes the newest. Later ones get its time, since a removal may replace any of their
-  /// partitions with this cluster's, which has only the batches up to then.
-  void takeOver(BackupIndex.Entry restored) throws IOException {
-    if (!index.backups().contains(restored)) {
-      throw new BackupRefusedException(
-          "backup %s has changed during the restore, so its cluster still runs. Stop that one, and restore into a new cluster"
-              .formatted(restored.summary().id()));
-    }
-    // An older backup may have been restored because a newer one is damaged.
-    backups.removeIf(other -> !other.entry().equals(restored) && !isWhole(other));
-    int at = backups.stream().map(Backup::entry).toList().indexOf(restored);
-    if (at < 0) {
-      throw restored.contents().damaged(store);
-    }
-    List<Backup> fromThen = backups.subList(at, backups.size());
-    fromThen.replaceAll(
-        it -> new Backup(it.entry().withTime(restored.summary().takenAt()), it.contents()));
-    Collections.rotate(fromThen, -1);
-    commitWith(Map.of());
-  }
-
-  private void requireAllReadable() {
-    if (backups.size() < index.backups().size()) {
-      throw new BackupRefusedException(
-          "a backup in %s is damaged; replace it with 'depot backups take'".formatted(store));
-    }
-  }
-
-  private Optional<BackupContents> newest() {
-    return backups.reversed().stream().findFirst().map(Backup::contents);
   }
 
   /// One at a time, since each may be many megabytes.
@@ -199,7 +155,6 @@ final class StoreUpdate {
     var bodies = new HashMap<String, StoredFile>();
     earlier.stream()
         .flatMap(it -> it.plans().stream())
-        .filter(plan -> plan.body().isIn(sizes))
         .forEach(plan -> bodies.put(plan.entry().body(), plan.body()));
     var plans = new ArrayList<BackupContents.StoredPlan>();
     Runnable counter = task.counter(listings.size(), "plans");
@@ -247,52 +202,8 @@ final class StoreUpdate {
     return markOf(pinned);
   }
 
-  private StoredPartition storeImage(Marks.Mark mark, Optional<BackupContents> earlier)
+  private StoredPartition storeImage(Marks.Mark mark, Optional<StoredPartition> shared)
       throws IOException, InterruptedException {
-    Optional<StoredPartition> shared =
-        earlier
-            .flatMap(it -> it.partitions().stream().skip(mark.partition()).findFirst())
-            .map(it -> it.intactIn(sizes));
     return cluster.transfers().upload(new PartitionTransfers.Upload(claim, mark, shared));
-  }
-
-  private Backup write(BackupSummary summary, BackupContents contents) throws IOException {
-    return new Backup(
-        new BackupIndex.Entry(
-            summary, StoredFile.write(store, claim, JsonCodec.encodeChecked(contents))),
-        contents);
-  }
-
-  private int formatLevel() {
-    return cluster.topology().map().formatLevel();
-  }
-
-  /// Commits the backups, each with the removals of these images. The newest gets every image, and
-  /// so the ids of removals that took nothing: sent again, those would take later drops.
-  private void commitWith(Map<Integer, StoredPartition> images) throws IOException {
-    if (!images.isEmpty()) {
-      // A later loss of these versions is then noticed, and none of their numbers is used again.
-      cluster.records().recordAll();
-    }
-    var entries = new ArrayList<BackupIndex.Entry>();
-    var files = new ArrayList<StoredFile>();
-    for (Backup old : backups) {
-      BackupContents contents =
-          old.equals(backups.getLast())
-              ? old.contents().with(images, formatLevel())
-              : old.contents().withRemovalsOf(images, formatLevel());
-      BackupSummary was = old.entry().summary();
-      Backup backup =
-          contents.equals(old.contents())
-              ? old
-              : write(
-                  contents.summary(was.id(), was.takenAt(), was.space(), was.sentBytes()),
-                  contents);
-      entries.add(backup.entry());
-      files.add(backup.entry().contents());
-      contents.files().forEach(files::add);
-    }
-    task.report("listing it, and deleting what has expired");
-    claim.commit(store, new BackupIndex(cluster.identity(), entries), files);
   }
 }

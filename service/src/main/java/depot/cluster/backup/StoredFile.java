@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import depot.cluster.objectstore.ObjectStore;
 import depot.store.Digest;
+import depot.store.RunChanges;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -15,6 +16,8 @@ import java.util.ArrayList;
 import java.util.Enumeration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -24,6 +27,12 @@ import java.util.stream.Stream;
 /// @param digests of each block
 record StoredFile(String key, long bytes, List<String> digests) {
   static final int BLOCK_BYTES = 4 << 20;
+
+  /// How many files a node reads or writes at once. Each holds a block or two on the heap.
+  static final int AT_ONCE = Math.clamp(2L * Runtime.getRuntime().availableProcessors(), 4, 16);
+
+  /// One reply may be damaged though the object is sound.
+  private static final int MAX_READS = 3;
 
   interface Blocks {
     /// Called in order. Empty at the end.
@@ -80,15 +89,42 @@ record StoredFile(String key, long bytes, List<String> digests) {
 
   /// @throws BackupRefusedException if it is missing or damaged
   byte[] readBlock(ObjectStore store, int block) throws IOException {
-    return store
-        .get(keyOf(key, block))
-        .filter(found -> digestOf(found).equals(digests.get(block)))
-        .orElseThrow(() -> damaged(store));
+    for (int read = 0; read < MAX_READS; read++) {
+      Optional<byte[]> found = store.get(keyOf(key, block));
+      if (found.isPresent() && digestOf(found.get()).equals(digests.get(block))) {
+        return found.get();
+      }
+    }
+    throw damaged(store);
+  }
+
+  /// Reads any part of it, and holds the block that it read last. For one thread.
+  RunChanges.Bytes parts(ObjectStore store) {
+    return new RunChanges.Bytes() {
+      private int held = -1;
+      private byte[] block = new byte[0];
+
+      @Override
+      public byte[] read(long offset, int length) throws IOException {
+        Objects.checkFromIndexSize(offset, length, bytes);
+        var part = new ByteArrayOutputStream(length);
+        while (part.size() < length) {
+          long at = offset + part.size();
+          if (at / BLOCK_BYTES != held) {
+            held = (int) (at / BLOCK_BYTES);
+            block = readBlock(store, held);
+          }
+          int start = (int) (at % BLOCK_BYTES);
+          part.write(block, start, Math.min(length - part.size(), block.length - start));
+        }
+        return part.toByteArray();
+      }
+    };
   }
 
   BackupRefusedException damaged(ObjectStore store) {
     return new BackupRefusedException(
-        "%s is missing from the backup store %s, or is damaged. Use another backup, or take one with 'depot backups take --full'"
+        "%s is missing from the backup store %s, or is damaged. Use another backup, or take one with 'depot backups take'"
             .formatted(key, store));
   }
 

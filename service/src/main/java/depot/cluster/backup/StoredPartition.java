@@ -1,5 +1,6 @@
 package depot.cluster.backup;
 
+import depot.cluster.partition.Marks;
 import depot.store.PartitionImage;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -9,12 +10,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /// A [PartitionImage] in the store.
 ///
 /// @param cluster the identity of the one that wrote it
 /// @param node whose replica it is. Replicas merge differently, so that one shares most with it
-/// @param lastRemoval the version of its latest removal, or 0
+/// @param lastRemoval see [PartitionImage#lastRemoval]. Release 0.2.0 counted only those that took
+///   drops
 record StoredPartition(
     String cluster,
     String node,
@@ -81,8 +84,12 @@ record StoredPartition(
     return shared;
   }
 
-  /// With only its first runs that a listing has, for [#of] to share.
-  StoredPartition intactIn(Map<String, Long> sizes) {
+  Marks.Mark markOf(int partition) {
+    return new Marks.Mark(partition, version, runs.isEmpty() ? 0 : runs.getLast().digest());
+  }
+
+  /// With only its first runs that are sound, for [#of] to share.
+  StoredPartition withRunsWhile(Predicate<StoredFile> isSound) {
     return new StoredPartition(
         cluster,
         node,
@@ -90,7 +97,7 @@ record StoredPartition(
         drops,
         lastRemoval,
         manifest,
-        runs.stream().takeWhile(run -> run.file().isIn(sizes)).toList());
+        runs.stream().takeWhile(run -> isSound.test(run.file())).toList());
   }
 
   SortedMap<String, StoredFile> filesByName() {

@@ -31,12 +31,12 @@ record StoredRoadMap(String hash, List<String> names, StoredFile file) {
     return maps;
   }
 
-  /// A name that the cluster has already keeps its map.
-  void restore(BackupSources cluster) throws IOException {
-    for (String name : names.isEmpty() ? List.of(hash) : names) {
-      if (cluster.roads().find(name).isEmpty()) {
-        var _ = cluster.roads().add(name, file.open(cluster.store()));
-      }
-    }
+  /// See [RoadMapRestore#restore].
+  List<String> restore(BackupSources cluster) throws IOException {
+    return RoadMapRestore.restore(
+        hash,
+        names,
+        cluster.roads().list(),
+        name -> cluster.roads().add(name, file.open(cluster.store())));
   }
 }

@@ -5,7 +5,7 @@ import java.util.Optional;
 
 /// How a polled task stands.
 ///
-/// @param detail what it is doing, or why it has failed
+/// @param detail what it is doing, why it has failed, or a warning once it is done
 /// @param backup the result of a job that takes or restores one
 /// @param image the result of a transfer that has stored one
 record TaskState(
@@ -22,6 +22,9 @@ record TaskState(
     FAILED,
     @JsonProperty("refused")
     REFUSED,
+    /// The job expects another revision than the one in the detail.
+    @JsonProperty("stale")
+    STALE,
     /// The node has no backup store.
     @JsonProperty("no-store")
     NO_STORE
@@ -37,6 +40,10 @@ record TaskState(
 
   static TaskState done(StoredPartition image) {
     return new TaskState(Phase.DONE, "", Optional.empty(), Optional.of(image));
+  }
+
+  static TaskState stale(long revision) {
+    return of(Phase.STALE, Long.toString(revision));
   }
 
   static TaskState noStore() {

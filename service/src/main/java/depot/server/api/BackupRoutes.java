@@ -17,7 +17,9 @@ public record BackupRoutes(Backups backups) {
   private static final int MAX_BODY_BYTES = 256 << 10;
 
   public void addTo(Router router) {
-    router.get("/v1/admin/backups", this::list).put("/v1/admin/backup-jobs/{id}", this::poll);
+    router
+        .get("/v1/admin/backups", this::list)
+        .put("/v1/admin/backup-jobs/{id}", Revisions.orStale(this::poll));
   }
 
   private HttpReply list(HttpCall call) {
@@ -34,7 +36,9 @@ public record BackupRoutes(Backups backups) {
     call.requireOnlyParameters();
     try {
       Backups.JobStatus status =
-          backups.poll(PartitionRoutes.id(call), jobIn(call)).orElseThrow(BackupRoutes::noStore);
+          backups
+              .poll(PartitionRoutes.id(call), jobIn(call), Revisions.expectedBy(call))
+              .orElseThrow(BackupRoutes::noStore);
       return HttpReply.json(status.done() ? 200 : 202, status);
     } catch (IOException e) {
       throw new ProblemException(503, String.valueOf(e.getMessage()));

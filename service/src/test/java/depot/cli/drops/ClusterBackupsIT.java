@@ -9,11 +9,13 @@ import depot.cli.CommandRun;
 import depot.client.ApiRequest;
 import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
+import depot.client.RoadMapClient;
 import depot.cluster.TestCluster;
 import depot.cluster.backup.BackupSummary;
 import depot.cluster.backup.Backups;
 import depot.formats.DropCsv;
 import depot.formats.PlanFiles;
+import depot.formats.RoadMapListing;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Plan;
@@ -23,6 +25,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -30,6 +33,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
 @Execution(ExecutionMode.CONCURRENT)
@@ -77,7 +82,7 @@ class ClusterBackupsIT {
       depot(cluster, "erase", "--within", area()).exits(0);
       assertThat(list(cluster).backups())
           .extracting(BackupSummary::drops)
-          .containsExactly((long) MANY.size(), MANY.size() + 2L);
+          .containsExactly(MANY.size() + 2L, MANY.size() + 2L);
       Plan before = plan(cluster, "before");
       String served = cluster.send("node-01", "GET", "/v1/plans/latest?name=kept", "").body();
       cluster.kill("node-00");
@@ -131,18 +136,7 @@ class ClusterBackupsIT {
       save(cluster, 0, "private", PRIVATE);
       save(cluster, 0, "stays", MANY.select(0, 1, 2));
       depot(cluster, "ingest", mistake).exits(0);
-      Path map = directory.resolve("town.roads");
-      CommandRun.depot(
-              "roads",
-              "import",
-              "--out",
-              map,
-              "--vertices",
-              Files.writeString(directory.resolve("vertices"), "id,lat,lon\na,5,5\nb,5,5.01\n"),
-              "--arcs",
-              Files.writeString(directory.resolve("arcs"), "from,to,seconds\na,b,60\nb,a,60\n"))
-          .exits(0);
-      depot(cluster, "roads", "add", map, "--name=town").exits(0);
+      addTown(cluster, 60);
       String maps = depot(cluster, "roads", "list").exits(0).out();
       await().atMost(TestCluster.TIMEOUT).until(() -> !list(cluster).backups().isEmpty());
       depot(cluster, "plan", "-k=6", "--seconds=0", "--out", directory.resolve("on-drops"))
@@ -206,14 +200,19 @@ class ClusterBackupsIT {
       await().until(() -> Instant.now().isAfter(first.plusSeconds(1)));
       save(cluster, 0, "between", MANY.select(3));
       depot(cluster, "backups", "take").exits(0);
+      Instant second = list(cluster).backups().getLast().takenAt();
 
       loseEverything(cluster);
       depot(cluster, "backups", "restore", "--id=1", "--take-over").exits(0);
       assertThat(list(cluster).backups())
           .extracting(BackupSummary::id, BackupSummary::takenAt)
-          .containsExactly(tuple(2L, first), tuple(1L, first));
+          .containsExactly(tuple(2L, second), tuple(1L, first));
       depot(cluster, "admin", "add-partitions", 2).exits(0);
       save(cluster, 2, "private", PRIVATE);
+      assertThat(depot(cluster, "erase", "--id=once", "--within", area()).exits(1).err())
+          .contains("backup 2 has batches in partition 0 that this cluster lacks");
+      assertThat(depot(cluster, "backups", "list").err()).contains("backup 2 lacks later removals");
+      save(cluster, 0, "between", MANY.select(3));
       depot(cluster, "erase", "--id=once", "--within", area()).exits(0);
       assertThat(list(cluster).backups()).allMatch(backup -> backup.partitions() == 3);
 
@@ -223,7 +222,7 @@ class ClusterBackupsIT {
       save(cluster, 2, "private", PRIVATE);
       save(cluster, 0, "later", PRIVATE.select(0));
       depot(cluster, "erase", "--id=once", "--within", area()).exits(0);
-      assertThat(depot(cluster, "backups", "take").exits(0).out()).contains("Backup 3 has 4 drops");
+      assertThat(depot(cluster, "backups", "take").exits(0).out()).contains("Backup 3 has 5 drops");
     }
   }
 
@@ -237,6 +236,147 @@ class ClusterBackupsIT {
       cluster.kill("node-01");
       assertThat(cluster.send("node-02", "PUT", "/v1/admin/backup-jobs/b", job).statusCode())
           .isEqualTo(503);
+    }
+  }
+
+  @Test
+  void aLateJobDeletesNoBackupAfterItsCoordinatorHasRestarted() throws IOException {
+    String purge = "{\"kind\": \"purge\"}";
+    try (var cluster = oneNodeWithAStore()) {
+      save(cluster, 0, "first", PRIVATE);
+      assertThat(runJob(cluster, "done", purge)).isEqualTo(200);
+      depot(cluster, "backups", "take").exits(0);
+      cluster.killAll();
+      cluster.upAgain();
+
+      assertThat(runJob(cluster, "done", purge)).isEqualTo(200);
+      assertThat(list(cluster).backups()).map(BackupSummary::id).containsExactly(1L, 2L);
+      assertThat(runJob(cluster, "given-up", purge, "Depot-If-Revision", "1")).isEqualTo(412);
+      assertThat(list(cluster).backups()).map(BackupSummary::id).containsExactly(1L, 2L);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoreFitsAClusterThatHasAnotherPartitionAndAnotherMap(boolean fromFiles)
+      throws IOException {
+    Path files = directory.resolve("files");
+    Path old = Files.writeString(directory.resolve("1.csv"), "lat,lon,day\n5,5,2024-07-01\n");
+    try (var cluster = oneNodeWithAStore()) {
+      save(cluster, 0, "first", PRIVATE);
+      depot(cluster, "expire", "--before=2025-01").exits(0);
+      String oldMap = addTown(cluster, 60);
+      (fromFiles ? depot(cluster, "backup", "--out", files) : depot(cluster, "backups", "take"))
+          .exits(0);
+      loseEverything(cluster);
+      depot(cluster, "admin", "add-partitions", 1).exits(0);
+      String newMap = addTown(cluster, 90);
+      if (fromFiles) {
+        Path aside = Files.move(files.resolve("roads"), directory.resolve("aside"));
+        assertThat(depot(cluster, "restore", files).exits(2).err())
+            .contains("maps.json is missing");
+        Files.move(aside, files.resolve("roads"));
+      }
+
+      CommandRun restore =
+          fromFiles ? depot(cluster, "restore", files) : depot(cluster, "backups", "restore");
+      assertThat(maps(cluster))
+          .map(RoadMapListing::hash, RoadMapListing::names)
+          .containsExactlyInAnyOrder(tuple(oldMap, List.of()), tuple(newMap, List.of("town")));
+      assertThat(restore.exits(0).err()).contains("'town', which keeps that name");
+      assertThat(depot(cluster, "ingest", old, "--date-column=day").err()).contains("expired");
+      assertThat(plan(cluster, "plan").coverage().drops()).isEqualTo(PRIVATE.size());
+      if (!fromFiles) {
+        depot(cluster, "roads", "remove", oldMap).exits(0);
+        depot(cluster, "backups", "restore", "--take-over").exits(0);
+        assertThat(maps(cluster)).map(RoadMapListing::hash).containsExactly(newMap);
+      }
+    }
+  }
+
+  @Test
+  void aRestoreThatABackupRemembersIsNotTakenForOneIntoThisCluster() throws IOException {
+    try (var cluster = oneNodeWithAStore()) {
+      save(cluster, 0, "first", PRIVATE);
+      for (int restores = 0; restores < 2; restores++) {
+        depot(cluster, "backups", "take").exits(0);
+        loseEverything(cluster);
+        depot(cluster, "backups", "restore", "--take-over").exits(0);
+        save(cluster, 0, "later", MANY.select(0));
+      }
+      assertThat(depot(cluster, "backups", "restore", "--id=1").exits(1).err())
+          .contains("restore into a new cluster");
+    }
+  }
+
+  @Test
+  void aRemovalIsNotConfirmedWhileTheOnlyNodeWithTheStoreIsDown() throws IOException {
+    String option = "--backup-store=" + Files.createDirectory(directory.resolve("store"));
+    try (var cluster = TestCluster.up(directory.resolve("cluster"), 3, 1, "--", option)) {
+      depot(cluster, "backups", "take").exits(0);
+      cluster.kill("node-01", "node-02");
+      Path commands = directory.resolve("cluster/cluster.json");
+      Files.writeString(
+          commands, Files.readString(commands).replace(option, "--plan-retention-days=90"));
+      cluster.start("node-01", "node-02");
+      cluster.awaitHealthy();
+      cluster.kill("node-00");
+
+      assertThat(runJob(cluster, "a", "{\"kind\": \"removals\", \"partitions\": []}"))
+          .isEqualTo(503);
+    }
+  }
+
+  private TestCluster oneNodeWithAStore() throws IOException {
+    Path store = Files.createDirectory(directory.resolve("store"));
+    return TestCluster.up(
+        directory.resolve("cluster"),
+        1,
+        1,
+        "--single-copy",
+        "--",
+        "--backup-store=" + store,
+        "--backup-every-hours=0");
+  }
+
+  /// Returns its last status, from the last node.
+  private static int runJob(TestCluster cluster, String id, String job, String... headers) {
+    return await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(
+            () ->
+                cluster
+                    .send(
+                        cluster.nodes().getLast(),
+                        "PUT",
+                        "/v1/admin/backup-jobs/" + id,
+                        job,
+                        headers)
+                    .statusCode(),
+            status -> status != 202);
+  }
+
+  /// Adds a map with one road, and returns its hash.
+  private String addTown(TestCluster cluster, int seconds) throws IOException {
+    Path map = directory.resolve(seconds + ".roads");
+    CommandRun.depot(
+            "roads",
+            "import",
+            "--out",
+            map,
+            "--vertices",
+            Files.writeString(directory.resolve("vertices"), "id,lat,lon\na,5,5\nb,5,5.01\n"),
+            "--arcs",
+            Files.writeString(
+                directory.resolve("arcs"), "from,to,seconds\na,b,60\nb,a,%s\n".formatted(seconds)))
+        .exits(0);
+    depot(cluster, "roads", "add", map, "--name=town").exits(0);
+    return maps(cluster).stream().filter(it -> it.answersTo("town")).findAny().orElseThrow().hash();
+  }
+
+  private static List<RoadMapListing> maps(TestCluster cluster) throws IOException {
+    try (ClusterConnection connection = cluster.connect()) {
+      return new RoadMapClient(connection).list();
     }
   }
 

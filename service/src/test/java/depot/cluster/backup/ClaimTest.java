@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -109,6 +110,7 @@ class ClaimTest {
   }
 
   private static BackupIndex.Entry entry(long id, StoredFile file) {
-    return new BackupIndex.Entry(new BackupSummary(id, Instant.EPOCH, "geo", 1, 0, 0, 0, 0), file);
+    return new BackupIndex.Entry(
+        new BackupSummary(id, Instant.EPOCH, "geo", 1, 0, 0, 0, 0, Optional.empty()), file);
   }
 }

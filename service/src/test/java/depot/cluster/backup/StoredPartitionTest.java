@@ -104,7 +104,11 @@ class StoredPartitionTest {
       assertThat(sentBytes - all).isLessThan(all / 10);
 
       objects.delete(first.runs().get(7).file().key() + ".0");
-      assertThat(store(store, Optional.of(first.intactIn(objects.list(Claim.DATA)))).runs())
+      assertThat(
+              store(
+                      store,
+                      Optional.of(first.withRunsWhile(file -> file.isIn(objects.list(Claim.DATA)))))
+                  .runs())
           .doesNotContainAnyElementsOf(first.runs());
     }
   }

@@ -1,0 +1,312 @@
+package depot.cluster.backup;
+
+import depot.cluster.catalog.FormatLevels;
+import depot.cluster.objectstore.ObjectStore;
+import depot.cluster.rpc.JsonCodec;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.IntSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/// The store's backups under one [Claim], and the rules by which they change. No change counts
+/// before [#commit].
+///
+/// A backup goes only when a newer one has been read back whole. A damaged one stays until then,
+/// and so does a partition with batches that the cluster lacks: either may be their only copy.
+final class StoredBackups {
+  /// @param contents empty if they cannot be read
+  private record Backup(BackupIndex.Entry entry, Optional<BackupContents> contents) {
+    BackupDefects defects() {
+      return entry.summary().defects().orElse(BackupDefects.NONE);
+    }
+
+    Backup with(BackupDefects defects) {
+      return new Backup(
+          new BackupIndex.Entry(entry.summary().with(defects), entry.contents()), contents);
+    }
+
+    Stream<StoredFile> knownFiles() {
+      return contents.stream()
+          .flatMap(it -> Stream.concat(Stream.of(entry.contents()), it.files()));
+    }
+  }
+
+  /// What becomes of one partition of a backup, given the cluster's.
+  private enum Outcome {
+    STAYS,
+    IS_REPLACED,
+    LACKS_REMOVAL
+  }
+
+  private final ObjectStore store;
+  private final Claim claim;
+  private final FileCheck files;
+  private final BackupIndex index;
+  private final IntSupplier formatLevel;
+
+  /// The oldest first.
+  private final List<Backup> backups = new ArrayList<>();
+
+  /// @param owner the cluster whose store it must be
+  /// @param formatLevel the cluster's, which may rise at any time
+  StoredBackups(ObjectStore store, String owner, IntSupplier formatLevel) throws IOException {
+    this.store = store;
+    this.formatLevel = formatLevel;
+    // A stranger's claim would stop the owner's backup.
+    var _ = Claim.readIndex(store).requireWritableBy(owner);
+    claim = Claim.take(store);
+    files = new FileCheck(store, claim);
+    index = Claim.readIndex(store).requireWritableBy(owner);
+    for (BackupIndex.Entry entry : index.backups()) {
+      backups.add(new Backup(entry, files.tryRead(entry::read)));
+    }
+  }
+
+  Claim claim() {
+    return claim;
+  }
+
+  /// As it was when the claim was taken.
+  BackupIndex index() {
+    return index;
+  }
+
+  /// The newest backup, less the files that are damaged, which it reads them all to find.
+  Optional<BackupContents> shareable() throws IOException {
+    if (newest().isEmpty()) {
+      return Optional.empty();
+    }
+    BackupContents all = newest().get();
+    var _ = files.findDamaged(all.files());
+    return Optional.of(
+        new BackupContents(
+            all.formatLevel(),
+            all.partitions().stream().map(it -> it.withRunsWhile(files::hasPassed)).toList(),
+            all.plans().stream().filter(it -> files.hasPassed(it.body())).toList(),
+            all.ids(),
+            all.roadMaps().stream().filter(it -> files.hasPassed(it.file())).toList()));
+  }
+
+  /// The same for some of its partitions.
+  Map<Integer, StoredPartition> shareable(List<Integer> partitions) throws IOException {
+    var stored = new TreeMap<Integer, StoredPartition>();
+    for (int partition : partitions) {
+      newest().flatMap(it -> it.partition(partition)).ifPresent(it -> stored.put(partition, it));
+    }
+    var _ = files.findDamaged(filesOf(stored));
+    stored.replaceAll((_, image) -> image.withRunsWhile(files::hasPassed));
+    return stored;
+  }
+
+  private Optional<BackupContents> newest() {
+    return backups.reversed().stream().flatMap(it -> it.contents().stream()).findFirst();
+  }
+
+  /// Adds a backup once all of it has been read back. The oldest then go, and the others get its
+  /// removals.
+  BackupSummary add(BackupContents contents, Instant takenAt, String space, int kept)
+      throws IOException {
+    long sentBytes =
+        contents.files().filter(file -> claim.wrote(file.key())).mapToLong(StoredFile::bytes).sum();
+    BackupSummary summary = contents.summary(index.lastId() + 1, takenAt, space, sentBytes);
+    requireSound(contents.files());
+    backups.add(write(summary, contents));
+    backups.subList(0, Math.max(0, backups.size() - kept)).clear();
+    storeRemovals(
+        IntStream.range(0, summary.partitions())
+            .boxed()
+            .collect(Collectors.toMap(it -> it, contents.partitions()::get)));
+    return summary;
+  }
+
+  /// Puts these images of the cluster's partitions into each backup that lacks one of their
+  /// removals, and into the newest in any case. A removal that took nothing counts too: without its
+  /// id it would take later drops, if it were sent again after a restore.
+  void storeRemovals(Map<Integer, StoredPartition> images) throws IOException {
+    requireSound(filesOf(images));
+    var outcomes = new ConcurrentSkipListMap<Integer, List<Outcome>>();
+    InParallel.readEach(
+        List.copyOf(images.entrySet()),
+        image -> outcomes.put(image.getKey(), outcomesOf(image.getKey(), image.getValue())));
+    for (int at = 0; at < backups.size(); at++) {
+      var byPartition = new TreeMap<Integer, Outcome>();
+      for (Map.Entry<Integer, List<Outcome>> partition : outcomes.entrySet()) {
+        byPartition.put(partition.getKey(), partition.getValue().get(at));
+      }
+      backups.set(at, changed(backups.get(at), byPartition, images));
+    }
+  }
+
+  /// One for each backup.
+  private List<Outcome> outcomesOf(int partition, StoredPartition image) throws IOException {
+    var present = new StoredHistory(store, image);
+    var outcomes = new ArrayList<Outcome>();
+    for (Backup backup : backups) {
+      Optional<StoredPartition> stored = backup.contents().flatMap(it -> it.partition(partition));
+      boolean wanted =
+          outcomes.size() == backups.size() - 1
+              || backup.defects().lacksRemovalsIn().contains(partition);
+      if (backup.contents().isEmpty()) {
+        outcomes.add(image.lastRemoval() > 0 ? Outcome.LACKS_REMOVAL : Outcome.STAYS);
+      } else if (stored.isEmpty()) {
+        outcomes.add(wanted || image.lastRemoval() > 0 ? Outcome.IS_REPLACED : Outcome.STAYS);
+      } else {
+        var past = new StoredHistory(store, stored.get());
+        boolean descends = present.agreesWith(past, stored.get().version());
+        boolean hasRemovals =
+            descends
+                ? image.lastRemoval() <= stored.get().version()
+                : files.tryRead(_ -> present.agreesWith(past, image.lastRemoval())).orElse(false);
+        if ((wanted || !hasRemovals)
+            && (descends || files.tryRead(_ -> present.hasEveryChangeOf(past)).orElse(false))) {
+          outcomes.add(Outcome.IS_REPLACED);
+        } else {
+          outcomes.add(hasRemovals ? Outcome.STAYS : Outcome.LACKS_REMOVAL);
+        }
+      }
+    }
+    return outcomes;
+  }
+
+  private Backup changed(
+      Backup old, SortedMap<Integer, Outcome> outcomes, Map<Integer, StoredPartition> images)
+      throws IOException {
+    var lacking = new TreeSet<>(old.defects().lacksRemovalsIn());
+    var replacements = new TreeMap<Integer, StoredPartition>();
+    BackupSummary was = old.entry().summary();
+    outcomes.forEach((partition, outcome) -> {
+      // A backup gains a partition only together with all the earlier ones.
+      List<Integer> needed =
+          IntStream.rangeClosed(Math.min(partition, was.partitions()), partition).boxed().toList();
+      if (outcome == Outcome.IS_REPLACED && images.keySet().containsAll(needed)) {
+        needed.forEach(it -> replacements.put(it, Objects.requireNonNull(images.get(it))));
+        lacking.remove(partition);
+      } else if (outcome != Outcome.STAYS) {
+        lacking.add(partition);
+      }
+    });
+    Optional<BackupContents> contents =
+        old.contents().map(it -> it.with(replacements, formatLevel.getAsInt()));
+    Backup next =
+        contents.equals(old.contents())
+            ? old
+            : write(
+                contents
+                    .orElseThrow()
+                    .summary(was.id(), was.takenAt(), was.space(), was.sentBytes()),
+                contents.orElseThrow());
+    return next.with(new BackupDefects(old.defects().damaged(), List.copyOf(lacking)));
+  }
+
+  /// Notes that a removal from every partition has not reached those that only backups have.
+  void lackRemovalFrom(int firstPartition) {
+    backups.replaceAll(backup -> {
+      var lacking = new TreeSet<>(backup.defects().lacksRemovalsIn());
+      IntStream.range(firstPartition, backup.entry().summary().partitions())
+          .filter(partition ->
+              backup
+                  .contents()
+                  .flatMap(it -> it.partition(partition))
+                  .filter(it -> it.drops() == 0)
+                  .isEmpty())
+          .forEach(lacking::add);
+      return backup.with(new BackupDefects(backup.defects().damaged(), List.copyOf(lacking)));
+    });
+  }
+
+  /// @throws BackupRefusedException if a backup may have drops that one of these partitions has
+  ///   removed
+  void requireRemovalsIn(Predicate<Integer> partitions) {
+    List<String> reasons =
+        backups.stream()
+            .flatMap(backup ->
+                backup.defects().lacksRemovalsIn().stream()
+                    .filter(partitions)
+                    .limit(1)
+                    .map(partition ->
+                        backup.contents().isEmpty()
+                            ? "backup %s is damaged".formatted(backup.entry().summary().id())
+                            : "backup %s has batches in partition %s that this cluster lacks"
+                                .formatted(backup.entry().summary().id(), partition)))
+            .toList();
+    if (!reasons.isEmpty()) {
+      throw new BackupRefusedException(
+          "%s, so the removal is only in the others. Send any lost batches again, or give up the old backups with 'depot purge'"
+              .formatted(String.join(", and ", reasons)));
+    }
+  }
+
+  /// Makes a backup that has been restored the newest, unless it has changed since.
+  void moveLast(BackupIndex.Entry restored) {
+    int at =
+        backups.stream().map(it -> it.entry().contents()).toList().indexOf(restored.contents());
+    if (at < 0) {
+      throw new BackupRefusedException(
+          "backup %s has changed during the restore, so its cluster still runs. Stop that one, and restore into a new cluster"
+              .formatted(restored.summary().id()));
+    }
+    backups.add(backups.remove(at));
+  }
+
+  /// Lists the backups as they now are, and deletes what they do not need.
+  ///
+  /// @param owner the cluster whose store it is from now on
+  void commit(String owner, Optional<BackupIndex.FinishedJob> job) throws IOException {
+    boolean keepsNotes = formatLevel.getAsInt() >= FormatLevels.RELEASE_0_3;
+    Map<String, Long> sizes = store.list(Claim.DATA);
+    var entries = new ArrayList<BackupIndex.Entry>();
+    for (Backup backup : backups) {
+      var defects = new BackupDefects(isDamaged(backup, sizes), backup.defects().lacksRemovalsIn());
+      entries.add(backup.with(keepsNotes ? defects : BackupDefects.NONE).entry());
+    }
+    if (!Claim.readIndex(store).equals(index)) {
+      throw new IOException(
+          "the index of the backup store %s has changed during this job".formatted(store));
+    }
+    var next = new BackupIndex(owner, entries, index.finishedJobs());
+    claim.commit(
+        store,
+        job.filter(_ -> keepsNotes).map(next::with).orElse(next),
+        backups.stream().flatMap(Backup::knownFiles).toList());
+  }
+
+  /// It reads an old backup only if there is a sign of damage.
+  private boolean isDamaged(Backup backup, Map<String, Long> sizes) throws IOException {
+    boolean suspect =
+        backup.defects().damaged()
+            || backup.knownFiles().anyMatch(file -> !file.isIn(sizes) || files.hasFailed(file));
+    return backup.contents().isEmpty()
+        || (suspect && files.findDamaged(backup.knownFiles()).isPresent());
+  }
+
+  private Backup write(BackupSummary summary, BackupContents contents) throws IOException {
+    StoredFile file = StoredFile.write(store, claim, JsonCodec.encodeChecked(contents));
+    requireSound(Stream.of(file));
+    return new Backup(new BackupIndex.Entry(summary, file), Optional.of(contents));
+  }
+
+  private void requireSound(Stream<StoredFile> written) throws IOException {
+    Optional<StoredFile> damaged = files.findDamaged(written);
+    if (damaged.isPresent()) {
+      throw new IOException(
+          "the backup store %s does not return %s as it was written"
+              .formatted(store, damaged.get().key()));
+    }
+  }
+
+  private static Stream<StoredFile> filesOf(Map<Integer, StoredPartition> images) {
+    return images.values().stream().flatMap(image -> image.filesByName().values().stream());
+  }
+}

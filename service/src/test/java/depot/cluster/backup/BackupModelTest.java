@@ -1,0 +1,266 @@
+package depot.cluster.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.geometry.Days;
+import depot.geometry.Drops;
+import depot.geometry.Polygon;
+import depot.geometry.Space;
+import depot.store.Digest;
+import depot.store.EntryRules;
+import depot.store.PartitionStore;
+import depot.store.RefusedException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// Random batches, removals, backups, losses and restores. Each drop has a first coordinate of its
+/// own, by which the model knows it.
+class BackupModelTest {
+  private static final int KEPT = 4;
+  private static final int FIRST_DAY = Days.of(LocalDate.of(2026, 1, 1));
+
+  private record Drop(double x, int partition, String batch, int day) {}
+
+  private interface Request {
+    void sendTo(PartitionStore partition) throws IOException;
+  }
+
+  private record Sent(int partition, Request request) {}
+
+  /// @param drops those that it covered, in the cluster or in any backup
+  private record ConfirmedRemoval(int step, Sent sent, Set<Double> drops) {}
+
+  private record Disk(int step, Path checkpoint) {}
+
+  @TempDir private Path directory;
+  private final List<Drop> drops = new ArrayList<>();
+  private final List<Sent> sent = new ArrayList<>();
+  private final List<ConfirmedRemoval> confirmed = new ArrayList<>();
+
+  /// The drops that any removal has covered, confirmed or not.
+  private final Set<Double> removable = new HashSet<>();
+
+  private final SequencedMap<Long, Set<Double>> backups = new LinkedHashMap<>();
+  private final Map<Integer, Disk> oldDisks = new HashMap<>();
+  private LocalPartitions cluster;
+  private SplittableRandom random;
+  private long lastId;
+  private int step;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void noRestoreUndoesAConfirmedRemovalAndNoOtherDropLeavesABackup(long seed) throws IOException {
+    random = new SplittableRandom(seed);
+    try (var partitions = new LocalPartitions(directory, 2)) {
+      cluster = partitions;
+      save();
+      take(KEPT);
+      for (step = 1; step <= 100; step++) {
+        switch (random.nextInt(24)) {
+          case 0, 1, 2 -> erase();
+          case 3 -> retract();
+          case 4 -> expire();
+          case 5, 6, 7, 8 -> take(random.nextInt(8) == 0 ? 1 : KEPT);
+          case 9, 10 -> restore();
+          case 11, 12 -> loseChanges();
+          case 13, 14 -> restart();
+          case 15 -> sendEverythingAgain();
+          case 16 -> cluster.add();
+          default -> save();
+        }
+        checkBackups();
+      }
+    }
+  }
+
+  private void checkBackups() throws IOException {
+    assertThat(cluster.listed()).map(BackupSummary::id).containsExactlyElementsOf(backups.keySet());
+    for (Map.Entry<Long, Set<Double>> backup : backups.entrySet()) {
+      Set<Double> now = cluster.dropsOfBackup(backup.getKey());
+      String where = "backup %s at step %s".formatted(backup.getKey(), step);
+      assertThat(backup.setValue(now))
+          .as("gone from " + where)
+          .allMatch(x -> now.contains(x) || removable.contains(x));
+      for (ConfirmedRemoval removal : confirmed) {
+        assertThat(removal.drops()).as("still in " + where).noneMatch(now::contains);
+      }
+    }
+  }
+
+  private void save() throws IOException {
+    int partition = anyPartition();
+    String batch = "batch " + step;
+    for (int row = 0; row < 3; row++) {
+      drops.add(
+          new Drop(
+              random.nextInt(12) + (drops.size() + 1) / 1024.0,
+              partition,
+              batch,
+              FIRST_DAY + 4 * step));
+    }
+    send(
+        new Sent(
+            partition,
+            it -> it.save(LocalPartitions.part(batch), Optional.empty(), rowsOf(batch))));
+  }
+
+  private Drops rowsOf(String batch) {
+    var rows = new Drops.Builder(Space.GEO, 3);
+    drops.stream()
+        .filter(it -> it.batch().equals(batch))
+        .forEach(it -> rows.add(new double[] {it.x(), 1}, 0, 1, 2000, it.day()));
+    return rows.build();
+  }
+
+  private void erase() throws IOException {
+    int west = random.nextInt(12);
+    var id = new Digest(step, 1);
+    List<Polygon> area = List.of(Polygon.rectangle(west, 0, west + 0.9, 2));
+    remove(
+        _ -> true,
+        drop -> (int) drop.x() == west,
+        it -> it.erase(id, area, false, EntryRules.STRICT));
+  }
+
+  private void retract() throws IOException {
+    Drop one = drops.get(random.nextInt(drops.size()));
+    if (cluster.drops().contains(one.x())) {
+      remove(
+          partition -> partition == one.partition(),
+          drop -> drop.batch().equals(one.batch()),
+          it ->
+              it.retract(
+                  LocalPartitions.part(one.batch()),
+                  Optional.empty(),
+                  rowsOf(one.batch()),
+                  false,
+                  EntryRules.STRICT));
+    }
+  }
+
+  private void expire() throws IOException {
+    int before = Days.monthOf(FIRST_DAY + 2 * step);
+    remove(_ -> true, drop -> Days.monthOf(drop.day()) < before, it -> it.expire(before, false));
+  }
+
+  private void remove(IntPredicate reaches, Predicate<Drop> covers, Request request)
+      throws IOException {
+    Set<Double> held = cluster.drops();
+    backups.values().forEach(held::addAll);
+    List<Drop> covered = drops.stream().filter(covers).filter(it -> held.contains(it.x())).toList();
+    covered.forEach(drop -> removable.add(drop.x()));
+    var made = new ArrayList<ConfirmedRemoval>();
+    for (int partition : IntStream.range(0, cluster.partitions.size()).filter(reaches).toArray()) {
+      // Partition 0 answers for those that only a backup has.
+      Set<Double> own =
+          covered.stream()
+              .filter(it ->
+                  (it.partition() < cluster.partitions.size() ? it.partition() : 0) == partition)
+              .map(Drop::x)
+              .collect(Collectors.toSet());
+      made.add(new ConfirmedRemoval(step, new Sent(partition, request), own));
+      send(made.getLast().sent());
+    }
+    try {
+      cluster.storeRemovals();
+      confirmed.addAll(made);
+    } catch (BackupRefusedException refusal) {
+      assertThat(refusal).hasMessageContaining("that this cluster lacks");
+    }
+  }
+
+  private void take(int kept) throws IOException {
+    assertThat(cluster.take(kept).id()).isEqualTo(++lastId);
+    backups.put(lastId, cluster.drops());
+    assertThat(cluster.dropsOfBackup(lastId)).isEqualTo(cluster.drops());
+    while (backups.size() > kept) {
+      backups.pollFirstEntry();
+    }
+  }
+
+  private void restore() throws IOException {
+    long id = List.copyOf(backups.keySet()).get(random.nextInt(backups.size()));
+    cluster.restore(id);
+    backups.putLast(id, cluster.drops());
+    oldDisks.clear();
+    for (ConfirmedRemoval removal : confirmed) {
+      PartitionStore partition = cluster.partitions.get(removal.sent().partition());
+      long version = partition.version();
+      removal.sent().request().sendTo(partition);
+      assertThat(partition.version())
+          .as("the removal of step %s, again at %s", removal.step(), step)
+          .isEqualTo(version);
+    }
+  }
+
+  /// A partition goes back to an old disk, and the loss is accepted.
+  private void loseChanges() throws IOException {
+    int partition = anyPartition();
+    Disk old = oldDisks.get(partition);
+    if (old != null) {
+      long reached = cluster.partitions.get(partition).version();
+      cluster.partitions.set(partition, cluster.open(partition, old.checkpoint())).close();
+      cluster.partitions.get(partition).skipTo(reached + 1);
+      confirmed.removeIf(it -> it.sent().partition() == partition && it.step() > old.step());
+    }
+  }
+
+  private void restart() throws IOException {
+    int partition = anyPartition();
+    var disk = new Disk(step, cluster.newDirectory());
+    cluster.partitions.get(partition).compact(() -> Long.MAX_VALUE, () -> {});
+    cluster.partitions.get(partition).checkpoint(disk.checkpoint());
+    cluster.partitions.set(partition, cluster.open(partition, disk.checkpoint())).close();
+    oldDisks.put(partition, disk);
+  }
+
+  private void sendEverythingAgain() throws IOException {
+    Set<Double> before = cluster.drops();
+    for (Sent request : sent) {
+      while (cluster.partitions.size() <= request.partition()) {
+        cluster.add();
+      }
+      try {
+        deliver(request);
+      } catch (RefusedException refusal) {
+        assertThat(refusal).hasMessageContaining("expired");
+      }
+    }
+    // A removal that was lost, or never confirmed, happens only now.
+    before.removeAll(cluster.drops());
+    removable.addAll(before);
+  }
+
+  private void send(Sent request) throws IOException {
+    sent.add(request);
+    deliver(request);
+  }
+
+  private void deliver(Sent request) throws IOException {
+    PartitionStore partition = cluster.partitions.get(request.partition());
+    partition.recordRemovedPlaces();
+    request.request().sendTo(partition);
+  }
+
+  private int anyPartition() {
+    return random.nextInt(cluster.partitions.size());
+  }
+}

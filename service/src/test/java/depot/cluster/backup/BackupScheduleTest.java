@@ -1,0 +1,36 @@
+package depot.cluster.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class BackupScheduleTest {
+  @Test
+  void aRemovalIsStoredInItsFirstRoundHoweverLongTheBackupHasFailed() throws InterruptedException {
+    BackupJob take = new BackupJob.Take(false);
+    BackupJob removal = new BackupJob.StoreRemovals(List.of(0));
+    var unstored = new ArrayDeque<BackupJob>();
+    var ran = new ArrayList<BackupJob>();
+    var schedule =
+        new BackupSchedule(
+            List.of(() -> Optional.ofNullable(unstored.poll()), () -> Optional.of(take)),
+            job -> {
+              ran.add(job);
+              return job.equals(take)
+                  ? TaskState.of(TaskState.Phase.FAILED, "full")
+                  : TaskState.DONE;
+            });
+    for (int round = 0; round < 20; round++) {
+      schedule.runIfDue();
+    }
+    unstored.add(removal);
+    schedule.runIfDue();
+
+    assertThat(ran).containsExactly(take, take, take, take, take, removal);
+    assertThat(schedule.problem()).contains("full");
+  }
+}

@@ -1,0 +1,183 @@
+package depot.cluster.backup;
+
+import depot.cluster.archive.ArchiveBackup;
+import depot.cluster.catalog.FormatLevels;
+import depot.geometry.Space;
+import depot.store.BatchKey;
+import depot.store.BatchPart;
+import depot.store.Digest;
+import depot.store.PartitionImage;
+import depot.store.PartitionStore;
+import depot.store.SnapshotHandle;
+import depot.store.StoreSettings;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/// A cluster's partitions in this process, with the steps of its backup jobs.
+final class LocalPartitions implements AutoCloseable {
+  private static final StoreSettings TINY =
+      new StoreSettings(40, 3, 2, Duration.ofSeconds(20), 1000, Duration.ofMinutes(15), 0);
+
+  final MemoryStore objects = new MemoryStore();
+  final List<PartitionStore> partitions = new ArrayList<>();
+  int formatLevel = FormatLevels.RELEASE_0_3;
+  private final Path directory;
+  private String identity = "first";
+
+  LocalPartitions(Path directory, int count) throws IOException {
+    this.directory = directory;
+    for (int partition = 0; partition < count; partition++) {
+      add();
+    }
+  }
+
+  void add() throws IOException {
+    partitions.add(open(partitions.size(), newDirectory()));
+  }
+
+  static BatchPart part(String id) {
+    Digest digest = Digest.of(List.of(id.getBytes(StandardCharsets.UTF_8)));
+    return new BatchPart(new BatchKey(digest, digest), 0, 1);
+  }
+
+  BackupSummary take(int kept) throws IOException {
+    StoredBackups backups = claim();
+    var contents =
+        new BackupContents(
+            formatLevel,
+            List.copyOf(upload(backups).values()),
+            List.of(),
+            new ArchiveBackup.Ids(0, 0, Map.of()),
+            List.of());
+    BackupSummary taken = backups.add(contents, Instant.EPOCH, "geo", kept);
+    backups.commit(identity, Optional.empty());
+    return taken;
+  }
+
+  /// @throws BackupRefusedException unless every backup has them
+  void storeRemovals() throws IOException {
+    StoredBackups backups = claim();
+    backups.storeRemovals(upload(backups));
+    backups.lackRemovalFrom(partitions.size());
+    backups.commit(identity, Optional.empty());
+    backups.requireRemovalsIn(_ -> true);
+  }
+
+  /// Becomes a new cluster, which restores a backup and takes the store over.
+  void restore(long id) throws IOException {
+    BackupIndex.Entry entry = entry(id);
+    close();
+    for (StoredPartition image : entry.read(objects).partitions()) {
+      partitions.add(open(partitions.size(), image));
+    }
+    StoredBackups backups = claim();
+    backups.moveLast(entry);
+    identity += "+";
+    backups.commit(identity, Optional.empty());
+  }
+
+  List<BackupSummary> listed() throws IOException {
+    return Claim.readIndex(objects).backups().stream().map(BackupIndex.Entry::summary).toList();
+  }
+
+  BackupIndex.Entry entry(long id) throws IOException {
+    return Claim.readIndex(objects).backups().stream()
+        .filter(it -> it.summary().id() == id)
+        .findAny()
+        .orElseThrow();
+  }
+
+  /// The first coordinate of each drop that a restore would bring.
+  SortedSet<Double> dropsOfBackup(long id) throws IOException {
+    var drops = new TreeSet<Double>();
+    List<StoredPartition> images = entry(id).read(objects).partitions();
+    for (int partition = 0; partition < images.size(); partition++) {
+      try (PartitionStore restored = open(partition, images.get(partition))) {
+        drops.addAll(dropsOf(restored));
+      }
+    }
+    return drops;
+  }
+
+  SortedSet<Double> drops() {
+    var drops = new TreeSet<Double>();
+    partitions.forEach(partition -> drops.addAll(dropsOf(partition)));
+    return drops;
+  }
+
+  private static List<Double> dropsOf(PartitionStore store) {
+    try (SnapshotHandle handle = store.read(store.version()).orElseThrow()) {
+      return handle.snapshot().segments().stream()
+          .map(segment -> segment.toDrops().places())
+          .flatMap(places ->
+              IntStream.range(0, places.size()).mapToObj(row -> places.coordinate(row, 0)))
+          .toList();
+    }
+  }
+
+  private StoredBackups claim() throws IOException {
+    return new StoredBackups(objects, identity, () -> formatLevel);
+  }
+
+  private SortedMap<Integer, StoredPartition> upload(StoredBackups backups) throws IOException {
+    Map<Integer, StoredPartition> earlier =
+        backups.shareable(IntStream.range(0, partitions.size()).boxed().toList());
+    var images = new TreeMap<Integer, StoredPartition>();
+    for (int partition = 0; partition < partitions.size(); partition++) {
+      try (PartitionImage image = partitions.get(partition).image()) {
+        images.put(
+            partition,
+            StoredPartition.of(
+                image,
+                identity,
+                "node",
+                Optional.ofNullable(earlier.get(partition)),
+                content -> StoredFile.write(objects, backups.claim(), content, () -> {})));
+      }
+    }
+    return images;
+  }
+
+  private PartitionStore open(int partition, StoredPartition image) throws IOException {
+    Path checkpoint = newDirectory();
+    for (Map.Entry<String, StoredFile> file : image.filesByName().entrySet()) {
+      Files.write(checkpoint.resolve(file.getKey()), file.getValue().read(objects));
+    }
+    return open(partition, checkpoint);
+  }
+
+  PartitionStore open(int partition, Path checkpoint) throws IOException {
+    return new PartitionStore(
+        partition,
+        Space.GEO,
+        checkpoint,
+        directory.resolve("scratch"),
+        TINY,
+        InstantSource.fixed(Instant.EPOCH));
+  }
+
+  Path newDirectory() throws IOException {
+    return Files.createTempDirectory(directory, "checkpoint");
+  }
+
+  @Override
+  public void close() throws IOException {
+    while (!partitions.isEmpty()) {
+      partitions.removeLast().close();
+    }
+  }
+}
