@@ -2,10 +2,10 @@ package depot.files;
 
 import depot.formats.BadInputException;
 import depot.formats.ColumnMapping;
-import depot.formats.CsvBlockReader;
 import depot.formats.RowRules;
 import depot.formats.RowText;
 import depot.geometry.Drops;
+import depot.geometry.Points;
 import depot.geometry.Space;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,6 +47,7 @@ public record DropFiles(
   /// @param texts a row for each drop, if text is kept; otherwise empty
   /// @param partitions the same for the drops' partitions
   /// @param plane the reference system of Euclidean drops, if the file declares one
+  /// @param unconverted see [ParsedRows#unconverted]
   public record Chunk(
       DropFile file,
       long number,
@@ -55,7 +56,8 @@ public record DropFiles(
       long bytes,
       List<RowText> texts,
       int[] partitions,
-      Optional<String> plane) {}
+      Optional<String> plane,
+      Points unconverted) {}
 
   public DropFiles(SortedMap<Integer, DropFile> byPartition, ColumnMapping columns) {
     this(byPartition, columns, false);
@@ -121,27 +123,6 @@ public record DropFiles(
         .entrySet()
         .removeIf(it -> !partitions.contains(it.getValue().partitionInName().orElse(it.getKey())));
     return new DropFiles(wanted, columns, inOrder, keepText, joined);
-  }
-
-  /// Whether any of the files, which must not be pipes, has all of these columns.
-  public boolean anyHas(ColumnMapping wanted) {
-    for (DropFile file : byPartition.values()) {
-      boolean inPath = wanted.partition().flatMap(file::partitionInPath).isPresent();
-      var options =
-          new ChunkReader.Options(
-              inPath ? wanted.withoutPartition() : wanted,
-              new RowRules(true, false, () -> false, EpsgCatalog.INSTANCE),
-              _ -> {},
-              false);
-      try (ChunkReader reader = ChunkReader.open(file, options)) {
-        // GeoJSON has no header.
-        var _ = reader.next(new byte[CsvBlockReader.BLOCK_BYTES]);
-        return true;
-      } catch (BadInputException | IOException _) {
-        // If the file is bad, reading it will say so.
-      }
-    }
-    return false;
   }
 
   /// The same files read as tables: in order, with every field, and each row once whatever its
