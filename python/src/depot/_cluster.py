@@ -36,6 +36,8 @@ _BULK_TIMEOUT_SECONDS = 60.0
 _POLL_TIMEOUT_SECONDS = 3.0
 # The same limit as a node has for a client that waits in a plain POST.
 _MAX_CUT_AGE_SECONDS = 10
+# Each further read of the latest plan means that another thread got a newer one meanwhile.
+_MAX_READS_OF_LATEST = 20
 # What a cluster takes of the sites' ids and names, in all.
 _MAX_COLUMN_VALUES = 300_000
 _FIELDS_OF_POINTS = {"fixed", "from", "score", "sites"}
@@ -267,7 +269,7 @@ class Cluster:
         path = None
         try:
             path = ask()
-            plan = self.get(self._wait(path, progress, start))
+            plan = self._wait(path, progress, start)
         except DepotError:
             raise
         except BaseException:
@@ -293,8 +295,13 @@ class Cluster:
                 "GET", path, timeout=_POLL_TIMEOUT_SECONDS, expect={"state": str}
             )
             if "plan" in state:
-                _require_current(state, headers, time.monotonic() - start)
-                return state["plan"]
+                # A plan of unknown age may be as old as the wait.
+                age = headers.get("Depot-Cut-Age", "0")
+                cut_began = start if age == "unknown" else time.monotonic() - float(age)
+                _require_current(state["plan"], cut_began)
+                plan = self.get(state["plan"])
+                _require_current(plan.id, cut_began)
+                return plan
             if progress and "radius" in state:
                 figures = ("seconds", "radius", "lowerBound", "factor")
                 progress(Progress(*map(state.get, figures)))
@@ -308,7 +315,16 @@ class Cluster:
 
         It is never older than a plan that this object has returned: that is refused, with 409.
         """
-        query = {"atLeast": self._newest_seen, **({} if name is None else {"name": name})}
+        for _ in range(_MAX_READS_OF_LATEST):
+            at_least = self._newest_seen
+            plan = self._read_latest(name, at_least)
+            if (at_least if plan is None else plan.id) >= self._newest_seen:
+                return plan
+        detail = f"no reply was as new as plan {self._newest_seen}, which this client has seen. Ask again"
+        raise DepotError(detail, 409, {"detail": detail})
+
+    def _read_latest(self, name: "str | None", at_least: int) -> "Plan | None":
+        query = {"atLeast": at_least, **({} if name is None else {"name": name})}
         try:
             return self._read("/v1/plans/latest?" + urlencode(query))
         except DepotError as error:
@@ -323,15 +339,13 @@ class Cluster:
         return plan
 
 
-def _require_current(published, headers, waited_seconds):
-    """A plan of unknown age may be as old as the wait. A node of an earlier release gives no age."""
-    age = headers.get("Depot-Cut-Age", "0")
-    if (waited_seconds if age == "unknown" else float(age)) > _MAX_CUT_AGE_SECONDS:
+def _require_current(plan_id: int, cut_began: float) -> None:
+    if time.monotonic() - cut_began > _MAX_CUT_AGE_SECONDS:
         detail = (
-            f"plan {published['plan']} is published, but word of it came over 10 s after its cut"
+            f"plan {plan_id} is published, but it came over 10 s after its cut"
             " began, so it may lack newer drops. See 'depot status', and ask again"
         )
-        raise DepotError(detail, 503, {"detail": detail, "plan": published["plan"]})
+        raise DepotError(detail, 503, {"detail": detail, "plan": plan_id})
 
 
 def _require_columns(shape: "dict[str, Any]") -> None:
