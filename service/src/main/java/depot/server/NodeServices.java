@@ -115,7 +115,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     allowedAreaDigest = policy.allowedAreaDigest();
     loadRoutes = new LoadRoutes(topology, partitions, partitionRoutes, recordRoutes);
     LossCheck.serve(peers, partitions);
-    policy.planRetention().ifPresent(retention -> planning.expireNamedPlans(topology, retention));
+    policy.planRetention().ifPresent(retention -> planning.expireNamedPlans(retention));
     policy
         .dropRetentionMonths()
         .ifPresent(months -> planning.expireOldDrops(topology, partitions, months));

@@ -19,6 +19,7 @@ import depot.cluster.jobs.PlanJobRunner;
 import depot.cluster.jobs.PlanJobServer;
 import depot.cluster.jobs.PlanRequests;
 import depot.cluster.jobs.PlannerCapacity;
+import depot.cluster.jobs.PlannerMembership;
 import depot.cluster.jobs.RecentRequests;
 import depot.cluster.jobs.RoadJobs;
 import depot.cluster.partition.PartitionAccess;
@@ -62,6 +63,7 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
   private final AggregationTree tree;
   private final PlanArchive archive;
   private final RecordCheck records;
+  private final PlannerMembership membership;
   private final PeriodicTask recording;
   private final PeriodicTask planRepair;
   private final PeriodicTask treeKeepAlive;
@@ -74,7 +76,7 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
   private volatile Optional<PeriodicTask> planExpiry = Optional.empty();
   private volatile Optional<PeriodicTask> dropExpiry = Optional.empty();
   private volatile Optional<PeriodicTask> nightlyTask = Optional.empty();
-  private volatile Optional<Thread> nameReservation = Optional.empty();
+  private volatile Optional<PeriodicTask> nameReservation = Optional.empty();
   private @Nullable PlanJobServer jobServer;
   private Optional<BackgroundPlanner> background = Optional.empty();
   private final Optional<PeriodicTask> backgroundTask;
@@ -104,6 +106,7 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
             System::nanoTime);
     archive = new PlanArchive(topology, peers, catalog, directory, archiveLimitBytes);
     records = archive.records(tree);
+    membership = new PlannerMembership(topology, archive);
     jobRunner = new PlanJobRunner(tree, archive, InstantSource.system());
     requests = new PlanRequests(topology, peers, archive, System::nanoTime, InstantSource.system());
     calendar =
@@ -245,18 +248,13 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
   /// That comes before the schedule's first request.
   void reserveName(Optional<NightlySchedule> schedule) {
     String name = schedule.map(it -> it.question().name()).orElse(null);
-    Runnable reserve =
-        () -> {
-          while (!Thread.currentThread().isInterrupted()) {
-            try {
-              archive.reserveName(name);
-              return;
-            } catch (ArchiveUnavailableException e) {
-              log.debug("The schedule's name is not recorded yet: {}", e.getMessage());
-            }
-          }
-        };
-    nameReservation = Optional.of(Threads.virtual("reserve-name").start(reserve));
+    nameReservation =
+        Optional.of(
+            PeriodicTask.withFixedDelay(
+                Threads.virtual("reserve-name"),
+                Duration.ZERO,
+                Timing.Planning.SCHEDULE_CHECK_DELAY,
+                () -> membership.reconcileNames(name)));
   }
 
   /// @throws IllegalArgumentException if the schedule's question is not valid for the cluster
@@ -271,12 +269,14 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
             schedule,
             request -> archive.trace(request, null).first(),
             records::isRestoring,
-            (request, question) ->
-                requests
-                    .answer(
-                        new PlanRequests.Submission(request, true, question, Requester.SCHEDULE),
-                        () -> false)
-                    .state(),
+            (request, question) -> {
+              membership.confirm();
+              return requests
+                  .answer(
+                      new PlanRequests.Submission(request, true, question, Requester.SCHEDULE),
+                      () -> false)
+                  .state();
+            },
             calendar);
     nightly.serve(peers);
     nightlyTask =
@@ -290,16 +290,15 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
   }
 
   private void checkSchedule(NightlyScheduler nightly) throws InterruptedException {
-    if (nameReservation.isPresent()) {
-      nameReservation.get().join();
+    if (membership.hasReservedName()) {
+      calendar.refreshIfDue();
+      nightly.runIfDue();
     }
-    calendar.refreshIfDue();
-    nightly.runIfDue();
   }
 
   /// Starts to delete the named plans that are older than the retention period. Every planner does
   /// it, since the map may never learn that one without replicas has died.
-  void expireNamedPlans(Topology topology, Duration retention) {
+  void expireNamedPlans(Duration retention) {
     Duration delay = Timing.Archive.expiryDelay(retention);
     planExpiry =
         Optional.of(
@@ -308,7 +307,7 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
                 delay,
                 delay,
                 () -> {
-                  if (isPlanningMember(topology)) {
+                  if (membership.isConfirmedMember()) {
                     archive
                         .expireNamed(retention)
                         .forEach(
@@ -319,7 +318,15 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
 
   /// Starts to expire the dated drops that are older than so many months before the current one.
   void expireOldDrops(Topology topology, PartitionHost partitions, int months) {
-    var retention = new DropRetention(months, records, partitions::expire, topology);
+    var retention =
+        new DropRetention(
+            months,
+            timeout -> {
+              membership.confirm();
+              return records.pinAll(timeout);
+            },
+            partitions::expire,
+            topology);
     dropExpiry =
         Optional.of(
             PeriodicTask.withFixedDelay(
@@ -327,16 +334,11 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
                 Timing.Planning.RETENTION_CHECK_DELAY,
                 Timing.Planning.RETENTION_CHECK_DELAY,
                 () -> {
-                  if (isPlanningMember(topology)) {
+                  if (membership.isPlanningMember()) {
                     calendar.refreshIfDue();
                     retention.expireIfDue(LocalDate.ofInstant(calendar.instant(), ZoneOffset.UTC));
                   }
                 }));
-  }
-
-  private static boolean isPlanningMember(Topology topology) {
-    return topology.self().has(NodeRole.PLANNER)
-        && topology.map().members().stream().map(Member::id).anyMatch(topology.self().id()::equals);
   }
 
   @Override
@@ -354,7 +356,7 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
     planExpiry.ifPresent(PeriodicTask::closeNow);
     dropExpiry.ifPresent(PeriodicTask::closeNow);
     nightlyTask.ifPresent(PeriodicTask::closeNow);
-    nameReservation.ifPresent(Thread::interrupt);
+    nameReservation.ifPresent(PeriodicTask::closeNow);
     treeKeepAlive.close();
     outageProbe.close();
     reachCheck.close();

@@ -223,6 +223,11 @@ public final class FakeNetwork implements ClusterMap {
   }
 
   @Override
+  public List<Member> formerMembers() {
+    return members.stream().filter(member -> removed.contains(member.id())).toList();
+  }
+
+  @Override
   public List<Member> membersWith(NodeRole role) {
     return members().stream()
         .filter(member -> member.has(role) && !draining.contains(member.id()))

@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -197,13 +198,19 @@ public final class PlanArchive {
         .plans();
   }
 
-  /// Reserves the name of this node's schedule, in place of any that it had before.
+  /// Reserves the name of a planner's schedule, in place of any that it had before.
   ///
   /// @param name absent if it has no schedule
-  public void reserveName(@Nullable String name) throws ArchiveUnavailableException {
+  /// @param stillDue is asked once the catalog's clock is read, so that any later reservation wins
+  /// @return whether it was still due
+  public boolean reserveName(String planner, @Nullable String name, BooleanSupplier stillDue)
+      throws ArchiveUnavailableException {
     LeaderTime now = chain.submit(new PlanChainCommand.ReadClock(), Timing.CLIENT_COMMIT).time();
-    chain.submit(
-        new PlanChainCommand.ReserveName(topology.self().id(), name, now), Timing.CLIENT_COMMIT);
+    if (!stillDue.getAsBoolean()) {
+      return false;
+    }
+    chain.submit(new PlanChainCommand.ReserveName(planner, name, now), Timing.CLIENT_COMMIT);
+    return true;
   }
 
   /// Up to `limit` plans with ids below `id`, the newest first.

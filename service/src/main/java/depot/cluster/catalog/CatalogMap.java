@@ -293,6 +293,14 @@ public final class CatalogMap implements ClusterMap {
   }
 
   @Override
+  public List<Member> formerMembers() {
+    return nodeRecords.values().stream()
+        .filter(record -> !record.standing().member())
+        .map(NodeRecord::member)
+        .toList();
+  }
+
+  @Override
   public List<Member> membersWith(NodeRole role) {
     return nodeRecords.values().stream()
         .filter(record -> record.usable() && record.member().has(role))

@@ -41,6 +41,11 @@ public interface ClusterMap {
   /// The nodes, in order of id. Some may be down.
   List<Member> members();
 
+  /// The nodes that were removed or declared lost.
+  default List<Member> formerMembers() {
+    return List.of();
+  }
+
   /// The nodes with a role that are neither draining nor known to be away, in order of id.
   List<Member> membersWith(NodeRole role);
 

@@ -211,20 +211,20 @@ class PlanArchiveTest {
 
   @Test
   void theChainTakesNoPlanOfAUserUnderANameThatAScheduleHas() throws IOException {
-    archives.get(1).reserveName("nightly");
-    archives.get(2).reserveName(null);
+    archives.get(1).reserveName("n1", "nightly", () -> true);
+    archives.get(2).reserveName("n2", null, () -> true);
     assertThat(publish(Requester.USER, at("nightly", 1, 1))).isEmpty();
     assertThat(publish(Requester.USER, at("other", 1, 1))).isPresent();
     assertThat(publish(Requester.ADMINISTRATOR, at("nightly", 1, 1))).isPresent();
 
-    archives.get(1).reserveName(null);
+    archives.get(1).reserveName("n1", null, () -> true);
     assertThat(publish(Requester.USER, at("nightly", 1, 1))).isPresent();
   }
 
   @Test
   void aRepeatedReservationDoesNotUndoThatOfALaterStart() throws IOException {
-    archives.get(1).reserveName(null);
-    archives.get(1).reserveName("nightly");
+    archives.get(1).reserveName("n1", null, () -> true);
+    archives.get(1).reserveName("n1", "nightly", () -> true);
 
     repeatFirst("reserve-name");
 

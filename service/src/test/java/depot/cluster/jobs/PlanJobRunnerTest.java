@@ -145,7 +145,7 @@ class PlanJobRunnerTest {
 
   @Test
   void aPlanUnderANameThatWasReservedMeanwhileIsTriedOnce() throws Exception {
-    archives.getFirst().reserveName("nightly");
+    archives.getFirst().reserveName("n0", "nightly", () -> true);
 
     assertThat(answer("a", QUICK.withName("nightly")))
         .isInstanceOf(RequestState.Unanswerable.class);

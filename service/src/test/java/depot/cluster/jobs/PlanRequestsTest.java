@@ -649,7 +649,7 @@ class PlanRequestsTest {
 
   @Test
   void onlyAnAdministratorAsksUnderTheSchedulesNameOrCancelsSuchARequest() throws Exception {
-    archives.getFirst().reserveName("nightly");
+    archives.getFirst().reserveName("n0", "nightly", () -> true);
     var named = Question.of(5, 600).withName("nightly");
     PlanRequests node = nodes.get(4);
     assertThatThrownBy(() -> node.start(new PlanRequests.Submission("a", false, named, USER)))
