@@ -30,7 +30,7 @@ public final class RequestIntegrity {
   /// The revision that the subject of a change must have. A node answers another with 412.
   public static final String REVISION_HEADER = "Depot-If-Revision";
 
-  private static final Pattern SHA_256 = Pattern.compile("(?:^|[,\\s])sha-256=(:[^:]*:)?");
+  private static final Pattern SHA_256 = Pattern.compile("(?i)(?:^|[,\\s])sha-256=(:[^:]*:)?");
 
   private RequestIntegrity() {}
 

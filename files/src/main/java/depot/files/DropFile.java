@@ -58,7 +58,7 @@ public record DropFile(Path path, Path content) {
   }
 
   /// 17 for a file below `column=17/`, where Hive, Spark and DuckDB put the rows with that value.
-  Optional<Integer> partitionInPath(String column) {
+  public Optional<Integer> partitionInPath(String column) {
     Pattern directory = Pattern.compile(Pattern.quote(column) + "=(\\d{1,6})");
     return StreamSupport.stream(path.spliterator(), false)
         .map(name -> directory.matcher(name.toString()))

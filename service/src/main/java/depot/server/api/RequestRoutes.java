@@ -65,6 +65,7 @@ public record RequestRoutes(
   }
 
   private HttpReply ask(HttpCall call) throws Exception {
+    call.requireOnlyParameters();
     PlanRequests.Submission submission = submission(call);
     String request = submission.id();
     Deadline asked = Timeouts.after(Duration.ZERO).begunAgo(submission.secondsElapsed());

@@ -70,6 +70,7 @@ public record RoadRoutes(ClusterRoads roads) {
   }
 
   private HttpReply add(HttpCall call) throws IOException {
+    call.requireOnlyParameters();
     return roads
         .add(call.path("name"), blocksIn(call.body(MAX_LIST_BYTES)), Revisions.expectedBy(call))
         .map(map -> HttpReply.json(200, map))
@@ -123,6 +124,7 @@ public record RoadRoutes(ClusterRoads roads) {
   }
 
   private HttpReply upload(HttpCall call) throws IOException {
+    call.requireOnlyParameters();
     byte[] block = call.body(RoadMapBlocks.BLOCK_BYTES);
     if (block.length == 0 || !RoadMapBlocks.idOf(block).equals(call.path("id"))) {
       throw new ProblemException(

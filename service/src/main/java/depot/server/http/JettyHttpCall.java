@@ -171,6 +171,12 @@ final class JettyHttpCall implements HttpCall, AutoCloseable {
     String path = request.getHttpURI().getPath();
     String digests =
         String.join(",", request.getHeaders().getValuesList(RequestIntegrity.DIGEST_HEADER));
+    if (!digests.isBlank() && !RequestIntegrity.statesDigest(digests)) {
+      throw new ProblemException(
+          400,
+          "the request's %s has no digest that is checked; send 'sha-256=:BASE64:'. Nothing was done"
+              .formatted(RequestIntegrity.DIGEST_HEADER));
+    }
     if (!RequestIntegrity.matchesDigest(digests, sent)
         || !RequestIntegrity.matchesPath(header(RequestIntegrity.PATH_HEADER).orElse(path), path)) {
       throw new ProblemException(
