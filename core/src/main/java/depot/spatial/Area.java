@@ -39,6 +39,11 @@ public final class Area implements Region {
     this(space, within, exclude, index(within, _ -> {}), index(exclude, _ -> {}));
   }
 
+  /// The area that a user means: it has a place under every name of it. See [Polygon#withSeams].
+  public static Area ofPlaces(Space space, List<Polygon> within, List<Polygon> exclude) {
+    return new Area(space, Polygon.withSeams(space, within), Polygon.withSeams(space, exclude));
+  }
+
   /// The points in some polygons, with a measure of the work that it takes to find them.
   ///
   /// @param onEdgeTests is told of each test of a point against an edge, and may throw

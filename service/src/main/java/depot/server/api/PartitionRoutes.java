@@ -85,7 +85,7 @@ public final class PartitionRoutes {
     this.allowedArea =
         allowedArea.isEmpty()
             ? Optional.empty()
-            : Optional.of(new Area(topology.map().space(), allowedArea, List.of()));
+            : Optional.of(Area.ofPlaces(topology.map().space(), allowedArea, List.of()));
     this.urls = urls;
     this.topology = topology;
     this.host = host;

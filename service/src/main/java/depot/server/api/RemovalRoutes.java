@@ -106,10 +106,17 @@ public final class RemovalRoutes {
     int partition = batches.partition(call);
     String id = PartitionRoutes.id(call);
     List<Polygon> polygons = parsing.parse(call.body(MAX_BODY_BYTES), this::polygons);
-    return reply(
-        partition,
-        "erasure '%s' was made with other polygons".formatted(id),
-        host.erase(partition, id, polygons, isDryRun(call, "dryRun"), Timing.CLIENT_COMMIT));
+    boolean dryRun = isDryRun(call, "dryRun");
+    // A receipt holds the hash of its polygons, to which no node added seams below level 6.
+    List<Polygon> whole =
+        topology.map().formatLevel() < FormatLevels.RELEASE_0_3
+            ? polygons
+            : Polygon.withSeams(topology.map().space(), polygons);
+    PartitionReply outcome = host.erase(partition, id, whole, dryRun, Timing.CLIENT_COMMIT);
+    if (outcome.kind() == PartitionReply.Kind.CONFLICT && whole.size() > polygons.size()) {
+      outcome = host.erase(partition, id, polygons, dryRun, Timing.CLIENT_COMMIT);
+    }
+    return reply(partition, "erasure '%s' was made with other polygons".formatted(id), outcome);
   }
 
   private HttpReply beginPurge(HttpCall call) throws InterruptedException {
