@@ -25,11 +25,15 @@ public final class ColumnSample {
 
   private final Map<String, List<String>> valuesByName = new LinkedHashMap<>();
 
-  private ColumnSample() {}
+  private final DropFile file;
+
+  private ColumnSample(DropFile file) {
+    this.file = file;
+  }
 
   /// It has no column unless the file, which must be no pipe, has these coordinates.
   public static ColumnSample of(DropFile file, String coordinates) {
-    var sample = new ColumnSample();
+    var sample = new ColumnSample(file);
     var options =
         new ChunkReader.Options(
             ColumnMapping.parse(coordinates, Optional.empty()),
@@ -62,10 +66,12 @@ public final class ColumnSample {
     return !valuesByName.isEmpty();
   }
 
+  /// A directory such as `region=17` counts as a column too.
   public boolean has(String column) {
-    return valuesByName.keySet().stream()
-        .map(ColumnHeader::canonicalName)
-        .anyMatch(ColumnHeader.canonicalName(column)::equals);
+    return file.partitionInPath(column).isPresent()
+        || valuesByName.keySet().stream()
+            .map(ColumnHeader::canonicalName)
+            .anyMatch(ColumnHeader.canonicalName(column)::equals);
   }
 
   /// The first column of which most values are dates. A bare number may be an id or a postcode, so
