@@ -34,7 +34,7 @@ public record ScopedDrops(DropSource all, SortedSet<Integer> only, List<DropFilt
   public static ScopedDrops of(DropSource all, Scope scope) {
     var filters = new ArrayList<DropFilter>();
     if (scope.hasArea()) {
-      filters.add(new AreaFilter(new Area(all.space(), scope.within(), scope.exclude())));
+      filters.add(new AreaFilter(Area.ofPlaces(all.space(), scope.within(), scope.exclude())));
     }
     if (scope.window().filters()) {
       filters.add(DayFilter.of(all.space(), scope.window()));

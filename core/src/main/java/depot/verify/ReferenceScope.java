@@ -3,6 +3,7 @@ package depot.verify;
 import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.geometry.Points;
+import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.plan.DateWindow;
 import depot.plan.Scope;
@@ -11,16 +12,20 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 
 /// The verifier's own test of which drops of a partition are in a [Scope].
 final class ReferenceScope {
   private final ReferencePointInPolygon within;
   private final ReferencePointInPolygon exclude;
+  private final Scope scope;
   private final DateWindow window;
   private final LongAdder undecided = new LongAdder();
 
   ReferenceScope(Scope scope) {
+    this.scope = scope;
     within = new ReferencePointInPolygon(scope.within());
     exclude = new ReferencePointInPolygon(scope.exclude());
     window = scope.window();
@@ -73,6 +78,23 @@ final class ReferenceScope {
     int xAxis = places.space() == Space.GEO ? 1 : 0;
     double x = places.coordinate(place, xAxis);
     double y = places.coordinate(place, 1 - xAxis);
+    if (places.space() == Space.GEO && (Math.abs(x) == 180 || Math.abs(y) == 90)) {
+      return (within.isEmpty() || hasOnSeam(within, scope.within(), x, y))
+          && !hasOnSeam(exclude, scope.exclude(), x, y);
+    }
     return (within.isEmpty() || within.contains(x, y)) && !exclude.contains(x, y);
+  }
+
+  /// Longitudes 180 and -180 are one meridian, and a pole is one place at every longitude.
+  private static boolean hasOnSeam(
+      ReferencePointInPolygon test, List<Polygon> polygons, double lon, double lat) {
+    if (Math.abs(lat) != 90) {
+      return test.contains(lon, lat) || test.contains(-lon, lat);
+    }
+    return polygons.stream()
+        .map(polygon -> polygon.rings().getFirst())
+        .anyMatch(shell ->
+            IntStream.range(0, shell.size())
+                .anyMatch(vertex -> shell.coordinate(vertex, 1) == lat));
   }
 }

@@ -50,7 +50,7 @@ final class PlanRows {
     this.plan = plan;
     this.use = use;
     scope = plan.question().scope();
-    area = new Area(plan.space(), scope.within(), scope.exclude());
+    area = Area.ofPlaces(plan.space(), scope.within(), scope.exclude());
     days = DayFilter.of(plan.space(), scope.window());
     undatedWasGiven = undated != null;
     window =
