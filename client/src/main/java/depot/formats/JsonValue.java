@@ -5,6 +5,7 @@ import static depot.formats.BadInputException.quote;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.Collection;
@@ -152,7 +153,16 @@ public record JsonValue(
 
   /// A value as a field of a table would hold it.
   public static String asField(JsonNode value) {
+    if (value.isNumber()) {
+      return withoutExponent(value.numberValue());
+    }
     return value.isNull() ? "" : value.isString() ? value.asString() : value.toString();
+  }
+
+  /// A number as text. Java would write the id 10234567, if it is a double, as `1.0234567E7`.
+  public static String withoutExponent(Number number) {
+    String text = number.toString();
+    return text.matches(".*E[-+]?1?\\d") ? new BigDecimal(text).toPlainString() : text;
   }
 
   String path() {

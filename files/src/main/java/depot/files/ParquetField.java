@@ -1,7 +1,10 @@
 package depot.files;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import depot.formats.CsvRowParser;
 import depot.formats.GeometryValue;
+import depot.formats.JsonValue;
 import depot.formats.Wkb;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
@@ -10,7 +13,6 @@ import dev.hardwood.schema.ColumnSchema;
 import java.math.BigInteger;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 record ParquetField(String name, ColumnSchema column, int ordinate) {
   static final int WHOLE_COLUMN = -1;
 
-  /// A binary column has the fields `NAME.x`, `NAME.y` and `NAME.z`, as a native geometry has. A
+  /// A binary column has the fields `NAME.x`, `NAME.y` and `NAME.z`, as a native geometry has.
+  /// Unless it is declared a geometry it may be text too, which Impala and Hive do not mark. A
   /// column of lists has none.
   static Stream<ParquetField> of(ColumnSchema column) {
     String path = pathOf(column);
@@ -32,10 +35,11 @@ record ParquetField(String name, ColumnSchema column, int ordinate) {
     boolean binary =
         column.type() == PhysicalType.BYTE_ARRAY
             && (column.logicalType() == null || GeoParquet.isGeometry(column));
-    return binary
-        ? IntStream.range(0, 3)
-            .mapToObj(axis -> new ParquetField(path + "." + "xyz".charAt(axis), column, axis))
-        : Stream.of(new ParquetField(path, column, WHOLE_COLUMN));
+    return IntStream.range(
+            binary && column.logicalType() != null ? 0 : WHOLE_COLUMN, binary ? 3 : 0)
+        .mapToObj(axis ->
+            new ParquetField(
+                axis == WHOLE_COLUMN ? path : path + "." + "xyz".charAt(axis), column, axis));
   }
 
   static String pathOf(ColumnSchema column) {
@@ -58,6 +62,7 @@ record ParquetField(String name, ColumnSchema column, int ordinate) {
       case null ->
           ordinate != WHOLE_COLUMN
               || Set.of(
+                      PhysicalType.BYTE_ARRAY,
                       PhysicalType.INT32,
                       PhysicalType.INT64,
                       PhysicalType.FLOAT,
@@ -76,10 +81,18 @@ record ParquetField(String name, ColumnSchema column, int ordinate) {
   }
 
   String textIn(StructAccessor row) {
-    Object value = valueIn(row);
-    return value instanceof byte[] bytes
-        ? HexFormat.of().formatHex(bytes)
-        : Objects.toString(value, "");
+    return switch (valueIn(row)) {
+      case null -> "";
+      case byte[] bytes -> HexFormat.of().formatHex(bytes);
+      case Number number -> JsonValue.withoutExponent(number);
+      case Object other -> other.toString();
+    };
+  }
+
+  /// Bytes that are not text stay as they are.
+  private static Object textOrBytes(byte[] bytes) {
+    var text = new String(bytes, UTF_8);
+    return text.chars().anyMatch(it -> it == '\uFFFD' || it < '\t') ? bytes : text;
   }
 
   /// Null unless the field is an ordinate of WKB, and the row has a geometry.
@@ -106,6 +119,11 @@ record ParquetField(String name, ColumnSchema column, int ordinate) {
     StructAccessor holder = holderIn(row);
     Object value = holder == null ? null : holder.getValue(column.fieldPath().elements().getLast());
 
+    if (value instanceof byte[] bytes
+        && column.type() != PhysicalType.INT96
+        && column.logicalType() == null) {
+      return textOrBytes(bytes);
+    }
     return column.logicalType() instanceof LogicalType.IntType type
             && !type.isSigned()
             && value instanceof Number bits

@@ -8,10 +8,10 @@ import depot.formats.ColumnMapping;
 import depot.formats.RowRules;
 import depot.geometry.Space;
 import dev.hardwood.metadata.CompressionCodec;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.ColumnSchema;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -52,7 +52,10 @@ record ParquetProjection(
       RowRules rules,
       boolean keepText) {
     List<ParquetField> all =
-        file.getFileSchema().getColumns().stream().flatMap(ParquetField::of).toList();
+        file.getFileSchema().getColumns().stream()
+            .flatMap(ParquetField::of)
+            .filter(field -> rules.current() || !isUnmarkedBytes(field))
+            .toList();
     List<String> names = all.stream().map(ParquetField::name).toList();
     boolean columnsKnown =
         asked.space().isPresent() || ColumnHeader.inferSpace(names).equals(Optional.of(Space.GEO));
@@ -137,18 +140,24 @@ record ParquetProjection(
 
   private static List<ParquetField> textFields(
       ParquetFileReader file, List<ParquetField> all, List<ParquetField> used) {
-    var text = new ArrayList<ParquetField>();
-    for (ParquetField field : all) {
-      ColumnSchema column = field.column();
-      if (field.ordinate() == ParquetField.WHOLE_COLUMN || used.contains(field)) {
-        text.add(field);
-      } else if (field.ordinate() == 0
-          && GeoParquet.of(file, column).isEmpty()
-          && used.stream().noneMatch(other -> other.column().equals(column))) {
-        text.add(new ParquetField(ParquetField.pathOf(column), column, ParquetField.WHOLE_COLUMN));
-      }
-    }
-    return text;
+    return all.stream()
+        .filter(field ->
+            used.contains(field)
+                || (field.ordinate() == ParquetField.WHOLE_COLUMN
+                    && !(isUnmarkedBytes(field) && isGeometry(file, field.column(), used))))
+        .toList();
+  }
+
+  private static boolean isUnmarkedBytes(ParquetField field) {
+    return field.ordinate() == ParquetField.WHOLE_COLUMN
+        && field.column().type() == PhysicalType.BYTE_ARRAY
+        && field.column().logicalType() == null;
+  }
+
+  private static boolean isGeometry(
+      ParquetFileReader file, ColumnSchema column, List<ParquetField> used) {
+    return GeoParquet.of(file, column).isPresent()
+        || used.stream().anyMatch(field -> field.column().equals(column));
   }
 
   /// Hardwood splits a name at its dots, and takes one without any for the first leaf so named,
