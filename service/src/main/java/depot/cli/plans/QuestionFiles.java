@@ -123,18 +123,27 @@ final class QuestionFiles {
     }
   }
 
-  /// `Name` and `ID` count as `name` and `id`.
+  /// `Name` and `ID` count as `name` and `id`. Spaces around an id are no part of it, nor are those
+  /// around the name and values of a column whose name has some, as in `lat, lon, code`.
   private static SiteColumns columns(List<RowText> rows) {
     var names = new LinkedHashSet<String>();
     rows.forEach(row -> names.addAll(row.names()));
     names.removeAll(rows.getFirst().coordinates());
     SiteFormats.computedColumns(names).forEach(names::remove);
     var columns = new LinkedHashMap<String, List<String>>();
-    for (String name : names) {
+    for (String written : names) {
+      String name = written.strip();
+      boolean padded = !name.equals(written);
+      if (padded && (name.isEmpty() || names.contains(name) || columns.containsKey(name))) {
+        name = written;
+      }
       String lower = name.toLowerCase(Locale.ROOT);
       boolean known =
           lower.matches("name|id") && !names.contains(lower) && !columns.containsKey(lower);
-      columns.put(known ? lower : name, rows.stream().map(row -> row.get(name)).toList());
+      boolean strips = padded || lower.equals(SiteCodes.ID);
+      columns.put(
+          known ? lower : name,
+          rows.stream().map(row -> strips ? row.get(written).strip() : row.get(written)).toList());
     }
     return new SiteColumns(columns);
   }
