@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Writes the list of reference systems that depot converts, after a change of Proj4J's version.
 
-A code is listed if Proj4J puts five places of its area within TOLERANCE_METRES of where PROJ does.
+A code is listed if Proj4J puts a grid of places over its whole area within TOLERANCE_METRES of where PROJ does.
 It needs pyproj, a JDK, and Proj4J's two jars in the local Maven repository.
 """
 
@@ -21,7 +21,10 @@ LIST = ROOT / "files/src/main/resources/depot/files/epsg-codes.txt"
 TOLERANCE_METRES = 20
 METRES_PER_DEGREE = 111_195
 MAX_LATITUDE = 84
-SHARES_OF_AREA = [(0.5, 0.5), (0.2, 0.25), (0.8, 0.7), (0.25, 0.8), (0.7, 0.2)]
+SHARES_OF_AREA = [
+    *[(0.5, 0.5), (0.2, 0.25), (0.8, 0.7), (0.25, 0.8), (0.7, 0.2)],
+    *itertools.product([0.02, 0.18, 0.34, 0.5, 0.66, 0.82, 0.98], repeat=2),
+]
 CONVERTER = """
 import org.locationtech.proj4j.*;
 

@@ -15,17 +15,28 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.locationtech.proj4j.CRSFactory;
+import org.locationtech.proj4j.CoordinateReferenceSystem;
 import org.locationtech.proj4j.CoordinateTransform;
 import org.locationtech.proj4j.CoordinateTransformFactory;
 import org.locationtech.proj4j.Proj4jException;
 import org.locationtech.proj4j.ProjCoordinate;
 import org.locationtech.proj4j.io.Proj4FileReader;
+import org.locationtech.proj4j.proj.Projection;
 
 /// The one list of the reference systems that depot converts: those of EPSG's that Proj4J converts
 /// as PROJ does, which `tools/epsg-list.py` finds. It puts some others hundreds of kilometres off.
 /// See journal/decisions/reference-systems.md.
 final class EpsgCatalog implements Reprojection.Catalog {
-  static final EpsgCatalog INSTANCE = new EpsgCatalog();
+  static final EpsgCatalog INSTANCE = new EpsgCatalog(true);
+
+  /// Converts as release 0.2 did, and so gives the rows of a load that it saved.
+  static final EpsgCatalog UNCHECKED = new EpsgCatalog(false);
+
+  /// How near a position must come to itself when it is converted back: 20 m, in feet.
+  private static final double ROUND_TRIP_UNITS = 66;
+
+  /// A web map may be panned round the Earth, but hardly more often than this.
+  private static final int MAX_TURNS = 5;
 
   /// Positions are rounded to about a centimetre. Processors differ in the last bits of a sine, and
   /// a load's hash should not.
@@ -33,7 +44,11 @@ final class EpsgCatalog implements Reprojection.Catalog {
 
   private final Map<Integer, List<String>> parametersByCode = new ConcurrentHashMap<>();
 
-  private EpsgCatalog() {}
+  private final boolean checked;
+
+  private EpsgCatalog(boolean checked) {
+    this.checked = checked;
+  }
 
   @Override
   public Optional<Reprojection> find(String system) {
@@ -41,22 +56,67 @@ final class EpsgCatalog implements Reprojection.Catalog {
       return Optional.of(Reprojection.NONE);
     }
     List<String> parameters = parameters(system);
-    if (parameters.isEmpty() || !isVerified(codeOf(system))) {
+    if (parameters.isEmpty() || (checked && !isVerified(codeOf(system)))) {
       return Optional.empty();
     } else if (isGeographic(system) && parameters.stream().noneMatch(EpsgCatalog::isShift)) {
       return Optional.of(Reprojection.NONE);
     }
     try {
       var systems = new CRSFactory();
+      CoordinateReferenceSystem source =
+          systems.createFromParameters(system, parameters.toArray(String[]::new));
       CoordinateTransform transform =
           new CoordinateTransformFactory()
               .createTransform(
-                  systems.createFromParameters(system, parameters.toArray(String[]::new)),
+                  source,
                   systems.createFromParameters(SystemNames.WGS84, "+proj=longlat +datum=WGS84"));
-      return Optional.of((x, y) -> apply(transform, x, y));
+      Reprojection plain = (x, y) -> apply(transform, x, y);
+      if (!checked) {
+        return Optional.of(plain);
+      } else if (isGeographic(system)) {
+        return Optional.of(
+            (x, y) -> Math.abs(x) <= 180 && Math.abs(y) <= 90 ? plain.toLonLat(x, y) : nowhere());
+      }
+      return Optional.of(
+          parameters.contains("+proj=merc")
+              ? wrapping(plain, source.getProjection())
+              : onlyReversible(plain, source.getProjection()));
     } catch (Proj4jException _) {
       return Optional.empty();
     }
+  }
+
+  /// Mercator's map repeats beyond the 180th meridian, where Proj4J would stop at its edge.
+  private static Reprojection wrapping(Reprojection plain, Projection mercator) {
+    double lon = mercator.getProjectionLongitudeDegrees();
+    double middle = mercator.project(new ProjCoordinate(lon, 0), new ProjCoordinate()).x;
+    double width =
+        360 * (middle - mercator.project(new ProjCoordinate(lon - 1, 0), new ProjCoordinate()).x);
+    return (x, y) -> {
+      // The edge itself may have been rounded outwards.
+      double turns = Math.abs(x - middle) <= width / 2 + 1 ? 0 : Math.rint((x - middle) / width);
+      return Math.abs(turns) <= MAX_TURNS ? plain.toLonLat(x - turns * width, y) : nowhere();
+    };
+  }
+
+  /// Proj4J gives some place even for a position that is off its map.
+  private static Reprojection onlyReversible(Reprojection plain, Projection projection) {
+    return (x, y) -> {
+      try {
+        ProjCoordinate place =
+            projection.inverseProjectRadians(new ProjCoordinate(x, y), new ProjCoordinate());
+        ProjCoordinate back = projection.projectRadians(place, new ProjCoordinate());
+        return Math.hypot(back.x - x, back.y - y) <= ROUND_TRIP_UNITS
+            ? plain.toLonLat(x, y)
+            : nowhere();
+      } catch (Proj4jException | IllegalStateException _) {
+        return nowhere();
+      }
+    };
+  }
+
+  private static double[] nowhere() {
+    return new double[] {Double.NaN, Double.NaN};
   }
 
   /// Whether its positions are angles.
@@ -79,7 +139,7 @@ final class EpsgCatalog implements Reprojection.Catalog {
       ProjCoordinate lonLat = transform.transform(new ProjCoordinate(x, y), new ProjCoordinate());
       return new double[] {rounded(lonLat.x), rounded(lonLat.y)};
     } catch (Proj4jException | IllegalStateException _) {
-      return new double[] {Double.NaN, Double.NaN};
+      return nowhere();
     }
   }
 

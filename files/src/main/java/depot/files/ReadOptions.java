@@ -25,6 +25,11 @@ public record ReadOptions(
   }
 
   RowRules rulesFor(DropFile file) {
-    return new RowRules(keepRejects, edition.apply(file), planar, EpsgCatalog.INSTANCE);
+    RowRules.Edition own = edition.apply(file);
+    return new RowRules(
+        keepRejects,
+        own,
+        planar,
+        own == RowRules.Edition.RELEASE_0_2 ? EpsgCatalog.UNCHECKED : EpsgCatalog.INSTANCE);
   }
 }
