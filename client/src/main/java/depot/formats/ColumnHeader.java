@@ -8,6 +8,7 @@ import depot.geometry.Days;
 import depot.geometry.Space;
 import depot.geometry.Weights;
 import depot.index.Segment;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -118,13 +119,14 @@ public record ColumnHeader(
   }
 
   /// @param rows the first of the file, which may show how its dates are written
-  ColumnHeader with(CsvLayout other, List<List<String>> rows) {
+  ColumnHeader with(CsvLayout other, List<List<String>> rows, RowRules rules) {
     int column = Arrays.stream(slotByColumn).boxed().toList().indexOf(dateSlot);
     DateSource seen =
         dateSlot < 0
             ? dates
             : dates.seeing(
-                rows.stream().filter(row -> column < row.size()).map(row -> row.get(column)));
+                rows.stream().filter(row -> column < row.size()).map(row -> row.get(column)),
+                rules.current());
     return new ColumnHeader(
         source,
         space,
@@ -252,7 +254,12 @@ public record ColumnHeader(
   }
 
   /// Why slots that are each allowed do not make a row, if they do not.
-  public @Nullable String errorIn(double[] slots) {
+  public @Nullable String errorIn(double[] slots, RowRules rules) {
+    if (day(slots) > rules.lastDay()) {
+      return Days.tooFarAhead(day(slots));
+    } else if (weightSlot >= 0 && rules.current() && Weights.isRounded(slots[weightSlot])) {
+      return WeightText.error(BigDecimal.valueOf(slots[weightSlot]).toPlainString());
+    }
     if (dates.period().isPresent() && !dates.period().get().allows(day(slots))) {
       return "the date %s is outside the period %s"
           .formatted(Days.text(day(slots)), dates.period().get());

@@ -6,6 +6,8 @@ import depot.formats.BadInputException.Fault;
 import depot.geometry.Space;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,11 +38,77 @@ record CsvGeometryColumns(String source, List<String> names, List<List<String>> 
   /// @param column and `ordinateByAxis` are as in [CsvLayout]
   record Choice(ColumnHeader header, int column, List<Integer> ordinateByAxis) {}
 
+  /// Whether some canonical names, of which none is a number, could be those of a header of drops.
+  static boolean namesAPlace(List<String> names) {
+    return ColumnHeader.inferSpace(names).isPresent()
+        || (names.stream().noneMatch(name -> name.matches("[\\d.,]+"))
+            && (names.stream().anyMatch(name -> name.matches("e?wk[tb]|(the)?geom(etry)?"))
+                || (names.stream().anyMatch(LATITUDE.asPredicate())
+                    && names.stream().anyMatch(LONGITUDE.asPredicate()))));
+  }
+
+  /// The first row decides how a geometry of a usual name is read, so it must be no stray. Here the
+  /// rows of the commonest kind come first.
+  CsvGeometryColumns withTypicalRowsFirst() {
+    int[] usual = IntStream.range(0, names.size()).filter(this::hasUsualName).toArray();
+    if (usual.length == 0 || sample.stream().limit(1).anyMatch(CsvGeometryColumns::isHeader)) {
+      return this;
+    }
+    Map<List<Boolean>, List<List<String>>> byKind =
+        sample.stream()
+            .collect(
+                Collectors.groupingBy(
+                    row -> kindOf(row, usual), LinkedHashMap::new, Collectors.toList()));
+    return new CsvGeometryColumns(
+        source,
+        names,
+        byKind.values().stream()
+            .sorted(Comparator.comparingInt(rows -> -rows.size()))
+            .flatMap(List::stream)
+            .toList());
+  }
+
+  private static boolean isHeader(List<String> row) {
+    return namesAPlace(row.stream().map(ColumnHeader::canonicalName).toList());
+  }
+
+  private List<Boolean> kindOf(List<String> row, int[] usual) {
+    var alone = new CsvGeometryColumns(source, names, List.of(row));
+    boolean planar = ColumnHeader.inferSpace(names).filter(it -> it != Space.GEO).isPresent();
+    var kind = new ArrayList<Boolean>();
+    kind.add(row.size() <= names.size());
+    kind.add(
+        planar && PositionResolver.lookLikeDegrees(alone.firstNumber("x"), alone.firstNumber("y")));
+    for (int column : usual) {
+      GeometryValue value = GeometryText.parse(alone.firstValue(column), false);
+      kind.add(value instanceof GeometryValue.Point);
+      kind.add(value instanceof GeometryValue.Point point && point.fitsDegrees());
+    }
+    return kind;
+  }
+
+  /// The columns that must agree with the coordinates' own: all of a usual name that hold a
+  /// geometry, or that may further down.
+  List<Integer> comparedWith(Choice chosen) {
+    if (chosen.header().namedByUser() || !chosen.ordinateByAxis().isEmpty()) {
+      return List.of();
+    }
+    return IntStream.range(0, names.size())
+        .filter(column -> column != chosen.column() && hasUsualName(column))
+        .filter(column ->
+            firstValue(column).isEmpty()
+                || sample.stream()
+                    .anyMatch(row -> column < row.size() && isGeometry(row.get(column))))
+        .boxed()
+        .toList();
+  }
+
   Choice ignore(ColumnMapping asked) {
     return new Choice(ColumnHeader.of(source, names, asked), -1, List.of());
   }
 
-  Choice choose(ColumnMapping asked, BooleanSupplier planar) {
+  Choice choose(ColumnMapping asked, RowRules rules) {
+    BooleanSupplier planar = rules.planar();
     if (asked.space().isPresent()) {
       return IntStream.range(0, names.size())
           .filter(column -> asked.byAxis().values().stream().allMatch(it -> isOf(column, it)))
@@ -53,7 +121,7 @@ record CsvGeometryColumns(String source, List<String> names, List<List<String>> 
         geometries(IntStream.range(0, names.size()).filter(this::hasUsualName).toArray());
     if (ofNumbers.isEmpty()) {
       return withoutNumbers(usual, asked, planar);
-    } else if (usual.size() != 1) {
+    } else if (usual.isEmpty() || (usual.size() > 1 && !rules.current())) {
       return ignore(asked);
     }
     int column = usual.getFirst();

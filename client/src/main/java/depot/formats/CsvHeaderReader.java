@@ -24,6 +24,10 @@ final class CsvHeaderReader {
   private static final int SAMPLE_ROWS = 100;
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
 
+  /// A number that shows a decimal mark, as the `n.a.` of a bad row does not.
+  private static final Pattern FRACTION =
+      Pattern.compile("\\s*+[-+\u2212]?\\d*+[.,]\\d++([eE][-+]?\\d++)?\\s*+");
+
   /// Excel's hint, on the first line.
   private static final Pattern SEPARATOR_HINT =
       Pattern.compile("\"?sep=([\t,;|:~^])\"?\\1*", Pattern.CASE_INSENSITIVE);
@@ -107,14 +111,18 @@ final class CsvHeaderReader {
   }
 
   private CsvGeometryColumns geometryOf(List<List<String>> rows) {
-    return new CsvGeometryColumns(
-        source, rows.getFirst(), rows.subList(1, Math.min(rows.size(), 1 + SAMPLE_ROWS)));
+    var geometry =
+        new CsvGeometryColumns(
+            source, rows.getFirst(), rows.subList(1, Math.min(rows.size(), 1 + SAMPLE_ROWS)));
+    return rules.current() ? geometry.withTypicalRowsFirst() : geometry;
   }
 
   private ColumnHeader headerOf(List<List<String>> rows, char separator, int line, int offset) {
     CsvGeometryColumns geometry = geometryOf(rows);
     CsvGeometryColumns.Choice choice =
-        rules.literal() ? geometry.ignore(columns) : geometry.choose(columns, rules.planar());
+        rules.literal() ? geometry.ignore(columns) : geometry.choose(columns, rules);
+    char shown = decimalMark(choice.header(), geometry.sample(), separator);
+    boolean assumed = shown == CsvLayout.UNKNOWN_MARK && separator == ',';
     return choice
         .header()
         .with(
@@ -122,17 +130,24 @@ final class CsvHeaderReader {
                 separator,
                 line,
                 offset,
-                decimalMark(choice.header(), geometry.sample(), separator),
+                assumed ? '.' : shown,
+                assumed && rules.current(),
                 choice.column(),
-                choice.ordinateByAxis()),
-            rows.subList(1, rows.size()));
+                choice.ordinateByAxis(),
+                rules.current() ? geometry.comparedWith(choice) : List.of()),
+            rows.subList(1, rows.size()),
+            rules);
   }
 
-  private static char decimalMark(ColumnHeader header, List<List<String>> sample, char separator) {
+  private char decimalMark(ColumnHeader header, List<List<String>> sample, char separator) {
     int[] slotByColumn = header.slotByColumn();
     for (List<String> row : sample) {
       for (int column = 0; column < Math.min(row.size(), slotByColumn.length); column++) {
-        if (slotByColumn[column] >= 0 && slotByColumn[column] < header.space().axes()) {
+        if (slotByColumn[column] >= 0
+            && slotByColumn[column] < header.space().axes()
+            && (!rules.current()
+                || (row.size() == slotByColumn.length
+                    && FRACTION.matcher(row.get(column)).matches()))) {
           if (row.get(column).contains(".")) {
             return '.';
           } else if (row.get(column).contains(",")
@@ -142,7 +157,7 @@ final class CsvHeaderReader {
         }
       }
     }
-    return separator == ',' ? '.' : CsvLayout.UNKNOWN_MARK;
+    return CsvLayout.UNKNOWN_MARK;
   }
 
   /// Sorting a file, or joining two, can put rows above the header.

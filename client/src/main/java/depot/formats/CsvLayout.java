@@ -8,18 +8,22 @@ import java.util.List;
 /// @param headerLine where the header's row begins, after any title
 /// @param headerOffset the same in bytes
 /// @param decimalMark of the first coordinates, or [#UNKNOWN_MARK]
+/// @param markAssumed whether that is a point only because commas separate the fields
 /// @param geometryColumn -1 if no column is read as a geometry
 /// @param ordinateByAxis which of that geometry's x, y and z is each coordinate; empty if it is
 ///   only compared with the coordinates' columns
+/// @param otherGeometries further columns that are compared with those
 public record CsvLayout(
     char separator,
     long headerLine,
     int headerOffset,
     char decimalMark,
+    boolean markAssumed,
     int geometryColumn,
-    List<Integer> ordinateByAxis) {
+    List<Integer> ordinateByAxis,
+    List<Integer> otherGeometries) {
   static final char UNKNOWN_MARK = '?';
-  static final CsvLayout PLAIN = new CsvLayout(',', 1, 0, '.', -1, List.of());
+  static final CsvLayout PLAIN = new CsvLayout(',', 1, 0, '.', false, -1, List.of(), List.of());
 
   /// A field that holds a weight, with a decimal point and no groups; empty if it is.
   ///

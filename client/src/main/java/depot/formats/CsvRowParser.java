@@ -11,6 +11,7 @@ import de.siegmar.fastcsv.reader.RecordType;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import java.io.ByteArrayInputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -46,6 +47,9 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
 
   /// This row's field in the geometry's column.
   private String geometry = "";
+
+  private final List<String> otherGeometries = new ArrayList<>();
+  private final boolean[] isOtherGeometry;
 
   /// The fields of the rows, if they are kept.
   private @Nullable PackedRowTexts values;
@@ -83,6 +87,8 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     positions =
         new PositionResolver(
             header, rules, parsed, geometryColumn < 0 ? "" : header.names().get(geometryColumn));
+    isOtherGeometry = new boolean[header.names().size()];
+    header.layout().otherGeometries().forEach(column -> isOtherGeometry[column] = true);
     slots = new double[header.slots()];
     coordinateNames = header.coordinateNames();
     inHeader = block.firstLine() == header.layout().headerLine();
@@ -148,6 +154,7 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     firstSlotLine = -1;
     lastSlotLine = -1;
     error = null;
+    otherGeometries.clear();
     if (values != null) {
       values.beginRow();
     }
@@ -179,6 +186,8 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
         firstSlotLine = firstSlotLine < 0 ? lineBreaks : firstSlotLine;
         lastSlotLine = lineBreaks;
       }
+    } else if (isOtherGeometry[column] && length > 0) {
+      otherGeometries.add(new String(text, offset, length));
     } else if (column == extraColumn) {
       extras.accept(new String(text, offset, length));
     }
@@ -199,7 +208,13 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
       applyGeometry();
     }
     if (error == null && !inHeader && fields == header.slotByColumn().length) {
-      error = header.errorIn(slots);
+      error = header.errorIn(slots, rules);
+      for (int other = 0; other < otherGeometries.size(); other++) {
+        if (GeometryText.parse(otherGeometries.get(other), false)
+            instanceof GeometryValue.Point point) {
+          positions.disagreement(line, slots, point).ifPresent(ambiguity::noteSwallowedRow);
+        }
+      }
     }
     if (error != null || fields != header.slotByColumn().length) {
       rejectUnlessBlank();

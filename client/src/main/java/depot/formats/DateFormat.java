@@ -13,6 +13,7 @@ import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -49,6 +50,7 @@ public final class DateFormat {
       withTime("(?:\\d\\d?([-/.])\\d\\d?\\1\\d\\d|(?:\\d{5}|\\d{9,10}|\\d{12,13})(?:[.,]\\d+)?)");
 
   private static final int ISO_CHARS = "2026-03-04".length();
+  private static final int MAX_DATES_SHOWN_BY_ONE = 20;
   private static final int MAX_CHARS = 80;
   private static final int EXCEL_DAY_OF_1970 = 25_569;
 
@@ -147,15 +149,21 @@ public final class DateFormat {
   /// The same for a file that has these dates, of which one such as `13/04/2026` may show that the
   /// day comes first in all.
   DateFormat seeing(Stream<String> dates) {
-    Order shown =
+    return seeing(dates, true);
+  }
+
+  /// @param doubtsOne whether a single such date among many others is taken for a stray
+  DateFormat seeing(Stream<String> dates, boolean doubtsOne) {
+    List<Order> orders =
         dates
             .map(text -> YEAR_LAST.matcher(text.strip()))
             .filter(date -> date.matches() && !isDotted(date))
             .map(DateFormat::orderOf)
-            .filter(it -> it != Order.UNKNOWN)
-            .findFirst()
-            .orElse(Order.UNKNOWN);
-    return new DateFormat(name, formatter, shown);
+            .toList();
+    List<Order> shown = orders.stream().filter(it -> it != Order.UNKNOWN).toList();
+    int needed = doubtsOne && orders.size() > MAX_DATES_SHOWN_BY_ONE ? 2 : 1;
+    return new DateFormat(
+        name, formatter, shown.size() < needed ? Order.UNKNOWN : shown.getFirst());
   }
 
   private static boolean isDotted(Matcher yearLast) {

@@ -40,7 +40,7 @@ public record DateSource(
   }
 
   /// See [DateFormat#seeing].
-  DateSource seeing(Stream<String> dates) {
-    return new DateSource(column, format.seeing(dates), dayOfAll, period);
+  DateSource seeing(Stream<String> dates, boolean doubtsOne) {
+    return new DateSource(column, format.seeing(dates, doubtsOne), dayOfAll, period);
   }
 }

@@ -220,7 +220,8 @@ public final class DropJson {
     sawWeight = true;
     if (json.hasToken(JsonToken.VALUE_NULL)) {
       weight = Weights.UNIT;
-    } else if (json.currentToken().isNumeric()) {
+    } else if (json.currentToken().isNumeric()
+        && !(current && Weights.isRounded(json.getDoubleValue()))) {
       weight = Weights.thousandths(json.getDoubleValue());
     }
     if (weight == 0) {

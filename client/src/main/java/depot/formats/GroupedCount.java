@@ -27,7 +27,10 @@ final class GroupedCount {
     }
     boolean groups =
         switch (number.group(2)) {
-          case "," -> layout.decimalMark() == '.' && layout.separator() != ';';
+          case "," ->
+              layout.decimalMark() == '.'
+                  && layout.separator() != ';'
+                  && !(layout.markAssumed() && field.strip().matches("\\d+,\\d+"));
           case "." -> layout.decimalMark() == ',';
           default -> true;
         };

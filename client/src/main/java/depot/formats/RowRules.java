@@ -1,5 +1,7 @@
 package depot.formats;
 
+import depot.geometry.Days;
+import java.time.InstantSource;
 import java.util.function.BooleanSupplier;
 
 /// How rows become drops, in any format.
@@ -8,8 +10,13 @@ import java.util.function.BooleanSupplier;
 
 /// @param planar whether the drops are for a Euclidean cluster or plan, which takes a projected
 ///   geometry in its own units. It is asked only if that matters
+/// @param lastDay a row with a later [day][Days] is bad
 public record RowRules(
-    boolean keepRejects, Edition edition, BooleanSupplier planar, Reprojection.Catalog systems) {
+    boolean keepRejects,
+    Edition edition,
+    BooleanSupplier planar,
+    Reprojection.Catalog systems,
+    int lastDay) {
   /// Whose rules apply. A load or a batch is known by the rows that were saved, so it is recognized
   /// and retracted by the rules of the release that saved it.
   public enum Edition {
@@ -23,6 +30,17 @@ public record RowRules(
 
   static final RowRules OWN_FILES =
       new RowRules(false, Edition.LITERAL, () -> false, Reprojection.Catalog.WGS84_ONLY);
+
+  /// The rules as of today.
+  public RowRules(
+      boolean keepRejects, Edition edition, BooleanSupplier planar, Reprojection.Catalog systems) {
+    this(
+        keepRejects,
+        edition,
+        planar,
+        systems,
+        edition == Edition.CURRENT ? Days.lastPlausible(InstantSource.system()) : Days.LAST);
+  }
 
   public boolean literal() {
     return edition == Edition.LITERAL;

@@ -23,7 +23,11 @@ final class WeightText {
   static double parse(char[] text, int offset, int length, CsvLayout layout) {
     char mark = decimalMark(layout);
     double plain = mark == '.' ? CsvRowParser.parseDecimal(text, offset, length) : Double.NaN;
-    return Double.isNaN(plain) ? parse(new String(text, offset, length).strip(), mark) : plain;
+    if (!Double.isNaN(plain)) {
+      return plain;
+    }
+    String field = new String(text, offset, length).strip();
+    return parse(field, markFor(field, layout));
   }
 
   private static double parse(String field, char mark) {
@@ -53,6 +57,13 @@ final class WeightText {
         : layout.decimalMark();
   }
 
+  /// Between commas, a decimal comma is quoted just as a comma of thousands is.
+  private static char markFor(String field, CsvLayout layout) {
+    return layout.markAssumed() && AMBIGUOUS.matcher(field).matches()
+        ? CsvLayout.UNKNOWN_MARK
+        : decimalMark(layout);
+  }
+
   static String error(String text) {
     return "weight %s is not %s".formatted(quote(text), Weights.RULE);
   }
@@ -60,7 +71,7 @@ final class WeightText {
   /// Why a field of a file is no weight.
   static String error(String text, CsvLayout layout) {
     String field = text.strip();
-    char mark = decimalMark(layout);
+    char mark = markFor(field, layout);
     if (mark == CsvLayout.UNKNOWN_MARK && AMBIGUOUS.matcher(field).matches()) {
       return "weight %s may have three decimals or a thousands separator, and the file does not show which; write it without the separator, or with a fourth decimal of 0"
           .formatted(quote(text));

@@ -1,7 +1,9 @@
 package depot.geometry;
 
+import java.time.InstantSource;
 import java.time.LocalDate;
 import java.time.YearMonth;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
 import java.util.Arrays;
 
@@ -20,6 +22,7 @@ public final class Days {
   /// The latest day of a drop.
   public static final int LAST = (int) LocalDate.of(2099, 12, 31).toEpochDay();
 
+  private static final int MAX_DAYS_AHEAD = 366;
   private static final YearMonth EPOCH = YearMonth.of(1970, 1);
   private static final short[] MONTH_BY_DAY = new short[LAST + 1];
 
@@ -34,6 +37,17 @@ public final class Days {
   /// Whether a drop may be dated so many days after 1970-01-01.
   public static boolean isDay(long day) {
     return day >= FIRST && day <= LAST;
+  }
+
+  /// The latest day of a new drop. A later one is taken for a mistyped year: it would be in every
+  /// window that has no end, and would never expire.
+  public static int lastPlausible(InstantSource clock) {
+    return (int) LocalDate.ofInstant(clock.instant(), ZoneOffset.UTC).toEpochDay() + MAX_DAYS_AHEAD;
+  }
+
+  /// Why a day after [#lastPlausible] is refused.
+  public static String tooFarAhead(int day) {
+    return "the date %s is over a year from today".formatted(text(day));
   }
 
   /// The number of a date.

@@ -25,6 +25,9 @@ public final class Weights {
   /// A number with more binary places than this has over six decimals, which people do not write.
   private static final int MAX_WRITTEN_BINARY_PLACES = 6;
 
+  /// A double with no more binary places may be meant as it stands, as 1/128 is.
+  private static final int MAX_MEANT_BINARY_PLACES = 8;
+
   private Weights() {}
 
   /// The number that a float stands for: its shortest decimal.
@@ -42,6 +45,14 @@ public final class Weights {
     }
     long rounded = Math.round(weight * UNIT);
     return isWholeThousandths(weight) && rounded > 0 && rounded <= MAX ? rounded : 0;
+  }
+
+  /// Whether [#thousandths] would take a weight for a widened float, though it may be exact, or the
+  /// float's shortest decimal is not even its nearest thousandth. New drops may not have one.
+  public static boolean isRounded(double weight) {
+    return !isWholeThousandths(weight)
+        && (Math.scalb(weight, MAX_MEANT_BINARY_PLACES) % 1 == 0
+            || Math.abs(thousandths(weight) - weight * UNIT) >= 0.5);
   }
 
   private static boolean isWholeThousandths(double weight) {

@@ -56,8 +56,9 @@ final class CsvChunkReader implements ChunkReader {
     if (fault.isPresent()) {
       throw fault.get();
     }
-    if (!options.rules().literal()) {
-      SecondHeaderCheck.check(header(), rows.rejects());
+    if (options.rules().current()) {
+      SecondHeaderCheck.check(header(), rows.rejects(), options.keepText());
+      TruncationCheck.requireWholeValue(header(), block, options.keepText());
     }
     rows.warnings().forEach(options.warnings());
     TruncationCheck.check(header(), block, rows.rejects(), options.warnings());

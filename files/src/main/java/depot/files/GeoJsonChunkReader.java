@@ -230,14 +230,19 @@ final class GeoJsonChunkReader implements ChunkReader {
       if (!header.namedByUser() && !options.rules().literal()) {
         requireAgreement(feature.path("properties"), coordinates, system, line, rows);
       }
-    } else if (type.equals("MultiPoint") && coordinates.size() > 1 && hasWeight(feature)) {
+    } else if (type.equals("MultiPoint")
+        && coordinates.size() > 1
+        && quantityOf(feature).isPresent()) {
       rows.reject(
           line,
-          "its %s points have one weight, which may be that of each or of all; make each a feature"
-              .formatted(coordinates.size()),
+          "its %s points have one %s, which may be that of each or of all; make each a feature"
+              .formatted(coordinates.size(), quantityOf(feature).get()),
           feature.toString());
     } else if (type.equals("MultiPoint") && coordinates.isArray()) {
       coordinates.forEach(position -> addPosition(position, feature, system, line, rows));
+      if (coordinates.size() == 1 && !header.namedByUser() && options.rules().current()) {
+        requireAgreement(feature.path("properties"), coordinates.path(0), system, line, rows);
+      }
     } else {
       rows.reject(
           line, "the geometry is %s, not a point".formatted(quote(type)), feature.toString());
@@ -309,7 +314,7 @@ final class GeoJsonChunkReader implements ChunkReader {
         return;
       }
     }
-    String error = header.errorIn(slots);
+    String error = header.errorIn(slots, options.rules());
     if (error != null) {
       rows.reject(line, error, feature.toString());
       return;
@@ -318,6 +323,26 @@ final class GeoJsonChunkReader implements ChunkReader {
     if (options.keepText()) {
       rows.addText(textOf(position, feature, slots));
     }
+  }
+
+  /// What a feature has that its points could share, or each have in full.
+  private Optional<String> quantityOf(JsonNode feature) {
+    JsonNode values = feature.path("properties");
+    if (hasWeight(feature)) {
+      return Optional.of("weight");
+    } else if (!options.rules().current()) {
+      return Optional.empty();
+    } else if (options
+        .columns()
+        .count()
+        .filter(name -> number(values.path(name)) > 0)
+        .isPresent()) {
+      return Optional.of("count");
+    }
+    return values.propertyNames().stream()
+        .filter(name ->
+            options.keepText() && name.equalsIgnoreCase("capacity") && values.hasNonNull(name))
+        .findAny();
   }
 
   private boolean hasWeight(JsonNode feature) {

@@ -211,7 +211,7 @@ final class ParquetChunkReader implements ChunkReader {
         return;
       }
     }
-    String error = header().errorIn(slots);
+    String error = header().errorIn(slots, options.rules());
     if (error != null) {
       reject(row, error, parsed);
       return;

@@ -9,6 +9,7 @@ import depot.formats.DropCsv;
 import depot.formats.DropJson;
 import depot.formats.LiteralCsv;
 import depot.formats.RowRules.Edition;
+import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.geometry.Space;
 import depot.server.http.ProblemException;
@@ -52,6 +53,18 @@ final class BatchBodyParser {
       byte[] body,
       ColumnMapping columns,
       Optional<Area> allowed) {
+    return parse(space, id, contentType, body, columns, allowed, Days.LAST);
+  }
+
+  /// The same, and so is one with a later day than the last.
+  static Batch parse(
+      Space space,
+      String id,
+      String contentType,
+      byte[] body,
+      ColumnMapping columns,
+      Optional<Area> allowed,
+      int lastDay) {
     var batch = new Batch.Builder(space);
     Consumer<Drops> sink =
         drops -> {
@@ -64,6 +77,13 @@ final class BatchBodyParser {
                     "row %s, %s, is outside the cluster's allowed area"
                         .formatted(row, Arrays.toString(drops.places().at(outside.getAsInt()))))
                 .with("row", row);
+          }
+          for (int drop = 0; drops.isDated() && drop < drops.size(); drop++) {
+            if (drops.day(drop) > lastDay) {
+              long row = batch.drops() + drop + 1L;
+              throw refusal("row %s: %s".formatted(row, Days.tooFarAhead(drops.day(drop))))
+                  .with("row", row);
+            }
           }
           batch.add(drops);
         };

@@ -16,6 +16,7 @@ import depot.formats.DateSource;
 import depot.formats.GeoJsonPolygons;
 import depot.formats.RequestIntegrity;
 import depot.formats.RowRules.Edition;
+import depot.geometry.Days;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.index.Segment;
@@ -30,6 +31,7 @@ import depot.spatial.Area;
 import depot.store.Digest;
 import depot.store.LoadQuery;
 import java.nio.ByteBuffer;
+import java.time.InstantSource;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -213,7 +215,14 @@ public final class PartitionRoutes {
       }
       requireSpace(call, space);
       batch =
-          BatchBodyParser.parse(space, id, type, body, columns, allowedArea.filter(_ -> checkArea));
+          BatchBodyParser.parse(
+              space,
+              id,
+              type,
+              body,
+              columns,
+              allowedArea.filter(_ -> checkArea),
+              checkArea ? Days.lastPlausible(InstantSource.system()) : Days.LAST);
     } catch (ProblemException unreadable) {
       return untilOneMatches(asSaved.get(), change).orElseThrow(() -> unreadable);
     }
