@@ -1,9 +1,12 @@
 package depot.runtime;
 
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
@@ -63,13 +66,39 @@ public final class Threads {
     } catch (TimeoutException _) {
       return Optional.empty();
     } catch (ExecutionException e) {
-      switch (e.getCause()) {
-        case RuntimeException unchecked -> throw unchecked;
-        case Error error -> throw error;
-        case InterruptedException interrupted -> throw interrupted;
-        case null, default -> throw failure.cast(e.getCause());
+      throw causeOf(e, failure);
+    }
+  }
+
+  /// Runs tasks on so many virtual threads. The first failure interrupts the other tasks, and none
+  /// outlives the call.
+  ///
+  /// @param failure the checked exception that a task may throw, besides an interruption
+  public static <T, E extends Exception> void runAll(
+      String name, int threads, Class<E> failure, Collection<Callable<T>> tasks)
+      throws E, InterruptedException {
+    try (var pool = Executors.newFixedThreadPool(threads, virtual(name).factory())) {
+      var ended = new ExecutorCompletionService<T>(pool);
+      try {
+        for (var _ : tasks.stream().map(ended::submit).toList()) {
+          ended.take().get();
+        }
+      } catch (ExecutionException e) {
+        throw causeOf(e, failure);
+      } finally {
+        pool.shutdownNow();
       }
     }
+  }
+
+  private static <E extends Exception> E causeOf(ExecutionException e, Class<E> failure)
+      throws InterruptedException {
+    return switch (Objects.requireNonNull(e.getCause())) {
+      case RuntimeException unchecked -> throw unchecked;
+      case Error error -> throw error;
+      case InterruptedException interrupted -> throw interrupted;
+      case Throwable checked -> failure.cast(checked);
+    };
   }
 
   public static ForkJoinPool forkJoinPool(int threads) {

@@ -5,8 +5,10 @@ import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
 import depot.cluster.catalog.ZoneSpread;
+import depot.runtime.Threads;
 import depot.runtime.Timing;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -16,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -28,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 /// has the other holders fetch theirs, and replaces those that cannot. A node that holds no plan
 /// asks the catalog once, at its start, and not again.
 final class PlanRepair {
+  private static final int MAX_LANES = 4;
+  private static final int MIN_PLANS_PER_LANE = 32;
+  private static final int MAX_SMALL_BODY_BYTES = 4 << 20;
 
   private static final Comparator<PlanListing> NAMED_THEN_NEWEST =
       Comparator.<PlanListing, Boolean>comparing(plan -> plan.header().name() == null)
@@ -123,13 +130,32 @@ final class PlanRepair {
         plans.stream().map(plan -> plan.header().body()).collect(Collectors.toSet());
     store.settleExpected(listed, askedAtNanos);
     unlisted.forgetDeletedBut(listed);
-    for (PlanListing plan : plans) {
-      round.repair(plan);
-    }
+    repairInLanes(round, plans);
     store.sweep(present, listed, held.newestId());
     var _ =
         unlisted.sweep(
             present.stream().filter(key -> !listed.contains(key)).collect(Collectors.toSet()));
+  }
+
+  /// A move waits for a copy and two commits, so many small plans are repaired side by side. The
+  /// large ones share a lane, which bounds the memory.
+  private void repairInLanes(Round round, List<PlanListing> plans) throws IOException {
+    int count = Math.clamp(plans.size() / MIN_PLANS_PER_LANE, 1, MAX_LANES);
+    List<Callable<Round>> lanes =
+        plans.stream()
+            .collect(
+                Collectors.groupingBy(plan ->
+                    plan.header().bodyBytes() > MAX_SMALL_BODY_BYTES ? 0 : plan.id() % count))
+            .values()
+            .stream()
+            .<Callable<Round>>map(share -> () -> new Round(round).repair(share))
+            .toList();
+    try {
+      Threads.runAll("repairing-plans", count, ArchiveUnavailableException.class, lanes);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
   }
 
   private final class Round {
@@ -144,14 +170,15 @@ final class PlanRepair {
 
     private final Set<String> zones = PlanBodyClient.zonesOf(topology.map());
 
-    /// The nodes that have failed to store a body in this round. None is asked twice.
-    private final Set<String> refusing = new HashSet<>();
+    /// The nodes that have failed to store a body in this round. No lane asks one twice.
+    private final Set<String> refusing;
 
-    /// The newest plan in the catalog's last reply.
+    /// The newest plan in the catalog's last reply to this lane, and so from before its next copy.
     private long newestSeen;
 
     Round(List<PlanListing> plans, long newestSeen) {
       this.newestSeen = newestSeen;
+      refusing = ConcurrentHashMap.newKeySet();
       List<String> holders =
           plans.stream().flatMap(plan -> plan.holders().stream()).distinct().toList();
       copies = bodies.locate(holders);
@@ -160,7 +187,21 @@ final class PlanRepair {
       silent.forEach(node -> silentSinceNanos.putIfAbsent(node, nanoClock.getAsLong()));
     }
 
-    void repair(PlanListing plan) throws ArchiveUnavailableException {
+    /// A lane of that round.
+    Round(Round whole) {
+      copies = whole.copies;
+      refusing = whole.refusing;
+      newestSeen = whole.newestSeen;
+    }
+
+    Round repair(List<PlanListing> plans) throws ArchiveUnavailableException {
+      for (PlanListing plan : plans) {
+        repair(plan);
+      }
+      return this;
+    }
+
+    private void repair(PlanListing plan) throws ArchiveUnavailableException {
       List<String> sound = copies.soundHolders(plan);
       if (sound.isEmpty()) {
         rereadOwnCopy(plan);

@@ -1,12 +1,14 @@
 package depot.cluster.archive;
 
 import static depot.cluster.archive.SamplePlans.at;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import depot.KnownBug;
 import depot.cluster.FakeNetwork;
+import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.Member;
 import depot.cluster.membership.PlanCopies;
 import depot.planner.PlanPublisher;
@@ -24,6 +26,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -71,11 +74,7 @@ class PlanRepairTest {
     for (Member member : network.members()) {
       start(member.id());
     }
-    for (int plan = 0; plan < PLANS; plan++) {
-      PlanPublisher publisher = archive("n0").publisherFor("request-" + plan, Requester.USER);
-      assertThat(publisher.publish(SamplePlans.issuedBy(publisher, at("plan-" + plan, 1, 1))))
-          .isPresent();
-    }
+    publish(0, PLANS);
     await().untilAsserted(this::assertThreeSoundCopies);
     await().until(() -> network.underWay.get() == 0);
     tendAll();
@@ -322,11 +321,46 @@ class PlanRepairTest {
     }
   }
 
+  @Test
+  void manyPlansAreMovedSideBySide() throws IOException {
+    publish(PLANS, 64);
+    awaitCalls();
+    tendAll();
+    var moves = new AtomicInteger();
+    Catalog holdsTheFirstMove =
+        catalog.withLog((table, command, timeout) -> {
+          if (new String(command, UTF_8).contains("move-body") && moves.incrementAndGet() == 1) {
+            await().until(() -> moves.get() > 1);
+          }
+          return catalog.submit(table, command, timeout);
+        });
+    start("n0", holdsTheFirstMove);
+    network.draining.add("n2");
+
+    tendAll();
+
+    assertThat(moves).hasPositiveValue();
+    assertThat(count().missingCopies()).isZero();
+    assertThat(count().listedByNode()).doesNotContainKey("n2");
+  }
+
+  private void publish(int from, int to) throws IOException {
+    for (int plan = from; plan < to; plan++) {
+      PlanPublisher publisher = archive("n0").publisherFor("request-" + plan, Requester.USER);
+      assertThat(publisher.publish(SamplePlans.issuedBy(publisher, at("plan-" + plan, 1, 1))))
+          .isPresent();
+    }
+  }
+
   private PlanCopies count() throws IOException {
     return archive("n4").countCopies(archives.keySet());
   }
 
   private void start(String node) throws IOException {
+    start(node, catalog);
+  }
+
+  private void start(String node, Catalog catalog) throws IOException {
     var topology = network.topologyOf(node);
     var peers = network.peersOf(node);
 
