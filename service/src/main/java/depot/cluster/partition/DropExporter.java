@@ -74,7 +74,7 @@ public final class DropExporter {
 
     record Unavailable() implements Outcome {}
 
-    /// No replica has answered at all.
+    /// No replica has answered at all, or one has not in all the time that a read may wait.
     record Silent() implements Outcome {}
   }
 
@@ -126,6 +126,7 @@ public final class DropExporter {
   public Outcome page(int partition, long version, double[] after) {
     var request = new PageRequest(partition, version, after);
     List<String> replicas = replicasOf(partition);
+    Deadline deadline = Timeouts.after(Timing.CLIENT_READ);
     List<HeaderAndPayload<ReadStatus>> replies =
         ask(replicas, READ_PAGE, request, DropExporter::isFound);
     if (replies.isEmpty()) {
@@ -133,6 +134,9 @@ public final class DropExporter {
     }
     if (isFound(replies.getLast())) {
       return new Outcome.Page(Segment.open(MemorySegment.ofBuffer(replies.getLast().payload())));
+    }
+    if (replies.size() < replicas.size() && deadline.passed()) {
+      return new Outcome.Silent();
     }
     boolean gone =
         replies.size() == replicas.size()

@@ -423,7 +423,8 @@ public final class PartitionRoutes {
                   .formatted(partition, version));
       case DropExporter.Outcome.Silent() ->
           throw new ProblemException(
-              503, "no replica of partition %s answers".formatted(partition));
+              503,
+              "no replica of partition %s answers for version %s".formatted(partition, version));
       case DropExporter.Outcome.Unavailable() -> {
         long current = pin(partition);
         throw new ProblemException(

@@ -516,6 +516,16 @@ class PartitionHostTest {
         () -> assertThat(timedOut).as("calls that ran to their timeout").hasValue(0));
   }
 
+  /// An unavailable version is followed by a pin, which would wait as long again.
+  @Test
+  void aReadThatHasWaitedOutOneReplicaEndsAsSilent() throws Exception {
+    save("a", 5);
+    DropExporter exporter =
+        exporterWithStuckReads(Set.of("n0"), Timing.CLIENT_READ, new AtomicLong());
+
+    assertThat(exporter.page(0, 2, new double[0])).isEqualTo(new DropExporter.Outcome.Silent());
+  }
+
   /// The stuck nodes answer every ping at once, and let each read time out.
   private DropExporter exporterWithStuckReads(
       Set<String> stuck, Duration timeoutOfReads, AtomicLong timedOut) {
