@@ -137,7 +137,8 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Option(
       names = "--partitions",
-      description = "To found a cluster: how many partitions it has; this cannot be changed.")
+      description =
+          "To found a cluster: how many partitions it has. 'depot admin add-partitions' adds more later.")
   private @Nullable Integer partitions;
 
   @Option(

@@ -84,7 +84,7 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
           pending.await(draft ->
               terminal.progress(
                   PlanSummaryText.of(
-                      Measure.of(space), draft, (System.nanoTime() - startNanos) / 1e9)));
+                      Measure.of(space, question), draft, (System.nanoTime() - startNanos) / 1e9)));
       densityDue.complete(true);
     } finally {
       densityDue.cancel(false);

@@ -138,6 +138,14 @@ class RoadsIT {
                 .asString()
                 .equals(map.hash()));
     assertThat(connection.getJson("/v1/plans").findValues("byRoad")).hasSize(3);
+
+    String progress =
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .until(
+                () -> plan("-k=99", "--seconds=1.5", "--fresh").exits(0).err(),
+                it -> it.contains("s: radius"));
+    assertThat(progress).containsPattern("s: radius [0-9.]+ (min|s)\\b");
   }
 
   private void planUnderTraffic(Callable<?> fault, Object... options) throws Exception {
