@@ -12,7 +12,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayList;
-import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,18 +20,19 @@ class DemoCommandTest {
   @CsvSource({"503, 2, 3, true", "503, 99, 5, false", "422, 1, 1, false"})
   void itAsksAgainWithMoreSecondsOnlyAfterA503AndSaysSo(
       int status, int refusals, int questions, boolean answered) throws IOException {
-    var seconds = new CopyOnWriteArrayList<Double>();
+    var seconds = new ArrayList<Double>();
     var notes = new ArrayList<String>();
     var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    node.createContext(
-        "/", call -> call.sendResponseHeaders(seconds.size() <= refusals ? status : 200, -1));
+    node.createContext("/", call -> call.sendResponseHeaders(status, -1));
     node.start();
     try (var connection =
         ClusterConnection.to(URI.create("http://127.0.0.1:" + node.getAddress().getPort()))) {
       DemoCommand.Asker<?> cluster =
           question -> {
             seconds.add(question.seconds());
-            return connection.send(ApiRequest.get("/").retryingOnly(_ -> false));
+            return seconds.size() > refusals
+                ? "a plan"
+                : connection.send(ApiRequest.get("/").retryingOnly(_ -> false));
           };
 
       Throwable failure =

@@ -26,6 +26,7 @@ import depot.plan.Coverage;
 import depot.query.PartitionSnapshot;
 import depot.raft.RaftReply;
 import depot.raft.Replica;
+import depot.runtime.Timing;
 import depot.server.api.PartitionRoutes;
 import depot.server.api.RouteFixture;
 import depot.store.BatchPart;
