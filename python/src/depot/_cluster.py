@@ -18,7 +18,7 @@ import numpy as np
 
 from depot import _area, _points
 from depot._errors import DepotError
-from depot._http import Connection
+from depot._http import CONDITIONAL, Connection
 from depot._plan import Plan, Progress, site_records, warn_of_misplaced_depots
 
 # The other names that a cluster knows for a column of depots' codes.
@@ -36,6 +36,8 @@ _BULK_TIMEOUT_SECONDS = 60.0
 _POLL_TIMEOUT_SECONDS = 3.0
 # The same limit as a node has for a client that waits in a plain POST.
 _MAX_CUT_AGE_SECONDS = 10
+# Each further read of the latest plan means that another thread got a newer one meanwhile.
+_MAX_READS_OF_LATEST = 20
 # What a cluster takes of the sites' ids and names, in all.
 _MAX_COLUMN_VALUES = 300_000
 _FIELDS_OF_POINTS = {"fixed", "from", "score", "sites"}
@@ -117,7 +119,7 @@ class Cluster:
         if days.any():
             self._require_unexpired(partition, load, sha256, _points.first_date(days))
         own = {"partition": partition, "id": load, "rows": len(array), "savedRows": int}
-        opened = self._connection.json("PUT", path, manifest, expect=own)
+        opened = self._connection.json("PUT", path, manifest, CONDITIONAL, expect=own)
         if opened["savedRows"] == len(array):
             return 0
         batch_rows = opened["batchRows"]
@@ -148,7 +150,7 @@ class Cluster:
             raise self._refused_midway(error, partition, load) from None
         finally:
             pool.shutdown(cancel_futures=True)
-        saved = self._connection.json("PUT", path, manifest, expect=own)
+        saved = self._connection.json("PUT", path, manifest, CONDITIONAL, expect=own)
         if saved["savedRows"] != len(array):
             detail = (
                 f"every batch was acknowledged, but load {load!r} of partition {partition} has"
@@ -229,7 +231,8 @@ class Cluster:
         if not blocks:
             raise ValueError(f"{file} is not a road map of depot's. Make one with 'depot roads import'")
         path = "/v1/roads/" + quote(name, safe="")
-        while (added := self._connection.json("PUT", path, {"blocks": blocks})).get("state") == "working":
+        body = {"blocks": blocks}
+        while (added := self._connection.json("PUT", path, body, CONDITIONAL)).get("state") == "working":
             pass
         return str(added["hash"])
 
@@ -256,15 +259,23 @@ class Cluster:
             columns[kind] = {**columns.get(kind, {}), **table}
         if columns:
             body["columns"] = columns
-        headers = {"Prefer": "respond-async", "Idempotency-Key": str(uuid.uuid4())}
+        headers = {"Prefer": "respond-async", "Idempotency-Key": str(uuid.uuid4()), **CONDITIONAL}
+
+        def ask() -> str:
+            accepted = self._connection.json("POST", "/v1/plans", body, headers, expect={"request": str})
+            return "/v1/requests/" + quote(accepted["request"], safe="")
+
         start = time.monotonic()
-        accepted = self._connection.json("POST", "/v1/plans", body, headers, expect={"request": str})
-        path = "/v1/requests/" + quote(accepted["request"], safe="")
+        path = None
         try:
-            plan = self.get(self._wait(path, progress, start))
-        except KeyboardInterrupt:
+            path = ask()
+            plan = self._wait(path, progress, start)
+        except DepotError:
+            raise
+        except BaseException:
+            # An interrupted question may have been taken. Its key finds it.
             with contextlib.suppress(DepotError):
-                self._connection.json("DELETE", path)
+                self._connection.json("DELETE", path or ask())
             raise
         warn_of_misplaced_depots(plan)
         return plan
@@ -284,8 +295,13 @@ class Cluster:
                 "GET", path, timeout=_POLL_TIMEOUT_SECONDS, expect={"state": str}
             )
             if "plan" in state:
-                _require_current(state, headers, time.monotonic() - start)
-                return state["plan"]
+                # A plan of unknown age may be as old as the wait.
+                age = headers.get("Depot-Cut-Age", "0")
+                cut_began = start if age == "unknown" else time.monotonic() - float(age)
+                _require_current(state["plan"], cut_began)
+                plan = self.get(state["plan"])
+                _require_current(plan.id, cut_began)
+                return plan
             if progress and "radius" in state:
                 figures = ("seconds", "radius", "lowerBound", "factor")
                 progress(Progress(*map(state.get, figures)))
@@ -299,7 +315,16 @@ class Cluster:
 
         It is never older than a plan that this object has returned: that is refused, with 409.
         """
-        query = {"atLeast": self._newest_seen, **({} if name is None else {"name": name})}
+        for _ in range(_MAX_READS_OF_LATEST):
+            at_least = self._newest_seen
+            plan = self._read_latest(name, at_least)
+            if (at_least if plan is None else plan.id) >= self._newest_seen:
+                return plan
+        detail = f"no reply was as new as plan {self._newest_seen}, which this client has seen. Ask again"
+        raise DepotError(detail, 409, {"detail": detail})
+
+    def _read_latest(self, name: "str | None", at_least: int) -> "Plan | None":
+        query = {"atLeast": at_least, **({} if name is None else {"name": name})}
         try:
             return self._read("/v1/plans/latest?" + urlencode(query))
         except DepotError as error:
@@ -314,15 +339,13 @@ class Cluster:
         return plan
 
 
-def _require_current(published, headers, waited_seconds):
-    """A plan of unknown age may be as old as the wait. A node of an earlier release gives no age."""
-    age = headers.get("Depot-Cut-Age", "0")
-    if (waited_seconds if age == "unknown" else float(age)) > _MAX_CUT_AGE_SECONDS:
+def _require_current(plan_id: int, cut_began: float) -> None:
+    if time.monotonic() - cut_began > _MAX_CUT_AGE_SECONDS:
         detail = (
-            f"plan {published['plan']} is published, but word of it came over 10 s after its cut"
+            f"plan {plan_id} is published, but it came over 10 s after its cut"
             " began, so it may lack newer drops. See 'depot status', and ask again"
         )
-        raise DepotError(detail, 503, {"detail": detail, "plan": published["plan"]})
+        raise DepotError(detail, 503, {"detail": detail, "plan": plan_id})
 
 
 def _require_columns(shape: "dict[str, Any]") -> None:

@@ -71,6 +71,9 @@ public final class ClusterConnection implements AutoCloseable {
   /// Attempts at one request, which take three seconds or more. An election passes in fewer.
   private static final int ATTEMPTS_BEFORE_NOTICE = 8;
 
+  /// For a [conditional][ApiRequest#conditional] request. Beyond two, each is another's change.
+  private static final int MAX_REVISIONS_TRIED = 100;
+
   private final HttpClient http;
   private final List<URI> urls;
   private final NodeRotation nodes;
@@ -181,8 +184,27 @@ public final class ClusterConnection implements AutoCloseable {
   /// @throws IOException if no node answered; the request may or may not have taken effect
   public HttpResponse<byte[]> send(ApiRequest request) throws IOException {
     long startNanos = System.nanoTime();
+    ApiRequest next = request;
+    for (int revisions = 1; ; revisions++) {
+      try {
+        return sendToAnyNode(next, startNanos);
+      } catch (ClusterException refusal) {
+        JsonNode revision = refusal.problem().path("revision");
+        if (refusal.status() != 412
+            || !revision.isIntegralNumber()
+            || revisions == MAX_REVISIONS_TRIED) {
+          throw refusal;
+        }
+        next = request.withHeader(RequestIntegrity.REVISION_HEADER, revision.asString());
+      }
+    }
+  }
+
+  private HttpResponse<byte[]> sendToAnyNode(ApiRequest request, long startNanos)
+      throws IOException {
     Duration timeout = request.timeout();
     int attempts = 0;
+    var tried = new HashSet<URI>();
     var failed = new HashSet<URI>();
     var foreign = new HashSet<URI>();
     for (long backoffMillis = FIRST_BACKOFF_MILLIS;
@@ -205,6 +227,9 @@ public final class ClusterConnection implements AutoCloseable {
             response.headers().firstValue(RequestIntegrity.DIGEST_HEADER).orElse(""),
             response.body())) {
           throw noReply(node, new IOException("its reply was damaged on the way"));
+        }
+        if (!answersItsRequest(response)) {
+          throw noReply(node, new IOException("the reply to another request came in its place"));
         }
         if (isSuccess(response)) {
           hedges.noteSuccess();
@@ -235,7 +260,10 @@ public final class ClusterConnection implements AutoCloseable {
             case ClusterException problem -> request.retryable().test(problem);
             default -> true;
           };
-      if (!retryable || !hasTimeLeft(Duration.ofNanos(System.nanoTime() - startNanos), timedOut)) {
+      // A vote, which chooses no node, asks every URL.
+      tried.addAll(chosen.map(List::of).orElse(urls));
+      Duration spent = Duration.ofNanos(System.nanoTime() - startNanos);
+      if (!retryable || !hasTimeLeft(spent, timedOut, tried.containsAll(urls))) {
         throw failure;
       }
       // Keep using a node that is only busy. Any other failure may be particular to this node.
@@ -322,6 +350,12 @@ public final class ClusterConnection implements AutoCloseable {
     return Optional.of(node);
   }
 
+  private static boolean answersItsRequest(HttpResponse<?> reply) {
+    Optional<String> answered = reply.headers().firstValue(RequestIntegrity.PATH_HEADER);
+    return answered.isEmpty()
+        || answered.equals(reply.request().headers().firstValue(RequestIntegrity.PATH_HEADER));
+  }
+
   /// A transient refusal says nothing: a node that is starting does not know its cluster yet.
   private boolean isFromStranger(HttpResponse<?> reply) {
     return !identityIn(reply.headers()).equals(pinned.join())
@@ -401,11 +435,12 @@ public final class ClusterConnection implements AutoCloseable {
         cause);
   }
 
-  private boolean hasTimeLeft(Duration spent, boolean timedOut) {
+  private boolean hasTimeLeft(Duration spent, boolean timedOut, boolean triedEveryUrl) {
     boolean slowHandshake =
         timedOut && urls.stream().anyMatch(url -> url.getScheme().equals("https"));
     return spent.compareTo(retryTimeout) < 0
         && (everReached
+            || !triedEveryUrl
             || spent.compareTo(slowHandshake ? SLOW_FIRST_CONTACT_TIMEOUT : FIRST_CONTACT_TIMEOUT)
                 < 0);
   }
@@ -485,6 +520,7 @@ public final class ClusterConnection implements AutoCloseable {
             .method(request.method(), HttpRequest.BodyPublishers.ofByteArray(request.body()));
     request.headers().forEach(builder::header);
     builder.header(RequestIntegrity.WANT_DIGEST_HEADER, "sha-256=1");
+    builder.header("Cache-Control", "no-cache");
     if (request.body().length > 0) {
       builder.header(RequestIntegrity.DIGEST_HEADER, RequestIntegrity.digest(request.body()));
       builder.header(RequestIntegrity.PATH_HEADER, request.path().split("\\?", 2)[0]);

@@ -17,7 +17,8 @@ public final class RequestIntegrity {
   /// Asks for a [#DIGEST_HEADER] in the reply.
   public static final String WANT_DIGEST_HEADER = "Want-Content-Digest";
 
-  /// A second copy of the path, which names a batch and its partition.
+  /// A second copy of the path, which names a batch and its partition. A batch's acknowledgment
+  /// repeats it.
   public static final String PATH_HEADER = "Depot-Path";
 
   /// In a reply, the identity of the node's cluster. In a request, that of the cluster for which it
@@ -26,7 +27,10 @@ public final class RequestIntegrity {
 
   public static final String ANY_IDENTITY = "*";
 
-  private static final Pattern SHA_256 = Pattern.compile("(?:^|[,\\s])sha-256=(:[^:]*:)?");
+  /// The revision that the subject of a change must have. A node answers another with 412.
+  public static final String REVISION_HEADER = "Depot-If-Revision";
+
+  private static final Pattern SHA_256 = Pattern.compile("(?i)(?:^|[,\\s])sha-256=(:[^:]*:)?");
 
   private RequestIntegrity() {}
 

@@ -137,9 +137,23 @@ public final class PartitionStore implements AutoCloseable {
   ///
   /// @throws RefusedException if a restore is under way, or there is no room for the polygons
   public synchronized RemovalResult erase(
-      Digest id, List<Polygon> polygons, boolean dryRun, EntryRules rules) throws IOException {
+      Digest id, List<Polygon> polygons, ErasureScope scope, boolean dryRun, EntryRules rules)
+      throws IOException {
     requireOpen();
-    return noted(remover.erase(id, polygons, dryRun, rules));
+    return noted(remover.erase(id, polygons, scope, dryRun, rules));
+  }
+
+  public RemovalResult erase(Digest id, List<Polygon> polygons, boolean dryRun, EntryRules rules)
+      throws IOException {
+    return erase(id, polygons, ErasureScope.UNKNOWN, dryRun, rules);
+  }
+
+  /// Empty unless this partition has made the erasure with this [key][ErasureScope#keyOf].
+  ///
+  /// @throws RefusedException if a restore is under way
+  public synchronized Optional<ErasureScope> scopeOfErasure(BatchKey key) throws IOException {
+    requireOpen();
+    return remover.scopeOfErasure(key);
   }
 
   RemovalResult erase(Digest id, List<Polygon> polygons, boolean dryRun) throws IOException {
@@ -321,6 +335,11 @@ public final class PartitionStore implements AutoCloseable {
     return contents.loads.close(id, rules);
   }
 
+  /// Adds one to a load's [Load#reopenings].
+  public synchronized void countReopening(String id) {
+    contents.loads.countReopening(id);
+  }
+
   /// How many loads and senders of loads it may keep on the heap without opening another. Does not
   /// wait for a batch.
   public long loadRecords() {
@@ -427,12 +446,13 @@ public final class PartitionStore implements AutoCloseable {
   public synchronized PartitionImage image() throws IOException {
     requireOpen();
     contents.flush();
-    return new PartitionImage(contents.manifest(), contents.runs.live(), digests, openImages);
+    return new PartitionImage(
+        contents.manifest(), contents.runs.live(), contents.lastRemoval, digests, openImages);
   }
 
-  /// The version of the latest removal, or 0.
+  /// See [PartitionContents#lastRemoval].
   public synchronized long lastRemoval() {
-    return contents.removals.latestUpTo(contents.version());
+    return contents.lastRemoval;
   }
 
   /// Keeps a chunk of the image that a restore brings, if it is the next of its file. Returns how

@@ -1,7 +1,9 @@
 package depot.server.api;
 
+import static depot.server.api.Revisions.orStale;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.Batch;
 import depot.cluster.partition.PartitionHost;
@@ -69,17 +71,18 @@ public final class LoadRoutes {
   public void addTo(Router router) {
     router
         .get("/v1/loads", this::list)
-        .put("/v1/partitions/{p}/loads/{id}", this::open)
+        .put("/v1/partitions/{p}/loads/{id}", orStale(this::open))
         .put("/v1/partitions/{p}/loads/{id}/batches/{n}", this::save)
-        .post("/v1/partitions/{p}/loads/{id}/close", this::close)
+        .post("/v1/partitions/{p}/loads/{id}/close", orStale(this::close))
         .post("/v1/partitions/{p}/loads/{id}/receipts", this::restoreReceipts)
         .post("/v1/partitions/{p}/loads/{id}/manifests", this::restoreLoads);
   }
 
   private HttpReply open(HttpCall call) throws InterruptedException {
     int partition = batches.partition(call);
+    call.requireOnlyParameters();
     LoadManifest manifest =
-        parse(() -> LoadJson.readManifest(id(call), json(call, MAX_MANIFEST_BYTES)));
+        fingerprinted(parse(() -> LoadJson.readOpening(id(call), json(call, MAX_MANIFEST_BYTES))));
     if (manifest.restore()) {
       requireAdministrator(call);
     }
@@ -91,8 +94,19 @@ public final class LoadRoutes {
     if (manifest.restore()) {
       records.skipIds();
     }
-    PartitionReply answer = host.openLoad(partition, manifest, Timing.CLIENT_COMMIT);
+    PartitionReply answer =
+        host.openLoad(partition, manifest, Revisions.expectedBy(call), Timing.CLIENT_COMMIT);
     return HttpReply.json(200, LoadJson.write(loads(partition, answer).getFirst()));
+  }
+
+  /// A load that is named by its hash is compared with the others, whichever client opens it.
+  private LoadManifest fingerprinted(LoadManifest manifest) {
+    if (topology.map().formatLevel() < FormatLevels.RELEASE_0_3) {
+      return manifest.withFingerprints(List.of());
+    }
+    return manifest.isNamedByHash() && manifest.fingerprints().isEmpty()
+        ? manifest.withFingerprints(List.of(manifest.id()))
+        : manifest;
   }
 
   private HttpReply save(HttpCall call) throws InterruptedException {
@@ -105,7 +119,8 @@ public final class LoadRoutes {
             id,
             !RestoreId.matches(id),
             batch -> position(call, batch).batchId(),
-            batch -> host.save(partition, batch, position(call, batch), Timing.CLIENT_COMMIT));
+            batch -> host.save(partition, batch, position(call, batch), Timing.CLIENT_COMMIT),
+            "sender");
     return batches.replyToBatch(
         call, partition, "batch %s of load '%s'".formatted(call.path("n"), id), outcome);
   }
@@ -123,7 +138,8 @@ public final class LoadRoutes {
         .anyMatch(load -> load.manifest().restore())) {
       return finishRestore(call, partition);
     }
-    PartitionReply answer = host.closeLoad(partition, id(call), Timing.CLIENT_COMMIT);
+    PartitionReply answer =
+        host.closeLoad(partition, id(call), Revisions.expectedBy(call), Timing.CLIENT_COMMIT);
     if (answer.kind() == PartitionReply.Kind.REJECTED) {
       throw new ProblemException(404, answer.text());
     }
@@ -180,6 +196,7 @@ public final class LoadRoutes {
   private HttpReply restore(HttpCall call, List<BackupReceipt> receipts, List<Load> loads)
       throws InterruptedException {
     int partition = batches.partition(call);
+    call.requireOnlyParameters();
 
     var _ =
         loads(partition, host.restore(partition, id(call), receipts, loads, Timing.CLIENT_COMMIT));
