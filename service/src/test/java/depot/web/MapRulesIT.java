@@ -79,10 +79,10 @@ class MapRulesIT {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "'roads': 'square', 'direction': 'to', 'offMap': 'skip', 'only': [0], 'allowPartial': true, 'sites': 'drops'",
+        "'roads': 'square', 'direction': 'to', 'offMap': 'skip', 'only': [0], 'allowPartial': true",
         "'capacity': 45, 'cover': 0.9, 'fixed': [[42.5, 1.5]], 'fixedCapacities': [5], 'since': '2026-04-01', 'until': '2026-05-31', 'months': [4, 5], 'undated': 'exclude'",
         "'capacity': 'column', 'leaveOut': 50, 'sites': [[42.5, 1.5], [42.55, 1.55], [42.55, 1.5]], 'candidateCapacities': [60, 70, 80]",
-        "'shortenTrips': 0.05, 'epsilon': 0.2, 'within': AREA, 'exclude': {'type': 'Polygon', 'coordinates': [[[0, 0], [1, 0], [1, 1], [0, 0]]]}",
+        "'shortenTrips': 0.05, 'epsilon': 0.2, 'sites': 'drops', 'within': AREA, 'exclude': {'type': 'Polygon', 'coordinates': [[[0, 0], [1, 0], [1, 1], [0, 0]]]}",
         "'from': [[42.5, 1.5], [42.55, 1.55]], 'maxMoved': 1"
       })
   void aWhatIfAndAnEditKeepEveryRule(String rules) throws IOException {
