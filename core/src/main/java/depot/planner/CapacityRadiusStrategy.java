@@ -19,6 +19,7 @@ import depot.search.schedule.Scheduler;
 import depot.solver.capacity.CapacitySearch;
 import depot.solver.capacity.CellAssignment;
 import depot.solver.capacity.SwapSearch;
+import depot.solver.partial.PartialCoverSearch;
 import depot.spatial.Rounding;
 import depot.spatial.Slack;
 import java.util.Objects;
@@ -65,6 +66,9 @@ final class CapacityRadiusStrategy implements PlanStrategy {
   /// Late drops that raise the radius by this factor are worth a short search on the final cut.
   private static final double GROWTH_TO_REPAIR = 1.05;
 
+  /// Warm annealing mends no radius beyond this many times both the earlier and the greedy one.
+  private static final double MAX_GROWTH_OF_WARM_START = 1.5;
+
   private static final double REPAIR_SECONDS = 0.7;
   private static final int MAX_REPAIRS = 2;
 
@@ -86,6 +90,12 @@ final class CapacityRadiusStrategy implements PlanStrategy {
 
   /// The sites that users have seen, while those are the best.
   private boolean unchanged;
+
+  /// Whether the next run begins afresh, since the best sites so far are no good start.
+  private boolean restarts;
+
+  /// That of the search, before any late drops lengthened it; 0 if there was none.
+  private double searchedRadius;
 
   private boolean warm;
   private int repairs;
@@ -115,6 +125,7 @@ final class CapacityRadiusStrategy implements PlanStrategy {
   @Override
   public SiteEvaluation evaluate(Cut cut) {
     AssignedCut searched = best;
+    searchedRadius = searched == null ? 0 : radius();
     if (searched == null
         || !cut.descendsFrom(searched.on().cut().coverage())
         || !carryOver(searched, cut)) {
@@ -165,29 +176,57 @@ final class CapacityRadiusStrategy implements PlanStrategy {
     }
     boolean first = provedOn == null;
     provedOn = on;
-    return context
-        .untimedScheduler()
-        .compute(loop -> {
-          warm = given.size() > 0.9 * k && given.size() < 1.1 * k;
-          int covering =
-              Math.clamp(
-                  (long) (k - STACKED_SHARE * on.limits().sitesToHold(on.allowance().needed())),
-                  Math.clamp(given.size(), 1, k),
-                  k);
-          Solution cover = on.coverSearch().resized(given, covering, loop);
-          guess = context.space().toChord(cover.radius()) * GREEDY_SHARE;
-          Points start =
-              on.siteSearch()
-                  .filledUp(cover.sites(), k - k / CapacitySearch.SITES_PER_SPARE, loop.random());
-          Optional<CellAssignment> assigned = withRadiusZero(on, loop);
-          if (assigned.isEmpty() && (warm || guess == 0 || k <= MAX_SITES_FOR_SEVERAL_RUNS)) {
-            assigned = Optional.of(assign(on, on.cells(), warm ? cover.sites() : start, 0, loop));
-            guess = assigned.orElseThrow().chord() * (warm ? 1 : GREEDY_SHARE);
-          }
-          best = assigned.map(it -> new AssignedCut(on, it)).orElse(null);
-          unchanged = first && warm && cover.sites().equals(given);
-          return start;
-        });
+    double known = first ? CoverCells.radiusOfGiven(context) : searchedRadius;
+    return context.untimedScheduler().compute(loop -> startFrom(given, known, first, on, loop));
+  }
+
+  /// @param known the radius that the sites had on their own drops, or 0
+  private Points startFrom(
+      Points given, double known, boolean first, CapacityCells on, ParallelLoop loop) {
+    Space space = context.space();
+    PartialCoverSearch.Start fitted =
+        on.coverSearch().startFrom(given, coveringSites(on, given.size()), known, loop);
+    Solution cover = fitted.toAnneal();
+    warm = fitted.keepsGiven() && given.size() > 0.9 * k && given.size() < 1.1 * k;
+    guess = space.toChord(cover.radius()) * GREEDY_SHARE;
+    Points start =
+        on.siteSearch()
+            .filledUp(cover.sites(), k - k / CapacitySearch.SITES_PER_SPARE, loop.random());
+    Optional<CellAssignment> assigned = withRadiusZero(on, loop);
+    if (assigned.isEmpty() && (warm || guess == 0 || k <= MAX_SITES_FOR_SEVERAL_RUNS)) {
+      assigned = Optional.of(assign(on, on.cells(), warm ? cover.sites() : start, 0, loop));
+      guess = assigned.orElseThrow().chord() * (warm ? 1 : GREEDY_SHARE);
+    }
+    AssignedCut own = assigned.map(it -> new AssignedCut(on, it)).orElse(null);
+    best = own;
+    unchanged = first && warm && cover.sites().equals(given);
+    if (fitted.keepsGiven() && !(warm && isFarWorseThanFresh(on, known, loop))) {
+      return start;
+    }
+    Points fresh = startFrom(Points.of(space), 0, first, on, loop);
+    if (own != null && space.toDistance(own.assigned().chord()) <= radius()) {
+      best = own;
+      unchanged = first && cover.sites().equals(given);
+      restarts = true;
+    }
+    return fresh;
+  }
+
+  /// A new town may have a site near, and still lack the depots that its weight takes.
+  private boolean isFarWorseThanFresh(CapacityCells on, double known, ParallelLoop loop) {
+    return radius() > MAX_GROWTH_OF_WARM_START * known
+        && radius()
+            > MAX_GROWTH_OF_WARM_START
+                * on.coverSearch()
+                    .resized(Points.of(context.space()), coveringSites(on, 0), loop)
+                    .radius();
+  }
+
+  private int coveringSites(CapacityCells on, int given) {
+    return Math.clamp(
+        (long) (k - STACKED_SHARE * on.limits().sitesToHold(on.allowance().needed())),
+        Math.clamp(given, 1, k),
+        k);
   }
 
   private Optional<CellAssignment> withRadiusZero(CapacityCells on, ParallelLoop loop) {
@@ -221,7 +260,8 @@ final class CapacityRadiusStrategy implements PlanStrategy {
           sites -> shrinkRadius(on, start, sites),
           proof -> raiseBound(on, proof));
     }
-    if (best == null || (!timed && !warm)) {
+    if (best == null || restarts || (!timed && !warm)) {
+      restarts = false;
       anneal(on, on.siteSearch(), start, FIRST_SITE_ROUNDS, context.untimedScheduler());
     }
     if (radius() > 0) {
@@ -240,12 +280,13 @@ final class CapacityRadiusStrategy implements PlanStrategy {
         rounds -> {
           AssignedCut last = best;
           Points from =
-              last == null
+              last == null || restarts
                   ? start
                   : search.filledUp(
                       warm ? last.newSites() : CapacitySearch.withoutAFew(last.newSites(), random),
                       start.size(),
                       random);
+          restarts = false;
           swap(
               on, search, random, MOVES_PER_ROUND * (long) rounds, scheduler.share(SWAPPING_SHARE));
           anneal(

@@ -12,6 +12,7 @@ import depot.plan.Question;
 import depot.search.schedule.GrowingRuns;
 import depot.search.schedule.Scheduler;
 import depot.solver.capacity.CapacitySearch;
+import depot.solver.capacity.CellAssignment;
 import depot.spatial.Slack;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -93,11 +94,24 @@ final class CapacitySitesStrategy implements PlanStrategy {
             .movedTo(cut, flow -> flow.byOpening(Question.MAX_SITES))
             .orElseThrow(this::unreachable);
     best = found;
-    SiteEvaluation evaluation = new CapacityAudit(found.on(), found.assigned()).run();
+    SiteEvaluation evaluation = new CapacityAudit(found.on(), shortened(found)).run();
     int least = sitesProved(bound, found.on());
     return least == 0
         ? evaluation
         : evaluation.withCertificate(bound.certificate().withBound(0)).withLeastSites(least);
+  }
+
+  /// Sites are opened at the radius that was asked for, and may then do with a shorter one.
+  private CellAssignment shortened(AssignedCut found) {
+    Points sites = found.newSites();
+    CapacityCells on = found.on();
+    return found.assigned().sites().size() > MAX_SITES_FOR_SEVERAL_RUNS
+        ? found.assigned()
+        : context
+            .untimedScheduler()
+            .compute(loop -> on.assignment(on.cells(), sites, 0, loop).byLengthening(sites.size()))
+            .filter(shortest -> shortest.chord() <= chord)
+            .orElse(found.assigned());
   }
 
   /// Completes whatever sites there are on a cut, greedily, and returns cells for about that many.

@@ -128,6 +128,16 @@ record CoverCells(StrategyContext context, Cut cut, CellBalls cells, Allowance a
     return without(earlier.sites(), gone);
   }
 
+  /// The radius that the [#givenSites] had on their own drops, or 0 if that is not known.
+  static double radiusOfGiven(StrategyContext context) {
+    Plan earlier = context.earlier();
+    return context
+        .handover()
+        .inherited()
+        .map(SearchDraft::radius)
+        .orElse(earlier == null ? 0 : earlier.radius());
+  }
+
   private static Points without(Points sites, BitSet gone) {
     return sites.select(IntStream.range(0, sites.size()).filter(site -> !gone.get(site)).toArray());
   }

@@ -42,6 +42,9 @@ final class CoverRadiusStrategy implements PlanStrategy {
   /// Sites that users have seen stay unless the radius falls to this share.
   private static final double WARM_GAIN = 0.99;
 
+  /// Given sites on drops stay there, unless the start that was made of them is this much better.
+  private static final double MAX_GAIN_BY_SNAPPING = 1.1;
+
   /// Late drops that raise the radius by this factor are worth a short search on the final cut.
   private static final double GROWTH_TO_REPAIR = 1.03;
 
@@ -66,6 +69,9 @@ final class CoverRadiusStrategy implements PlanStrategy {
 
   /// The sites that users have seen, while those are the best.
   private boolean unchanged;
+
+  /// Repaired sites, if they are worse than the best only until they have been annealed.
+  private @Nullable Solution firstRun;
 
   private boolean warm;
   private int repairs;
@@ -150,7 +156,8 @@ final class CoverRadiusStrategy implements PlanStrategy {
     context.timer().charge("summarise");
     PartialCoverSearch search = on.siteSearch();
     var again = new ArrayList<BoxWeights>();
-    Solution guess =
+    double known = cells == null ? CoverCells.radiusOfGiven(context) : best.radius();
+    PartialCoverSearch.Start start =
         context
             .untimedScheduler()
             .compute(loop -> {
@@ -159,15 +166,18 @@ final class CoverRadiusStrategy implements PlanStrategy {
                     .boundSearch(k, again::add)
                     .proveAgainForK(before, loop);
               }
-              return search.resized(given, k, loop);
+              return search.startFrom(given, k, known, loop);
             });
     context.timer().charge("solve");
     // Nothing changes until the last query has been answered, since an attempt may fail at any.
-    best = on.audited(standOnDrops(given, cut) ? given : guess.sites(), guess.radius());
+    Solution found = on.audited(start.best().sites(), start.best().radius());
+    Solution asGiven = standOnDrops(given, cut) ? on.audited(given, found.radius()) : found;
+    best = asGiven.radius() <= MAX_GAIN_BY_SNAPPING * found.radius() ? asGiven : found;
+    firstRun = start.toAnneal().equals(start.best()) ? null : start.toAnneal();
     bound = BoxWeights.none(context.space());
     again.forEach(this::offer);
     unchanged = cells == null && best.sites().equals(given);
-    warm = given.size() > 0.9 * k && given.size() < 1.1 * k;
+    warm = start.keepsGiven() && given.size() > 0.9 * k && given.size() < 1.1 * k;
     cells = on;
     return on;
   }
@@ -212,7 +222,8 @@ final class CoverRadiusStrategy implements PlanStrategy {
     if (best.radius() == 0) {
       return;
     }
-    Solution guess = search.anneal(best, k, warm, rounds, scheduler);
+    Solution guess = search.anneal(firstRun == null ? best : firstRun, k, warm, rounds, scheduler);
+    firstRun = null;
     offer(on.audited(guess.sites(), guess.radius()), on);
   }
 

@@ -142,7 +142,11 @@ final class CoverSitesStrategy implements PlanStrategy {
             on = round == 0 ? on : on.finerBeyond(audit.fixed().concat(sites), radius, loop);
             Points more = on.siteSearch().additions(sites, excess, radius, loop);
             if (round > 0 && more.isEmpty() && on.cells().size() == before) {
-              break;
+              // A drop may be within the chord, and beyond the radius once that is rounded.
+              more = on.siteSearch().additions(sites, excess, radius * (1 - Slack.CHECKABLE), loop);
+              if (more.isEmpty()) {
+                break;
+              }
             }
             sites = sites.concat(more);
           }

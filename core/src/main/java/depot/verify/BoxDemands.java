@@ -46,7 +46,12 @@ final class BoxDemands {
 
   /// The box that a place counts for, or −1.
   int boxOf(Points places, int place) {
-    return find(root, places.coordinate(place, 0), places.coordinate(place, 1));
+    return otherBoxOf(places, place, -1);
+  }
+
+  /// Another box that has the place, or −1.
+  int otherBoxOf(Points places, int place, int box) {
+    return find(root, places.coordinate(place, 0), places.coordinate(place, 1), box);
   }
 
   void add(int box, long weight) {
@@ -83,16 +88,17 @@ final class BoxDemands {
     return seen.get(box);
   }
 
-  private static int find(@Nullable Node node, double first, double second) {
+  private static int find(@Nullable Node node, double first, double second, int except) {
     if (node == null
+        || (node.left == null && node.box == except)
         || first < node.low0
         || first > node.high0
         || second < node.low1
         || second > node.high1) {
       return -1;
     }
-    int box = node.left == null ? node.box : find(node.left, first, second);
-    return box >= 0 ? box : find(node.right, first, second);
+    int box = node.left == null ? node.box : find(node.left, first, second, except);
+    return box >= 0 ? box : find(node.right, first, second, except);
   }
 
   private Node build(Integer[] order, int from, int to, int axis) {

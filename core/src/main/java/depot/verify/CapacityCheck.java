@@ -41,6 +41,7 @@ final class CapacityCheck implements RuleCheck {
   private final DoubleAccumulator[] shortest;
   private final LongAdder totalWeight = new LongAdder();
   private final LongAdder totalDrops = new LongAdder();
+  private final LongAdder dropsInTwoBoxes = new LongAdder();
 
   CapacityCheck(Capacity rule, Plan plan) {
     this.plan = plan;
@@ -79,6 +80,9 @@ final class CapacityCheck implements RuleCheck {
       if (box < 0) {
         continue;
       }
+      if (weights.otherBoxOf(drops.places(), place, box) >= 0) {
+        dropsInTwoBoxes.add(drops.counts()[place]);
+      }
       weights.add(box, drops.weights()[place]);
       counts.add(box, drops.counts()[place]);
       for (int row = boxStarts[box]; row < boxStarts[box + 1]; row++) {
@@ -103,6 +107,7 @@ final class CapacityCheck implements RuleCheck {
     dropsUnderSites.writeShare(out);
     out.writeLong(totalWeight.sum());
     out.writeLong(totalDrops.sum());
+    out.writeLong(dropsInTwoBoxes.sum());
     for (int site = 0; site < longest.length; site++) {
       out.writeDouble(longest[site].get());
       out.writeDouble(shortest[site].get());
@@ -118,6 +123,7 @@ final class CapacityCheck implements RuleCheck {
     dropsUnderSites.readShare(in);
     totalWeight.add(in.readLong());
     totalDrops.add(in.readLong());
+    dropsInTwoBoxes.add(in.readLong());
     for (int site = 0; site < longest.length; site++) {
       longest[site].accumulate(in.readDouble());
       shortest[site].accumulate(in.readDouble());
@@ -141,6 +147,10 @@ final class CapacityCheck implements RuleCheck {
     long allowed = cover.map(rule -> PartialCoverCheck.allowed(rule, totalWeight.sum())).orElse(0L);
     errors.require(
         assignment.sites().length > 0, "the plan has no assignment of drops to its sites");
+    errors.require(
+        dropsInTwoBoxes.sum() == 0,
+        "the boxes of the assignment share %s drops",
+        dropsInTwoBoxes.sum());
     var served = new long[longest.length];
     var servedDrops = new long[longest.length];
     divideBoxes(served, servedDrops, errors);

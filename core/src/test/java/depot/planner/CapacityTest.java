@@ -231,6 +231,48 @@ class CapacityTest {
             .anyMatch(fault -> fault.contains(reason)));
   }
 
+  /// AN5.
+  @Test
+  void anAssignmentWhoseBoxesShareADropIsRejected() {
+    Points drops = Points.of(PLANE, 0, 0, 100, 0);
+    Plan plan = solve(Question.score(drops).withCapacity("1"), drops);
+    var forged =
+        new Assignment(drops.select(0, 0), drops, new int[] {0, 1}, new long[] {1_000, 1_000});
+
+    assertThat(KCenter.verify(plan.toBuilder().addDetails(List.of(forged)).build(), drops))
+        .containsExactly("the boxes of the assignment share 1 drops");
+  }
+
+  /// AN6.
+  @Test
+  void theFewestSitesGetAboutTheirShortestAssignment() {
+    for (int seed = 0; seed < 3; seed++) {
+      Points drops = square(seed, 40, 0, 1);
+      Plan plan = solve(Question.fewestSites(1).withSeconds(0.1).withCapacity("10"), drops);
+
+      assertThat(plan.radius())
+          .isLessThan(
+              1.002 * solve(Question.score(plan.sites()).withCapacity("10"), drops).radius());
+    }
+  }
+
+  /// AN7, and RV4: the site brings its own capacity to the next question.
+  @Test
+  void aLargeCandidateInReachIsPreferredToASmallOneNearby() {
+    Question question =
+        Question.fewestSites(5)
+            .withSeconds(0)
+            .withCandidates(Points.of(PLANE, 0.5, 0.5, 3, 0))
+            .withRules(
+                ServiceRules.DEFAULT.with(
+                    Capacity.parse("column").withOwn(List.of(), List.of("0.001", "500"))));
+
+    Plan plan = solve(question, square(1, 200, 0, 1));
+
+    assertThat(plan.sites()).isEqualTo(Points.of(PLANE, 3, 0));
+    assertThat(plan.labels().getFirst().columns()).containsEntry("capacity", "500");
+  }
+
   @Test
   void aCandidateKeepsItsCapacityWhateverTheSignOfAZero() {
     Points drops = Points.of(PLANE, 1, 0, 2, 0);

@@ -161,7 +161,22 @@ class PartialCoverTest {
   @Test
   void givenSitesAtDropsStayOnTheirOwnDrops() {
     var drops = new Points(PLANE, new SplittableRandom(4).doubles(60_000).toArray());
-    Points sites = drops.select(0, 1, 2, 3, 4, 5, 6, 7);
+    // A drop near each point of a grid: a much poorer start would be replaced.
+    Points sites =
+        drops.select(
+            IntStream.range(0, 8)
+                .map(site ->
+                    IntStream.range(0, drops.size())
+                        .filter(drop ->
+                            drops.distance(
+                                    drop,
+                                    Points.of(
+                                        PLANE, 0.125 + site % 4 * 0.25, site < 4 ? 0.25 : 0.75),
+                                    0)
+                                < 0.02)
+                        .findFirst()
+                        .orElseThrow())
+                .toArray());
 
     Plan plan =
         solve(Question.of(8, 0).withSiting(Siting.AT_DROPS).withFrom(sites).withCover(0.9), drops);
@@ -256,6 +271,22 @@ class PartialCoverTest {
         plan, solve(plan.question().withFixed(null), SQUARE).certificate(), "the fixed depot");
     assertRejected(plan, Certificate.none(PLANE), "no lower bound");
     assertRejected(solve(Question.of(5, 0), SQUARE), proof, "has no cover");
+  }
+
+  /// AN8.
+  @Test
+  void dropsThatAreExactlyTheRadiusApartAreCovered() {
+    Points drops =
+        new Points(
+            Space.GEO,
+            DoubleStream.of(0, 0.6, 0.3, 1.8, 0.6, 1.5, 0, 0.6, 2.4, 2.4, 0.9, 1.8)
+                .flatMap(lon -> DoubleStream.of(0, lon))
+                .toArray());
+
+    assertThat(
+            solve(Question.fewestSites(33358.524070059866).withSeconds(0.1).withCover(0.99), drops)
+                .k())
+        .isBetween(3, 7);
   }
 
   @Test

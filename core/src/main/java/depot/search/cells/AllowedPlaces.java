@@ -54,6 +54,13 @@ public final class AllowedPlaces {
     return tree.nearest(vector, 0);
   }
 
+  /// The listed places within a chord of a vector.
+  public Points within(double[] vector, double chord) {
+    var near = new IntList();
+    tree.within(vector, 0, chord, near::add);
+    return places.select(near.toArray());
+  }
+
   /// A listed vector within a chord of one, at random; or else the nearest.
   public double[] anyWithin(double[] vector, double chord, SplittableRandom random) {
     var near = new IntList();

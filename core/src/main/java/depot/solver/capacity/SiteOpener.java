@@ -69,7 +69,7 @@ final class SiteOpener {
         continue;
       }
       if (cell.left == choice.unserved) {
-        Points place = placeFor(cell);
+        Points place = placeFor(cell, lacking[choice.cluster]);
         double[] site = CellBalls.vectorOf(place, 0);
         if (!cell.isWithin(chord, site)) {
           continue;
@@ -101,10 +101,24 @@ final class SiteOpener {
         .toList();
   }
 
-  private Points placeFor(Cell cell) {
-    var place = new Points.Builder(problem.space(), 1);
-    problem.places().addNearest(cell.source, cell.index, place);
-    return place.build();
+  /// The nearest allowed place, unless another in reach has room for more of a weight.
+  private Points placeFor(Cell cell, long weight) {
+    var near = new Points.Builder(problem.space(), 1);
+    problem.places().addNearest(cell.source, cell.index, near);
+    if (problem.capacities().candidates().length > 0) {
+      near.addAll(problem.places().within(cell.centre(), chord));
+    }
+    Points places = near.build();
+    int best = 0;
+    long most = 0;
+    for (int place = 0; place < places.size() && most < weight; place++) {
+      double[] site = CellBalls.vectorOf(places, place);
+      if (cell.isWithin(chord, site) && problem.capacityAt(site) > most) {
+        best = place;
+        most = problem.capacityAt(site);
+      }
+    }
+    return places.select(best);
   }
 
   private void serve(Cell cell, Station station) {

@@ -43,6 +43,21 @@ public final class PartialCoverSearch {
   /// With few sites, cooling alone seldom changes which drops are left out.
   private static final int MAX_SITES_SCATTERED = 3;
 
+  /// Given sites whose radius has grown by more than this factor are compared with a greedy cover.
+  private static final double MAX_GROWTH_OF_SOUND_START = 1.1;
+
+  /// The hole that a freed site leaves can be this many times as wide as a greedy cover's radius.
+  private static final double MAX_EXCESS_OF_REPAIRED_START = 1.5;
+
+  private static final int SITES_PER_FREED_SITE = 4;
+
+  /// Where a search begins.
+  ///
+  /// @param best the given sites; or, if they needed repair, the better of those and a greedy cover
+  /// @param toAnneal for its first run
+  /// @param keepsGiven whether those are mostly the given sites
+  public record Start(Solution best, Solution toAnneal, boolean keepsGiven) {}
+
   private final Problem problem;
   private final Allowance allowance;
   private final CellRefiner refiner;
@@ -72,6 +87,33 @@ public final class PartialCoverSearch {
                 new GreedyCover(cells, places, problem.withFixed(kept), loop)
                     .forCount(count - kept.size(), allowance));
     return new Solution(sites, estimateRadius(sites, loop));
+  }
+
+  /// Fits given sites to drops that may have come in new places since. The least useful make way
+  /// for those, unless that takes so many that a greedy cover is the better start.
+  ///
+  /// @param knownRadius what the sites had on their own drops, or 0
+  public Start startFrom(Points given, int count, double knownRadius, ParallelLoop loop) {
+    Solution own = resized(given, count, loop);
+    if (given.isEmpty() || own.radius() <= MAX_GROWTH_OF_SOUND_START * knownRadius) {
+      return new Start(own, own, true);
+    }
+    Solution greedy = resized(Points.of(problem.space()), count, loop);
+    Solution unrepaired = own;
+    int kept = Math.min(given.size(), count);
+    for (int freed = 1; own.radius() > MAX_EXCESS_OF_REPAIRED_START * greedy.radius(); freed *= 2) {
+      if (SITES_PER_FREED_SITE * freed > kept) {
+        return new Start(greedy, greedy, false);
+      }
+      own = resized(busiest(given, kept - freed), count, loop);
+    }
+    // Annealing takes steps as long as its first radius, and shortens that only slowly.
+    return own.radius() <= greedy.radius()
+        ? new Start(own, own, true)
+        : new Start(
+            own.equals(unrepaired) ? own : greedy,
+            new Solution(own.sites(), greedy.radius()),
+            true);
   }
 
   /// Few sites that bring a further weight within a radius, or as much of it as they can.
