@@ -65,7 +65,7 @@ class Chart {
     this.drawSites(plan.sites);
     this.draw('reach', (isFlat(plan) && !plan.roads ? plan.sites : []).map((site) => this.reachOf(site, steps)));
     this.draw('suspects', (plan.suspects ?? []).map((suspect) => feature('Point', projection.toMap(suspect.at))));
-    this.draw('area', ringsOf(plan).map((corners) => feature('LineString', corners.map(projection.toMap))));
+    this.draw('area', ringsOf(plan).map((corners) => outline(corners, projection)));
     this.draw('farthest', plan.farthestDrop ? [feature('Point', projection.toMap(plan.farthestDrop.at))] : []);
   }
 

@@ -92,7 +92,7 @@ function showMarks() {
   $('drawn').hidden = area.length < 3;
   if (shown) chart?.drawPins(pins);
   const corners = tool === 'draw' ? area : [...area, ...area.slice(0, 1)];
-  if (chart?.projection) chart.draw('sketch', area.length ? [feature('LineString', [corners[0], ...corners].map(chart.projection.toMap))] : []);
+  if (chart?.projection) chart.draw('sketch', area.length ? [outline([corners[0], ...corners], chart.projection)] : []);
   remember({});
 }
 

@@ -1,26 +1,5 @@
 // From the what-if form to the body of POST /v1/plans. The node validates the values.
 
-const SPELLINGS = {lat: /^lat(itude)?$/, lon: /^(lon|lng|long|longitude)$/, x: /^x$/, y: /^y$/, z: /^z$/, w: /^w$/};
-
-/** The points of a CSV file, and its other columns, from each one's name to its values. */
-async function tableIn(file, space) {
-  const {data: [header = [], ...rows], errors: [error]} = Papa.parse(await file.text(), {skipEmptyLines: 'greedy', transform: (field) => field.trim()});
-  const axes = axesOf(space);
-  const columns = axes.map((axis) => header.findIndex((name) => SPELLINGS[axis].test(name.toLowerCase())));
-  if (columns.includes(-1)) throw new Error(`${file.name} needs the columns ${axes.join(',')}.`);
-  if (error) throw new Error(`${file.name}: ${error.message}.`);
-  // A decimal comma is taken only in degrees, where it cannot be a separator of thousands.
-  const number = (field) => (field ? Number(space === 'geo' ? field.replace(',', '.') : field) : NaN);
-  const points = rows.map((row) => {
-    const at = columns.map((column) => number(row[column]));
-    if (row.length !== header.length || !at.every(Number.isFinite)) throw new Error(`${file.name}: “${row.join(',')}” is not a point.`);
-    return at;
-  });
-  const others = [...header.entries()].filter(([column, name]) => name && !columns.includes(column))
-    .map(([column, name]) => [/^(id|name)$/i.test(name) ? name.toLowerCase() : name, rows.map((row) => row[column])]);
-  return {points, columns: Object.fromEntries(others)};
-}
-
 function depotsIn({points, columns}, space) {
   return points.map((at, index) => {
     const {id, name, ...others} = Object.fromEntries(Object.entries(columns).map(([column, values]) => [column, values[index]]));
@@ -29,6 +8,9 @@ function depotsIn({points, columns}, space) {
 }
 
 const jsonIn = (file) => new Response(file).json().catch(() => Promise.reject(new Error(`${file.name} is not GeoJSON.`)));
+
+/** GeoJSON of any kind, with one more polygon. */
+const joined = (area, polygon) => collection([...(area.features ?? [area]), polygon].map((it) => (it.type === 'Feature' ? it : {type: 'Feature', geometry: it})), area.crs);
 
 function rangeIn(text, kind) {
   const [first, last = first] = text.split('-').map(Number);
@@ -41,7 +23,7 @@ const rangesIn = (text, kind) => text.replace(/\s*[-–]\s*/g, '-').match(/[^,\s
 /**
  * @param shown the plan whose other rules are kept
  * @param pinned sites that stay, before any from a file
- * @param corners of an area drawn on the map, which takes the place of a file's
+ * @param corners of an area drawn on the map, which is joined with a file's
  */
 async function questionIn(form, space, shown, pinned, corners) {
   const field = form.elements;
@@ -50,7 +32,6 @@ async function questionIn(form, space, shown, pinned, corners) {
   const polygons = (input) => (input.files[0] ? jsonIn(input.files[0]) : rules[input.name]);
   const scope = {
     only: rangesIn(field.only.value, 'partitions'), within: await polygons(field.within), exclude: await polygons(field.exclude),
-    ...(corners.length > 2 && {[field.drawn.value]: polygonOf(space, corners)}),
     since: field.since.value || undefined, until: field.until.value || undefined, last: field.last.value.trim() || undefined,
     months: rangesIn(field.months.value, 'months'), undated: field.undated.value || undefined,
     cover: field.cover.value.trim() || undefined, leaveOut: field.leaveOut.value ? Number(field.leaveOut.value) : undefined,
@@ -58,6 +39,10 @@ async function questionIn(form, space, shown, pinned, corners) {
     ...(field.roads.value.trim() && {roads: field.roads.value.trim(), direction, offMap: field.offMap.checked ? 'skip' : 'refuse'}),
     allowPartial: field.allowPartial.checked, name: field.name.value || undefined,
   };
+  if (corners.length > 2) {
+    const name = field.drawn.value;
+    scope[name] = field[name].files[0] ? joined(scope[name], polygonOf(space, corners)) : polygonOf(space, corners);
+  }
   const kept = [...[...new Set([...pinned, ...(depots ? [] : given)])].map((site) => depotOf(space, site)), ...(depots ? depotsIn(depots, space) : [])];
   const mine = kept.length ? kept : undefined;
   if (field.goal.value === 'score') {

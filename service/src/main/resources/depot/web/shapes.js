@@ -1,6 +1,7 @@
 // From a plan's coordinates to the map's [longitude, latitude].
 
 const EARTH_METRES = 6371008.8;
+const OUTLINE_STEPS_PER_DEGREE = 10;
 const RADIANS = Math.PI / 180;
 
 const turns = (steps) => Array.from({length: steps + 1}, (_, step) => 2 * Math.PI * step / steps);
@@ -69,7 +70,17 @@ function ringsOf({space, question}) {
 }
 
 const feature = (type, coordinates, properties = {}) => ({type: 'Feature', properties, geometry: {type, coordinates}});
-const collection = (features) => ({type: 'FeatureCollection', features});
+const collection = (features, crs) => ({type: 'FeatureCollection', ...(crs && {crs}), features});
+
+/** The edges of a polygon are straight in longitude and latitude, and so are curved on the map. */
+function outline(corners, projection) {
+  const points = corners.map(projection.toMap);
+  return feature('LineString', points.flatMap((to, index) => {
+    const from = points[index - 1] ?? to;
+    const steps = Math.ceil(OUTLINE_STEPS_PER_DEGREE * Math.abs(to[1] - from[1])) || 1;
+    return Array.from({length: steps}, (_, step) => from.map((value, axis) => value + (to[axis] - value) * (step + 1) / steps));
+  }));
+}
 
 /** A line with a head, between two places on the map. */
 function arrow(from, to) {

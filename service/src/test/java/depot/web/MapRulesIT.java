@@ -3,6 +3,9 @@ package depot.web;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static depot.web.MapIT.ask;
 import static depot.web.MapIT.click;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.microsoft.playwright.Page;
@@ -13,6 +16,8 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -133,6 +138,61 @@ class MapRulesIT {
           page.locator("#site-search").fill("Washington, DC");
           assertThat(page.locator("#town-table td").first()).containsText("US-DC");
           assertThat(page.locator("#headline")).containsText("for 70% of the weight can do better");
+        });
+  }
+
+  /// TL3 and TL10.
+  @Test
+  void aDoubtfulFileOfDepotsIsRefusedByItsCause(@TempDir Path directory) throws IOException {
+    Map<String, String> causeByFile =
+        Map.of(
+            "lat;lon;capacity\n42,5;1,5;1.200\n", "may be in thousands",
+            "lat,lon,code\n42.5,1.5,MÜN\n", "is not UTF-8",
+            "lat,lon,WKT\n42.5,1.5,POINT (-100.5 40.5)\n", "may not be the point",
+            "lat,lon,name\n42,1,\"Dock\n43,2,Bay 12\"\n", "stray quote",
+            "lat,lon,Latitude\n42,1,43\n", "each once");
+    visit(
+        plan("'k': 1, 'seconds': 0"),
+        "",
+        page -> {
+          for (var file : new TreeMap<>(causeByFile).entrySet()) {
+            page.locator("[name=fixed]")
+                .setInputFiles(
+                    Files.writeString(
+                        Files.createTempFile(directory, "", ".csv"), file.getKey(), ISO_8859_1));
+            ask(page, 1, 0);
+            assertThat(page.locator("#trouble")).containsText(file.getValue());
+          }
+        });
+  }
+
+  /// TL4 and TL9.
+  @Test
+  void aDrawnAreaIsShownAsItIsAskedAndJoinsThatOfAFile(@TempDir Path directory) throws IOException {
+    Path south =
+        Files.writeString(
+            directory.resolve("south.json"),
+            "{\"type\": \"Polygon\", \"coordinates\": [[[1, 42], [2, 42], [2, 42.52], [1, 42.52], [1, 42]]]}");
+    JsonNode first = plan("'k': 1, 'seconds': 0");
+    visit(
+        first,
+        "&area=25,1.52,49,1.52,25,-40",
+        page -> {
+          page.locator("[name=exclude]").setInputFiles(south);
+          page.locator("[name=drawn]").selectOption("exclude");
+          assertThat(answerTo(page, first, () -> ask(page, 1, 0)).path("drops").asInt()).isOne();
+
+          String shapes =
+              new String(
+                  requireNonNull(MapPage.class.getResourceAsStream("shapes.js")).readAllBytes(),
+                  UTF_8);
+          assertThat(
+                  page.evaluate(
+                      "() => {"
+                          + shapes
+                          + "return String(outline([[25, -120], [49, -75]], sphere).geometry.coordinates.map(at => `(${at})`))}"))
+              .asString()
+              .contains("(-97.5,37)");
         });
   }
 

@@ -153,7 +153,7 @@ class PlanRowsTest {
     IntStream.range(0, 2)
         .forEach(site ->
             assertThat(bySite.get("" + plan.labels().get(site).id()))
-                .isCloseTo(requireNonNull(plan.statistics()).drops()[site], within(2.0)));
+                .isCloseTo((double) requireNonNull(plan.statistics()).drops()[site], within(2.0)));
   }
 
   @Test
