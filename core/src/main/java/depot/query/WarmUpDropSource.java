@@ -19,6 +19,7 @@ public final class WarmUpDropSource implements DropSource {
   private static final int SOLID_RUNS = 10;
   private static final double SOLID_MIDDLE = 35;
   private static final int DROPS_PER_RUN = 16_000;
+  private static final int FEW_DROPS_PER_RUN = 100;
   private static final int TOWNS = 100;
 
   /// This gives the grid of hulls cells of side 1/32, on the sphere and in the plane.
@@ -29,19 +30,26 @@ public final class WarmUpDropSource implements DropSource {
 
   private final Space space;
   private final boolean solid;
+  private final int dropsPerRun;
   private final List<PartitionSnapshot> snapshots;
 
   /// Drops in towns.
   public WarmUpDropSource(Space space) {
-    this(space, false);
+    this(space, false, DROPS_PER_RUN);
   }
 
   /// Drops that fill a square evenly.
   public static WarmUpDropSource solid(Space space) {
-    return new WarmUpDropSource(space, true);
+    return new WarmUpDropSource(space, true, DROPS_PER_RUN);
   }
 
-  private WarmUpDropSource(Space space, boolean solid) {
+  /// Just enough drops in towns to load the code.
+  public static WarmUpDropSource few(Space space) {
+    return new WarmUpDropSource(space, false, FEW_DROPS_PER_RUN);
+  }
+
+  private WarmUpDropSource(Space space, boolean solid, int dropsPerRun) {
+    this.dropsPerRun = dropsPerRun;
     this.solid = solid;
     this.space = space;
     this.snapshots = IntStream.range(0, PARTITIONS).mapToObj(this::snapshot).toList();
@@ -91,8 +99,8 @@ public final class WarmUpDropSource implements DropSource {
   /// Dense and sparse places both, in seven decimals, so that the usual branches are all taken.
   private Segment run(double[] towns, SplittableRandom random) {
     int axes = space.axes();
-    var coordinates = new double[DROPS_PER_RUN * axes];
-    for (int drop = 0; drop < DROPS_PER_RUN; drop++) {
+    var coordinates = new double[dropsPerRun * axes];
+    for (int drop = 0; drop < dropsPerRun; drop++) {
       int town = random.nextInt(1 + random.nextInt(TOWNS));
       double spread = solid ? SOLID_HALF_SIDE : Math.pow(random.nextDouble(), 3);
       for (int axis = 0; axis < axes; axis++) {

@@ -9,9 +9,7 @@ import depot.cluster.jobs.PlanJobServer;
 import depot.cluster.partition.PartitionHost;
 import depot.cut.NetCache;
 import depot.files.PolygonValidator;
-import depot.formats.Gazetteer;
 import depot.formats.QuestionJson;
-import depot.geometry.Space;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.planner.PlanOutcome;
@@ -21,6 +19,8 @@ import depot.query.WarmUpDropSource;
 import depot.runtime.Threads;
 import depot.search.Deadline;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.function.BooleanSupplier;
@@ -39,6 +39,10 @@ final class JitWarmUp implements AutoCloseable {
   /// A planner with this many cores rehearses searches at once, without waiting for drops.
   private static final int MIN_CORES_TO_START_AT_ONCE = 8;
 
+  /// Unless its first rehearsal got less of a core than this, since other work has those cores.
+  private static final double MIN_CORE_SHARE_TO_START_AT_ONCE = 0.25;
+
+  static final int FEW_SITES = 5;
   static final int SITES = 300;
   private static final int TYPICAL_SITES = 2_000;
   private static final int THREADS = 4;
@@ -79,17 +83,16 @@ final class JitWarmUp implements AutoCloseable {
   private void run() {
     boolean planner = topology.self().has(NodeRole.PLANNER);
     try {
-      if (!planner) {
+      boolean hasCoresToSpare =
+          planner
+              && loadPlannersCode() >= MIN_CORE_SHARE_TO_START_AT_ONCE
+              && Runtime.getRuntime().availableProcessors() >= MIN_CORES_TO_START_AT_ONCE;
+      if (!hasCoresToSpare) {
         awaitDrops();
-      } else if (topology.map().space() == Space.GEO) {
-        Gazetteer.load();
       }
-      var drops = new WarmUpDropSource(topology.map().space());
+      WarmUpDropSource drops = whileIdle(_ -> new WarmUpDropSource(topology.map().space()));
       PlanOutcome sample =
           whileIdle(stop -> rehearse(drops, planner ? SITES : 1, new NetCache(), 0, stop));
-      if (Runtime.getRuntime().availableProcessors() < MIN_CORES_TO_START_AT_ONCE) {
-        awaitDrops();
-      }
       for (int search = 0; planner && search < SEARCHES; search++) {
         whileIdle(stop -> rehearse(drops, SITES, new NetCache(), SEARCH_SECONDS, stop));
       }
@@ -119,6 +122,21 @@ final class JitWarmUp implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       log.warn("The warm-up failed, so the first plan may be slow", e);
     }
+  }
+
+  /// Makes a tiny plan, which loads the classes and the towns that every plan needs. A question
+  /// would otherwise load them while its cut ages.
+  ///
+  /// @return the share of that time for which this thread had a core
+  private double loadPlannersCode() throws IOException, InterruptedException {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    return whileIdle(stop -> {
+      long startNanos = System.nanoTime();
+      long ranNanos = threads.getCurrentThreadCpuTime();
+      rehearse(WarmUpDropSource.few(topology.map().space()), FEW_SITES, new NetCache(), 0, stop);
+      return (threads.getCurrentThreadCpuTime() - ranNanos)
+          / (double) (System.nanoTime() - startNanos);
+    });
   }
 
   private boolean holdsDrops() {

@@ -23,6 +23,10 @@ class JitWarmUpTest {
   @ParameterizedTest
   @EnumSource(Space.class)
   void aWarmUpPlanGoesThroughEveryFormat(Space space) throws ArchiveUnavailableException {
+    assertThat(
+            JitWarmUp.rehearse(
+                WarmUpDropSource.few(space), JitWarmUp.FEW_SITES, new NetCache(), 0, () -> false))
+        .isInstanceOf(PlanOutcome.Issued.class);
     var drops = new WarmUpDropSource(space);
     for (int sites : List.of(1, JitWarmUp.SITES)) {
       assertThat(JitWarmUp.rehearse(drops, sites, new NetCache(), 0, () -> false))

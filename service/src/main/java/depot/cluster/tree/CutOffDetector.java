@@ -142,6 +142,12 @@ final class CutOffDetector {
       Duration timeout =
           Timeouts.within(Timeouts.after(MAX_OWN_PIN_TIMEOUT), failures.stretch(OWN_PIN_TIMEOUT));
       lacking.removeAll(pin.apply(doubted, Timeouts.after(timeout)));
+      // A planner that lacks processor time misses a deadline now and then, with a sound network.
+      var unlucky = new TreeSet<>(lacking);
+      unlucky.removeIf(partition -> !up.contains(partition) || !mayBeOnlyLate(partition));
+      if (!unlucky.isEmpty()) {
+        lacking.removeAll(pin.apply(unlucky, Timeouts.after(timeout)));
+      }
     }
     for (int partition : doubted) {
       answered.compute(
@@ -166,6 +172,13 @@ final class CutOffDetector {
         unreached,
         stillDown,
         !lackedLately.passed() && !others.isEmpty() && failures.unsuspected(others).isEmpty());
+  }
+
+  /// Whether live nodes have lately been very slow, or most of its replicas answer pings.
+  private boolean mayBeOnlyLate(int partition) {
+    List<String> replicas = topology.map().replicas(partition).stream().map(Member::id).toList();
+    return failures.stretch(OWN_PIN_TIMEOUT).compareTo(MAX_OWN_PIN_TIMEOUT) > 0
+        || 2 * failures.unsuspected(replicas).size() > replicas.size();
   }
 
   private boolean isMute() {

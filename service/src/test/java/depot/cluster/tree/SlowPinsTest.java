@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
+import depot.cluster.catalog.Member;
 import depot.cluster.partition.PartitionAccess;
+import depot.cluster.rpc.Peers;
 import depot.plan.Coverage;
 import depot.query.PartitionSnapshot;
 import java.time.Duration;
@@ -13,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -48,6 +51,30 @@ class SlowPinsTest {
 
     assertThat(pins).hasValue(0);
     assertThat(planner.reach().isCutOff()).isFalse();
+  }
+
+  @Test
+  void onePinThatIsLateCutsNoPlannerOff() throws InterruptedException {
+    var network = new FakeNetwork(3, 1);
+    for (String witness : List.of("n1", "n2")) {
+      network.peersOf(witness).serve(CutOffDetector.WITNESS_PIN, (partitions, _) -> partitions);
+    }
+    var detector =
+        new CutOffDetector(
+            network.topologyOf("n0"),
+            new Peers(
+                "n0",
+                network.transportOf("n0"),
+                id -> network.member(id).map(Member::endpoint),
+                () -> {},
+                () -> 0),
+            new PartitionOutages(),
+            (partitions, _) -> pins.incrementAndGet() > 1 ? partitions : Set.of(),
+            () -> true);
+
+    detector.check(Set.of(0));
+
+    assertThat(detector.reach().isCutOff()).isFalse();
   }
 
   private final class SlowPartitions implements PartitionAccess {
