@@ -107,6 +107,22 @@ class DatesInStoreTest {
   }
 
   @Test
+  void anExpiryThatALaterMonthHadCoveredKeepsItsAnswer() throws IOException {
+    try (var fixture = new StoreFixture(PLANE, StoreFixture.TINY)) {
+      fixture.store.expire(JANUARY, false);
+      fixture.store.expire(JANUARY + 5, false);
+      var answer = new RemovalResult.Removed(2, 0, true);
+      assertThat(fixture.store.expire(JANUARY + 1, false)).isEqualTo(answer);
+
+      save(fixture, "later", OLD.undated());
+      fixture.store.expire(JANUARY + 9, false);
+      fixture.restore(fixture.checkpoint());
+
+      assertThat(fixture.store.expire(JANUARY + 1, false)).isEqualTo(answer);
+    }
+  }
+
+  @Test
   void aBatchWhosePartsStraddleAnExpiryBringsNothingBack() throws IOException {
     try (var fixture = new StoreFixture(PLANE, StoreFixture.TINY)) {
       BatchKey key = part("large", OLD).batch();

@@ -60,6 +60,18 @@ class NodeOptionsTest {
   }
 
   @Test
+  void everyOptionCanBeInTheFile() throws Exception {
+    var command = new CommandLine(new NodeCommand()).getCommandSpec();
+    for (var option : command.options()) {
+      String name = option.longestName().substring(2);
+      if (!List.of("config", "help", "version").contains(name)) {
+        command.findOption("--config").setValue(file(name + ".conf", name + " = 7"));
+        assertThat(new ConfigFile().defaultValue(option)).as(name).isEqualTo("7");
+      }
+    }
+  }
+
+  @Test
   void aBadFileGetsOneLine() throws IOException {
     CommandRun.depot("node", "--config", directory.resolve("absent"))
         .complains("absent", "no such file");

@@ -2,6 +2,8 @@ package depot.cluster.partition;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
@@ -170,6 +172,31 @@ class RecordedCutsTest {
     // An accepted loss excuses no later one.
     groups.getFirst().putBack(old);
     assertRefused(UNSEARCHED, "version 4 of partition 0 is gone", 0);
+  }
+
+  @Test
+  void aLateCopyOfAnAcceptanceAcceptsNoLaterLoss() throws Exception {
+    Path old = saveFirstBatches();
+    save(0, 3);
+    records().recordAll();
+    groups.getFirst().putBack(old);
+    var first = new ExpectedRevision(0);
+    var told =
+        new ExpectedRevision(
+            catchThrowableOfType(
+                    ExpectedRevision.StaleException.class,
+                    () -> administration().acceptLosses(Set.of(0), first))
+                .current());
+    assertThat(administration().acceptLosses(Set.of(0), told)).containsExactly(0);
+    assertThat(administration().acceptLosses(Set.of(0), told)).isEmpty();
+
+    groups.getFirst().putBack(old);
+
+    for (ExpectedRevision copy : List.of(first, told)) {
+      assertThatThrownBy(() -> administration().acceptLosses(Set.of(0), copy))
+          .isInstanceOf(ExpectedRevision.StaleException.class);
+    }
+    assertThat(missing()).singleElement().returns(List.of(0), MissingPartitions::partitions);
   }
 
   @Test

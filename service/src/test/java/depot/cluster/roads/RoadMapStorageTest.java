@@ -3,6 +3,7 @@ package depot.cluster.roads;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.FormatSamples;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.LeaderTime;
 import depot.cluster.rpc.JsonCodec;
 import depot.formats.RoadMapListing;
@@ -70,6 +71,19 @@ class RoadMapStorageTest {
     FormatSamples.checkCodec("roads entry", RoadMapTable.Command.class);
     FormatSamples.checkCodec("roads checkpoint", RoadMapTable.State.class);
     FormatSamples.checkCodec("roads manifest", MapManifest.class);
+  }
+
+  @Test
+  void aChangeOfAListThatHasChangedSinceIsIgnored() {
+    RoadMapTable.State seen = add("a", "us");
+    var again =
+        new RoadMapTable.Command(
+            Optional.of(seen.maps().getFirst()), Optional.empty(), seen.changes());
+    var lateRemoval = new RoadMapTable.Command(Optional.empty(), Optional.of("a"), seen.changes());
+
+    assertThat(apply(again).maps()).isEqualTo(seen.maps());
+    assertThat(apply(lateRemoval).maps()).isEqualTo(seen.maps());
+    assertThat(table.validate(JsonCodec.encode(again))).isEqualTo(FormatLevels.RELEASE_0_3);
   }
 
   private RoadMapTable.State add(String hash, String name) {

@@ -1,0 +1,321 @@
+package depot.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import depot.cli.CommandRun;
+import depot.client.ApiRequest;
+import depot.client.ClusterConnection;
+import depot.client.LoadClient;
+import depot.client.PartitionClient;
+import depot.client.PlanClient;
+import depot.client.RemovalClient;
+import depot.client.RoadMapClient;
+import depot.cluster.TestCluster;
+import depot.formats.RoadMapBlocks;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.load.Load;
+import depot.load.LoadManifest;
+import depot.plan.Question;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/// Our clients make every change that `/openapi.json` has, and then later ones, through a proxy
+/// that keeps their requests. After a restart, each is delivered again, and must change nothing.
+class LateRequestsIT {
+  private static final String NODE = "node-00";
+  private static final String SPARE = "node-01";
+  private static final String SOUTH =
+      "{\"type\": \"Polygon\", \"coordinates\": [[[0, -80], [9, -80], [9, -60], [0, -60], [0, -80]]]}";
+  private static final Points SOUTHERN = Points.of(Space.GEO, -70, 5);
+  private static final Points NORTHERN = Points.of(Space.GEO, 40, -100);
+  private static final Set<String> HOP_HEADERS =
+      Set.of("host", "content-length", "connection", "transfer-encoding");
+
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final List<HttpRequest> changes = new CopyOnWriteArrayList<>();
+  @TempDir private Path directory;
+  private TestCluster cluster;
+  private HttpServer proxy;
+  private ClusterConnection connection;
+
+  @BeforeEach
+  void start() throws IOException {
+    cluster = TestCluster.up(directory.resolve("new"), 1, 2, "--single-copy");
+    proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    proxy.createContext("/", this::relay);
+    proxy.setExecutor(Thread::startVirtualThread);
+    proxy.start();
+    connection = ClusterConnection.to(proxyUrl());
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    cluster.close();
+    connection.close();
+    proxy.stop(0);
+    http.shutdownNow();
+  }
+
+  @Test
+  void noRequestChangesAnythingWhenItArrivesAgain() throws IOException {
+    eraseBeforeARestoreAndGrowth();
+    changeBatchesAndLoads();
+    changeRoads();
+    administer();
+    askQuestions();
+    changeNodes();
+    assertEveryRouteWasUsed();
+
+    cluster.kill(NODE);
+    cluster.start(NODE);
+    cluster.awaitStatus(status -> assertThat(status.partitions()).hasSize(3));
+    List<String> before = state();
+    for (HttpRequest copy : changes) {
+      var _ = deliver(copy);
+      assertThat(state()).as("after a copy of %s %s", copy, copy.headers()).isEqualTo(before);
+    }
+  }
+
+  private void eraseBeforeARestoreAndGrowth() throws IOException {
+    Path area = write("south.json", SOUTH);
+    Path backup = directory.resolve("backup");
+    try (var old = TestCluster.up(directory.resolve("old"), 1, 1, "--single-copy")) {
+      old.send(NODE, "PUT", "/v1/partitions/0/batches/old", "lat,lon\n-70,5\n10,10\n");
+      CommandRun.depot("erase", "--within", area, "--id=first", "--url", old.url()).exits(0);
+      CommandRun.depot("backup", "--out", backup, "--url", old.url()).exits(0);
+    }
+    depot("restore", backup);
+    depot("erase", "--within", area, "--id=second");
+    depot("admin", "add-partitions", 1);
+    saveEverywhere("between", SOUTHERN);
+
+    assertThat(depot("erase", "--within", area, "--id=first")).contains("Erased 0 drops");
+    assertThat(depot("erase", "--within", area, "--id=second")).contains("Erased 0 drops");
+    assertThat(depot("erase", "--within", area, "--id=third")).contains("Erased 3 drops");
+    saveEverywhere("later", SOUTHERN);
+  }
+
+  private void saveEverywhere(String id, Points drops) throws IOException {
+    for (int partition = 0; partition < 3; partition++) {
+      new PartitionClient(connection).save(partition, id, drops);
+    }
+  }
+
+  private void changeBatchesAndLoads() throws IOException {
+    var removals = new RemovalClient(connection, false);
+    assertThatThrownBy(() -> removals.retract(0, "unsaved", NORTHERN)).hasMessageContaining("404");
+    saveEverywhere("unsaved", NORTHERN);
+    removals.retract(1, "unsaved", NORTHERN);
+    depot("expire", "--before=2020-01");
+
+    var loads = new LoadClient(connection);
+    for (String id : List.of("closed", "resumed", "retracted")) {
+      var manifest = new LoadManifest(id, 2, 1, RoadMapBlocks.idOf(id.getBytes(UTF_8)), false);
+      loads.open(0, manifest);
+      loads.save(0, id, 0, Points.of(Space.GEO, 20, id.length()));
+      assertThat(loads.close(0, id).isOpen()).isFalse();
+      assertThat(loads.open(0, manifest).isOpen()).isTrue();
+    }
+    depot("loads", "--close=closed");
+    Load retracted = loads.find(0, "retracted").orElseThrow();
+    removals.retract(retracted, 0, Points.of(Space.GEO, 20, retracted.id().length()));
+  }
+
+  private void changeRoads() throws IOException {
+    Path vertices = write("vertices.csv", "id,lat,lon\n1,40,-100\n2,40.01,-100\n");
+    var roads = new RoadMapClient(connection);
+    for (int seconds : List.of(60, 600)) {
+      Path arcs = write("arcs.csv", "from,to,seconds\n1,2,%1$s\n2,1,%1$s\n".formatted(seconds));
+      Path map = directory.resolve(seconds + ".roads");
+      CommandRun.depot("roads", "import", "--vertices", vertices, "--arcs", arcs, "--out", map)
+          .exits(0);
+      roads.remove("city");
+      roads.add(map, "city");
+    }
+    assertThat(roads.list()).hasSize(1);
+  }
+
+  /// A second loss takes several faults; `RecordedCutsTest` has one.
+  private void administer() throws IOException {
+    send("POST", "/v1/admin/losses/accept?acceptRisk=true", "{\"partitions\": [0]}");
+    send("POST", "/v1/admin/restore/abandon?acceptRisk=true", "");
+    depot("purge");
+  }
+
+  private void askQuestions() throws IOException {
+    Path area = write("east.json", SOUTH.replace("-80", "60").replace("-60", "80"));
+    Object[] question = {
+      "plan",
+      "-k=1",
+      "--seconds=0",
+      "--within",
+      area,
+      "--out",
+      directory.resolve("plan"),
+      "--url",
+      proxyUrl()
+    };
+    assertThat(CommandRun.depot(question).exits(1).err()).contains("422");
+    new PartitionClient(connection).save(0, "answerable", Points.of(Space.GEO, 70, 5));
+
+    var plans = new PlanClient(connection);
+    send("DELETE", "/v1/plans/" + plans.plan(Question.of(1, 0)).id(), "");
+    plans.ask(Question.of(2, 3600)).withdraw();
+    plans.plan(Question.of(3, 0));
+  }
+
+  private void changeNodes() throws IOException {
+    cluster.upAgain("--nodes", "2");
+    depot("admin", "remove", SPARE);
+    cluster.kill(SPARE);
+    depot("admin", "activate", SPARE);
+    depot("admin", "lost", SPARE, "--accept-risk");
+    changes.stream()
+        .filter(copy -> copy.uri().getPath().endsWith("/activate"))
+        .forEach(copy -> assertThat(deliver(copy).statusCode()).isEqualTo(412));
+    depot("admin", "activate", SPARE);
+  }
+
+  private void assertEveryRouteWasUsed() {
+    for (var path : json(get("/openapi.json")).get("paths").properties()) {
+      String pattern = path.getKey().replaceAll("\\{\\w+}", "[^/]+");
+      for (String method : path.getValue().propertyNames()) {
+        if (!method.equals("get")) {
+          assertThat(changes)
+              .as("this test must send %s %s", method, path.getKey())
+              .anyMatch(it ->
+                  it.method().equalsIgnoreCase(method) && it.uri().getPath().matches(pattern));
+        }
+      }
+    }
+  }
+
+  /// A request is read before the plans, since it may become one.
+  private List<String> state() {
+    var state = new ArrayList<String>();
+    for (String path :
+        List.of(
+            "requests",
+            "plans",
+            "loads",
+            "partitions",
+            "partitions/0/drops",
+            "partitions/1/drops",
+            "partitions/2/drops")) {
+      HttpResponse<byte[]> reply = get("/v1/" + path);
+      assertThat(reply.headers().firstValue("Cache-Control")).as(path).hasValue("no-store");
+      state.add(new String(reply.body(), UTF_8));
+    }
+    JsonNode roads = json(get("/v1/roads"));
+    state.add(roads.findValues("hash") + " " + roads.findValues("names"));
+    JsonNode status = json(get("/v1/status"));
+    state.add(status.findValues("standing") + " " + status.path("removed"));
+    return state;
+  }
+
+  private HttpResponse<byte[]> get(String path) {
+    HttpResponse<byte[]> reply =
+        deliver(HttpRequest.newBuilder(cluster.url(NODE).resolve(path)).build());
+    assertThat(reply.statusCode()).as(path).isEqualTo(200);
+    return reply;
+  }
+
+  /// Until the node has dealt with it.
+  private HttpResponse<byte[]> deliver(HttpRequest request) {
+    return await(request.toString())
+        .atMost(TestCluster.TIMEOUT)
+        .pollDelay(Duration.ZERO)
+        .pollInSameThread()
+        .until(
+            () -> exchange(request),
+            reply ->
+                reply.statusCode() < 429
+                    && !(reply.statusCode() == 202 && request.method().equals("PUT")));
+  }
+
+  private HttpResponse<byte[]> exchange(HttpRequest request) {
+    return http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()).join();
+  }
+
+  private void relay(HttpExchange call) throws IOException {
+    try (call) {
+      var request =
+          HttpRequest.newBuilder(cluster.url(NODE).resolve(call.getRequestURI()))
+              .method(
+                  call.getRequestMethod(),
+                  HttpRequest.BodyPublishers.ofByteArray(call.getRequestBody().readAllBytes()));
+      call.getRequestHeaders()
+          .forEach((name, values) -> {
+            if (isRelayed(name)) {
+              request.header(name, values.getFirst());
+            }
+          });
+      if (!call.getRequestMethod().equals("GET")) {
+        changes.add(request.build());
+      }
+      HttpResponse<byte[]> reply = exchange(request.build());
+      call.getResponseHeaders().putAll(reply.headers().map());
+      call.getResponseHeaders().keySet().removeIf(name -> !isRelayed(name));
+      call.sendResponseHeaders(
+          reply.statusCode(), reply.body().length == 0 ? -1 : reply.body().length);
+      if (reply.body().length > 0) {
+        call.getResponseBody().write(reply.body());
+      }
+    }
+  }
+
+  private static boolean isRelayed(String header) {
+    return !HOP_HEADERS.contains(header.toLowerCase(Locale.ROOT));
+  }
+
+  private URI proxyUrl() {
+    return URI.create("http://127.0.0.1:" + proxy.getAddress().getPort());
+  }
+
+  private void send(String method, String path, String body) throws IOException {
+    connection.send(
+        ApiRequest.of(method, path, "application/json", body.getBytes(UTF_8)).conditional());
+  }
+
+  private String depot(Object... arguments) {
+    return CommandRun.depot(
+            Stream.concat(Stream.of(arguments), Stream.of("--url", proxyUrl())).toArray())
+        .exits(0)
+        .out();
+  }
+
+  private Path write(String name, String text) throws IOException {
+    return Files.writeString(directory.resolve(name), text);
+  }
+
+  private static JsonNode json(HttpResponse<byte[]> reply) {
+    return JsonMapper.shared().readTree(reply.body());
+  }
+}
