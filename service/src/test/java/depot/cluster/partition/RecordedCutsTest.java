@@ -2,6 +2,8 @@ package depot.cluster.partition;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
@@ -10,6 +12,7 @@ import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.RecordAdministration;
 import depot.cluster.archive.RecordCheck;
 import depot.cluster.archive.Requester;
+import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.jobs.PlanJobRunner;
@@ -144,7 +147,8 @@ class RecordedCutsTest {
     assertThat(records().objectionTo(pin(0), () -> {})).get().asString().contains("accept-loss");
     assertThat(records().objectionTo(pin(1), () -> {})).isEmpty();
 
-    assertThat(administration().acceptLosses(Set.of(0, 1))).containsExactly(0);
+    assertThat(administration().acceptLosses(Set.of(0, 1), ExpectedRevision.ANY))
+        .containsExactly(0);
     assertThat(missing()).isEmpty();
     assertThat(plan(question).coverage().drops()).isEqualTo(1 + 2 + 5 + 6 + 7);
   }
@@ -159,7 +163,7 @@ class RecordedCutsTest {
     groups.getFirst().putBack(old);
     assertRefused(UNSEARCHED, "version 3 of partition 0 is gone", 0);
 
-    administration().acceptLosses(Set.of(0));
+    administration().acceptLosses(Set.of(0), ExpectedRevision.ANY);
     assertThat(plan(UNSEARCHED).coverage().entryOf(0).orElseThrow())
         .returns(4L, Coverage.Entry::version)
         .returns(1L, Coverage.Entry::drops);
@@ -168,6 +172,31 @@ class RecordedCutsTest {
     // An accepted loss excuses no later one.
     groups.getFirst().putBack(old);
     assertRefused(UNSEARCHED, "version 4 of partition 0 is gone", 0);
+  }
+
+  @Test
+  void aLateCopyOfAnAcceptanceAcceptsNoLaterLoss() throws Exception {
+    Path old = saveFirstBatches();
+    save(0, 3);
+    records().recordAll();
+    groups.getFirst().putBack(old);
+    var first = new ExpectedRevision(0);
+    var told =
+        new ExpectedRevision(
+            catchThrowableOfType(
+                    ExpectedRevision.StaleException.class,
+                    () -> administration().acceptLosses(Set.of(0), first))
+                .current());
+    assertThat(administration().acceptLosses(Set.of(0), told)).containsExactly(0);
+    assertThat(administration().acceptLosses(Set.of(0), told)).isEmpty();
+
+    groups.getFirst().putBack(old);
+
+    for (ExpectedRevision copy : List.of(first, told)) {
+      assertThatThrownBy(() -> administration().acceptLosses(Set.of(0), copy))
+          .isInstanceOf(ExpectedRevision.StaleException.class);
+    }
+    assertThat(missing()).singleElement().returns(List.of(0), MissingPartitions::partitions);
   }
 
   @Test
