@@ -32,6 +32,12 @@ public interface FenceRegistry {
   /// answer.
   Optional<List<RaftMember>> confirmedHosts();
 
+  /// Records that the group goes on without entries that it may have committed, so that nobody
+  /// takes it for whole. Returns false if that is not known to have been done.
+  ///
+  /// @param witness its mark tells this loss from another
+  boolean recordLoss(WitnessRecord witness);
+
   /// This replica is its group's only survivor. Returns the three members to rebuild the group
   /// with, this node among them, once the others have been silent for long enough and their
   /// replacements have been told to host it. May block for a few seconds.

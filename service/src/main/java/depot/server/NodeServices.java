@@ -25,6 +25,7 @@ import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.raft.Replica;
 import depot.raft.StateMachine;
+import depot.raft.WitnessRecord;
 import depot.runtime.PeriodicTask;
 import depot.runtime.Timing;
 import depot.server.api.ApiDescription;
@@ -211,6 +212,11 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   @Override
   public List<MissingPartitions> missing(IntPredicate hasLeader) throws IOException {
     return planning.records().missing(hasLeader);
+  }
+
+  @Override
+  public boolean recordLoss(int partition, WitnessRecord witness) {
+    return planning.records().recordLoss(partition, witness);
   }
 
   @Override

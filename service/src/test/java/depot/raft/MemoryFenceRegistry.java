@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 class MemoryFenceRegistry implements FenceRegistry {
   final AtomicInteger lossChecks = new AtomicInteger();
   volatile boolean down;
+  volatile boolean lossIsRecorded;
   volatile Set<String> lost = Set.of();
   volatile List<RaftMember> hosts = List.of();
   volatile boolean founded = true;
@@ -54,6 +55,15 @@ class MemoryFenceRegistry implements FenceRegistry {
   @Override
   public Optional<List<RaftMember>> confirmedHosts() {
     return down ? Optional.empty() : Optional.of(hosts);
+  }
+
+  @Override
+  public boolean recordLoss(WitnessRecord witness) {
+    if (down) {
+      return false;
+    }
+    lossIsRecorded = true;
+    return true;
   }
 
   @Override

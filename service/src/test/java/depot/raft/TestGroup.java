@@ -52,6 +52,9 @@ public final class TestGroup implements AutoCloseable {
   private final AtomicInteger serial = new AtomicInteger();
   private volatile boolean switchIsDue;
 
+  /// See [Replication#holdStartsAgainst].
+  volatile RecordedMembers recordedMembers = RecordedMembers.NONE;
+
   public final class Node {
     final RaftMember peer;
     final Path directory;
@@ -88,6 +91,7 @@ public final class TestGroup implements AutoCloseable {
         }
       }
       replication().switchToThreeDisks(_ -> switchIsDue);
+      replication().holdStartsAgainst(_ -> recordedMembers);
       for (Node other : nodes.values()) {
         replication().locate(new RaftMember(other.id(), link(this, other).address()));
       }

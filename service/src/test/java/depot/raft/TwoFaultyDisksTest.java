@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import depot.KnownBug;
 import depot.raft.TestGroup.Node;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +33,33 @@ class TwoFaultyDisksTest {
           "KL1",
           "[\"line1\"] to contain",
           () -> assertThat(leader.machine.lines()).as("the acknowledged lines").contains("line2"));
+    }
+  }
+
+  /// Nothing that runs knows of the move: neither a witness, nor any node's map.
+  @Test
+  void aReplacedMemberAndAnOldDiskLoseNothingSilently(@TempDir Path root) throws Exception {
+    try (var group = new TestGroup(root, 3, 4)) {
+      Node a = group.node("a"), b = group.node("b"), c = group.node("c"), d = group.node("d");
+      d.start();
+      group.assertNothingLost(List.of(a, b, c));
+      b.stop();
+      Callable<Path> oldDiskOfA = a.backUp(), oldDiskOfC = c.backUp();
+      group.changeMembers(a, b, d);
+      group.write(1);
+      group.stopAll();
+      oldDiskOfA.call();
+      oldDiskOfC.call();
+
+      for (Node node : List.of(a, b, c)) {
+        node.start();
+      }
+
+      List<String> lines = group.leader().machine.lines().stream().distinct().toList();
+      KnownBug.expectFailure(
+          "KL1",
+          "[\"line1\"] to contain",
+          () -> assertThat(lines).as("the acknowledged lines").contains("line2"));
     }
   }
 

@@ -71,6 +71,7 @@ class WitnessStormsTest {
       group.assertNothingLost(members);
       members.forEach(traffic::checkAtEnd);
       assertThat(traffic.breach()).as("seed %s", seed).isEmpty();
+      assertThat(registry.lossIsRecorded).as("seed %s records a loss", seed).isFalse();
     }
     return true;
   }

@@ -36,6 +36,7 @@ class WitnessTest {
   private Node a;
   private Node b;
   private Node c;
+  private boolean losesEntries;
 
   @BeforeEach
   void adopt(@TempDir Path root) throws IOException {
@@ -54,6 +55,7 @@ class WitnessTest {
   @AfterEach
   void stop() throws IOException {
     group.close();
+    assertThat(registry.lossIsRecorded).as("a loss is recorded").isEqualTo(losesEntries);
   }
 
   @ParameterizedTest
@@ -211,6 +213,37 @@ class WitnessTest {
     group.assertNothingLost(List.of(b, d));
   }
 
+  /// c is replaced while b is away. Neither old disk knows of d, and nor does b. While b is
+  /// omitted, no commit needs a mark.
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReplacedMemberAndAnOldDiskDoNotReviveTheirList(boolean omitted) throws Exception {
+    Node d = group.node("d");
+    d.start();
+    b.stop();
+    if (omitted) {
+      omit(b);
+    }
+    Callable<Path> oldDiskOfA = a.backUp(), oldDiskOfC = c.backUp();
+    registry.hosts = TestGroup.peers(List.of(a, b, d));
+    group.changeMembers(a, b, d);
+    group.write(3);
+    group.stopAll();
+    oldDiskOfA.call();
+    oldDiskOfC.call();
+
+    for (Node node : List.of(c, a, b)) {
+      node.start();
+    }
+    eventually(() -> a.phase().running() || a.replica().status().detail().contains("[d]"));
+    if (a.phase().running()) {
+      group.write(1);
+    }
+    d.start();
+
+    group.assertNothingLost(List.of(a, b, d));
+  }
+
   @Test
   void twoOfFourSurviveInTheMiddleOfARepair() throws Exception {
     Node d = group.node("d"), e = group.node("e");
@@ -234,6 +267,7 @@ class WitnessTest {
     group.stopAll();
     registry.successors = _ -> Optional.of(TestGroup.peers(List.of(c, d, e)));
     registry.lost = Set.of("a", "b");
+    losesEntries = true;
 
     for (Node node : List.of(c, d, e)) {
       node.start();
@@ -241,6 +275,43 @@ class WitnessTest {
     }
 
     group.assertNothingLost(List.of(c, d, e));
+  }
+
+  @Test
+  void aMemberThatNeverStoppedRecordsWhatItGivesUp() throws Exception {
+    group.isolate(c, true);
+    group.write(1);
+    a.stop();
+    b.stop();
+    losesEntries = true;
+
+    registry.lost = Set.of("a", "b");
+
+    eventually(() -> read(c).isPresent());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEmptyDiskAndAnOldOneGoOnAndRecordTheirLoss(boolean omitted) throws Exception {
+    c.stop();
+    if (omitted) {
+      omit(c);
+    }
+    Callable<Path> oldDisk = b.backUp();
+    Node leader =
+        group.request(replica -> replica.submit("lost".getBytes(UTF_8), TestGroup.TIMEOUT));
+    long lostIndex = running(leader).log().getLastCommittedIndex();
+    eventually(() -> witness().markIndex() >= lostIndex);
+    group.stopAll();
+    a.wipe();
+    oldDisk.call();
+    losesEntries = true;
+
+    for (Node node : List.of(a, b, c)) {
+      node.start();
+    }
+
+    group.assertNothingLost(List.of(a, b, c));
   }
 
   /// c still runs, and its log lists only the two that are lost.

@@ -102,7 +102,15 @@ final class QuorumGate {
   }
 
   private boolean heardEnough(QuorumNode x, ModelLog best) {
+    boolean reachesMark =
+        x.record == null
+            || !best.precedes(x.record.mark())
+            || model.is(Weakening.START_IGNORES_THE_MARK)
+            || (silent(x, best).isEmpty()
+                && (model.is(Weakening.START_THAT_HEARS_ALL_IGNORES_THE_MARK)
+                    || model.is(Weakening.FOLLOWER_TRUSTS_A_NEWCOMER)));
     return best.length > 0
+        && (x.hasRun || reachesMark)
         && (x.hasRun
             || silent(x, best).isEmpty()
             || (best.voters(0).contains(x.name)
@@ -124,9 +132,7 @@ final class QuorumGate {
         model.kind == Kind.CATALOG
             ? best.lists(0).stream().allMatch(list -> list.size() > 3)
                 || model.is(Weakening.CATALOG_OF_THREE_MISSES_ONE)
-            : record != null
-                && record.adopted()
-                && (!best.precedes(record.mark()) || model.is(Weakening.START_IGNORES_THE_MARK));
+            : record != null && record.adopted();
     return threeDisks
         && missed.size() <= (model.is(Weakening.START_MISSES_TWO) ? 2 : 1)
         && (!x.lostFiles || model.is(Weakening.REPAIR_IN_PROCESS_MISSES_ONE));

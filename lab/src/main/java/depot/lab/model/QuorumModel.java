@@ -18,8 +18,8 @@ import java.util.function.Predicate;
 ///
 /// Requests, replies and commands to the catalog can be late, repeated or lost. To a partition, the
 /// catalog is a linearizable register. One disk at a time may be put back or emptied, and after the
-/// switch any number may be emptied together, since that shows. There is no time: a pause is a node
-/// that takes no step.
+/// switch any number may be emptied together, since that shows. With a witness, former members'
+/// disks do not count. There is no time: a pause is a node that takes no step.
 final class QuorumModel implements Model {
   enum Kind {
     PARTITION,
@@ -209,8 +209,10 @@ final class QuorumModel implements Model {
   }
 
   private boolean crashTo(QuorumNode x, Disk disk) {
+    if (registry.record().adopted() && hasLeft(x)) {
+      return crash(x, disk);
+    }
     boolean empty = disk.log().length == 0;
-
     if (nodes.stream()
         .anyMatch(it -> !it.equals(x) && it.owed != null && !(empty && it.incomplete))) {
       return false;
@@ -219,6 +221,13 @@ final class QuorumModel implements Model {
     x.incomplete = empty;
 
     return crash(x, disk);
+  }
+
+  /// Whether it is a voter in no log that may yet be committed.
+  private boolean hasLeft(QuorumNode x) {
+    return !acknowledged.voters(0).contains(x.name)
+        && nodes.stream()
+            .noneMatch(it -> !it.log.precedes(acknowledged) && it.log.voters(0).contains(x.name));
   }
 
   /// The replica's files are put back, and it starts again in the same process.

@@ -208,6 +208,7 @@ final class QuorumRaft {
     Set<NodeName> members = x.log.members;
     if (!x.settled()
         || (catalogSwitchIsDue && !x.switched)
+        || awaitsMarkOfList(x)
         || (members.contains(y.name) ? members.size() <= 3 : !y.running())) {
       return false;
     }
@@ -216,6 +217,13 @@ final class QuorumRaft {
         x.log.withList(
             x.term, model.names(it -> members.contains(it.name) != it.equals(y)), members);
     return true;
+  }
+
+  private boolean awaitsMarkOfList(QuorumNode x) {
+    return model.kind == Kind.PARTITION
+        && x.switched
+        && model.registry.record().mark().length < x.log.listLength
+        && !model.is(Weakening.LISTS_ARE_NOT_MARKED);
   }
 
   /// The passage from the rules of format level 4.

@@ -66,21 +66,19 @@ public record Comparison(PartitionRecords.Snapshot records, Coverage compared, M
     var causes = new ArrayList<MissingPartitions>();
     Marks lost = lacking.restrictedTo(partitions);
     if (!lost.list().isEmpty()) {
-      Mark first = lost.list().getFirst();
+      Mark example =
+          lost.list().stream()
+              .filter(it -> it.version() > 0)
+              .findFirst()
+              .orElse(lost.list().getFirst());
       causes.add(
           new MissingPartitions(
               MissingPartitions.Cause.LOSS,
               List.copyOf(lost.partitions()),
-              ("saved changes were lost in partitions %s: version %s of partition %s %s. Accept the"
+              ("saved changes were lost in partitions %s: %s. Accept the"
                       + " loss with 'depot admin accept-loss', and send their batches and removals"
                       + " again")
-                  .formatted(
-                      named(lost.partitions()),
-                      first.version(),
-                      first.partition(),
-                      compared.versionOf(first.partition()) < first.version()
-                          ? "is gone"
-                          : "has been used again, for other changes")));
+                  .formatted(named(lost.partitions()), describeLacking(example))));
     }
     List<Integer> restoring = restoring().stream().filter(partitions::contains).toList();
     if (!restoring.isEmpty()) {
@@ -94,6 +92,19 @@ public record Comparison(PartitionRecords.Snapshot records, Coverage compared, M
                   .formatted(named(restoring))));
     }
     return causes;
+  }
+
+  private String describeLacking(Mark mark) {
+    if (mark.standsForLoss()) {
+      return "partition %s went on from a replica that was behind".formatted(mark.partition());
+    }
+    return "version %s of partition %s %s"
+        .formatted(
+            mark.version(),
+            mark.partition(),
+            compared.versionOf(mark.partition()) < mark.version()
+                ? "is gone"
+                : "has been used again, for other changes");
   }
 
   private static String named(Collection<Integer> partitions) {

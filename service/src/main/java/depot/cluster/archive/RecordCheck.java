@@ -12,6 +12,7 @@ import depot.cut.Cut;
 import depot.plan.Coverage;
 import depot.query.CoveredResult;
 import depot.query.DropSource;
+import depot.raft.WitnessRecord;
 import depot.runtime.Timing;
 import depot.search.Deadline;
 import java.io.IOException;
@@ -143,6 +144,21 @@ public final class RecordCheck implements CompleteCuts {
     RecordCommand.Advance advance = found.advance();
     if (!advance.marks().list().isEmpty()) {
       var _ = submit(advance, Timing.CLIENT_COMMIT);
+    }
+  }
+
+  /// Records that a partition lacks changes whose versions are not known, and returns whether the
+  /// catalog has confirmed that.
+  public boolean recordLoss(int partition, WitnessRecord witness) {
+    Mark loss = Mark.ofLoss(partition, witness.markTerm(), witness.markIndex());
+    try {
+      if (!submit(new RecordCommand.Read(partition), Timeouts.CALL).marks().list().contains(loss)) {
+        log.warn("Partition {} goes on without its latest entries", partition);
+        var _ = submit(RecordCommand.AcceptLoss.adding(loss), Timeouts.CALL);
+      }
+      return true;
+    } catch (ArchiveUnavailableException _) {
+      return false;
     }
   }
 

@@ -31,6 +31,12 @@ sealed interface RecordCommand {
     public AcceptLoss {
       Objects.requireNonNull(marks, "marks");
     }
+
+    /// One that has seen no mark accepts nothing. It adds its own, and voids every comparison that
+    /// was made without it, so that no plan which is under way passes for complete.
+    static AcceptLoss adding(Marks.Mark loss) {
+      return new AcceptLoss(0, new Marks(List.of(loss)));
+    }
   }
 
   /// Lists the partitions that a restore is about to fill, but for those that it has finished. Has

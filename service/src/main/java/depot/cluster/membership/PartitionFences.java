@@ -15,19 +15,27 @@ import depot.raft.FenceCommand;
 import depot.raft.FenceRecord;
 import depot.raft.FenceRegistry;
 import depot.raft.RaftMember;
+import depot.raft.WitnessRecord;
 import depot.runtime.Timing;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// The catalog as one partition's [FenceRegistry].
 ///
 /// @param repairDelay how long a node may be silent before it is replaced
+/// @param lossRecorder see [PartitionLifecycle#recordLoss]
 record PartitionFences(
-    int partition, FenceClient fences, MapCache cache, CatalogClient catalog, Duration repairDelay)
+    int partition,
+    FenceClient fences,
+    MapCache cache,
+    CatalogClient catalog,
+    Duration repairDelay,
+    Predicate<WitnessRecord> lossRecorder)
     implements FenceRegistry {
   private static final Logger log = LoggerFactory.getLogger(PartitionFences.class);
 
@@ -52,7 +60,7 @@ record PartitionFences(
   }
 
   /// Whether partitions should rely on the catalog, for fences or as their witness.
-  private static boolean hasMachinesEnough(CatalogMap map) {
+  static boolean hasMachinesEnough(CatalogMap map) {
     return map.members().stream().map(Member::machine).distinct().limit(MIN_MACHINES).count()
         == MIN_MACHINES;
   }
@@ -94,6 +102,11 @@ record PartitionFences(
     return map.assignment(partition)
         .filter(group -> change(new MapChange.Confirm(partition, group.epoch())))
         .map(group -> LocalReplicas.peers(map, group.hosts()));
+  }
+
+  @Override
+  public boolean recordLoss(WitnessRecord witness) {
+    return lossRecorder.test(witness);
   }
 
   /// Each call takes one step: it assigns the replacements, or it returns them. It also reports the

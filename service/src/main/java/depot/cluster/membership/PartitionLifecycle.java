@@ -4,6 +4,7 @@ import depot.cluster.catalog.DiskLevel;
 import depot.plan.OpenLoad;
 import depot.raft.Replica;
 import depot.raft.StateMachine;
+import depot.raft.WitnessRecord;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -48,4 +49,8 @@ public interface PartitionLifecycle {
   ///
   /// @param hasLeader a partition without one is passed over
   List<MissingPartitions> missing(IntPredicate hasLeader) throws IOException;
+
+  /// Makes a partition missing until an operator accepts the loss of what its witness has seen.
+  /// Returns whether the catalog has confirmed that.
+  boolean recordLoss(int partition, WitnessRecord witness);
 }

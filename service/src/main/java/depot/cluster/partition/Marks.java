@@ -32,6 +32,18 @@ public record Marks(List<Mark> list) {
     public static Mark of(Coverage.Entry entry) {
       return new Mark(entry.partition(), entry.version(), entry.digest());
     }
+
+    /// Stands for lost changes whose versions are not known. Nothing descends from it, since the
+    /// digest of version 0 is 0.
+    ///
+    /// @param term with `index`, a position in the log that tells this loss from another
+    public static Mark ofLoss(int partition, long term, long index) {
+      return new Mark(partition, 0, Long.MIN_VALUE | (Long.rotateLeft(term, Integer.SIZE) ^ index));
+    }
+
+    public boolean standsForLoss() {
+      return version == 0 && digest != ANY_DIGEST;
+    }
   }
 
   public Marks {

@@ -38,11 +38,14 @@ final class CommitQuorum {
   ///
   /// @param majorityIndex the last entry that is released, or that a majority holds
   /// @param unanimousIndex the last that every member holds
+  /// @param committedListIndex the entry of the present list if that is released and not joint, or
+  ///   -1
   /// @param holders the followers on whose acknowledgments `majorityIndex` rests
   record Tally(
       long releasedIndex,
       long majorityIndex,
       long unanimousIndex,
+      long committedListIndex,
       List<Acknowledgment> holders,
       boolean allSwitched) {}
 
@@ -152,6 +155,7 @@ final class CommitQuorum {
         releasedIndex,
         majority,
         unanimous,
+        members.previous().isEmpty() && members.index() <= releasedIndex ? members.index() : -1,
         holders,
         unanimous >= members.index() && standing.stream().allMatch(Acknowledgment::switched));
   }

@@ -24,9 +24,13 @@ import org.slf4j.LoggerFactory;
 /// caught up. If it stays away, the witness is asked to omit it, so that writes no longer need the
 /// catalog. That is put off, since a start can then not rely on that member's answer, and a power
 /// cut does not reach all machines at once.
+///
+/// Each list of members is marked too, once it is committed. The next change waits for that.
+/// Commits without an omitted member are marked afterwards, so that their loss would be noticed.
 final class MarkSender {
   private static final Logger LOG = LoggerFactory.getLogger(MarkSender.class);
   private static final Duration SYNC_POLL_INTERVAL = Duration.ofNanos(200_000);
+  private static final Duration MARK_INTERVAL_WHILE_OMITTING = Duration.ofSeconds(1);
 
   private final CommitQuorum quorum;
   private final RatisStateMachineAdapter adapter;
@@ -40,6 +44,11 @@ final class MarkSender {
 
   /// The record that this leader's latest mark led to. Empty while that is not known.
   private volatile Optional<WitnessRecord> recorded = Optional.empty();
+
+  /// The last entry that was committed without the omitted member, as of `dueAtNanos`.
+  private volatile long dueIndex = -1;
+
+  private volatile long dueAtNanos = System.nanoTime();
 
   /// Only the sending thread uses it.
   private long serial;
@@ -95,6 +104,11 @@ final class MarkSender {
                     .map(LogSender::peer)
                     .findFirst());
     CommitQuorum.Tally tally = quorum.release(-1);
+    if (quorum.permit().isPresent()
+        && System.nanoTime() - dueAtNanos > MARK_INTERVAL_WHILE_OMITTING.toNanos()) {
+      dueIndex = tally.releasedIndex();
+      dueAtNanos = System.nanoTime();
+    }
     note(tally);
     return !silent.isEmpty()
         && tally.unanimousIndex() == division.getRaftLog().getNextIndex() - 1
@@ -118,6 +132,7 @@ final class MarkSender {
   private boolean isRecordOutdated(CommitQuorum.Tally tally) {
     return recorded
         .filter(it -> it.omitted().equals(toOmit) && (it.adopted() || !tally.allSwitched()))
+        .filter(it -> it.markIndex() >= Math.max(dueIndex, tally.committedListIndex()))
         .isEmpty();
   }
 

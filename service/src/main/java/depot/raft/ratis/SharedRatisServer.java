@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import depot.raft.ProcessStart;
 import depot.raft.RaftMember;
+import depot.raft.RecordedMembers;
 import depot.raft.Replication;
 import depot.raft.recovery.DeclaredLosses;
 import depot.raft.recovery.PeerStateCollector;
@@ -50,6 +51,7 @@ public final class SharedRatisServer implements AutoCloseable {
   final AtomicLong commandBytesLeft = new AtomicLong(Runtime.getRuntime().maxMemory() / 8);
   public final AtomicInteger hostedGroups = new AtomicInteger();
   public volatile Predicate<String> switchIsDue = _ -> false;
+  public volatile Function<String, RecordedMembers> recordedMembers = _ -> RecordedMembers.NONE;
   public volatile Supplier<Runnable> yieldPoints = () -> () -> {};
 
   /// By group: the start under which a replica of it last ran here, even one that was discarded.

@@ -40,9 +40,17 @@ record Voters(GroupMembers members, List<RaftMember> former) {
   boolean majority(Predicate<String> test, ThreeDiskSwitch threeDisks) {
     Predicate<RaftMember> passes = member -> test.test(member.id());
     return members.majority(passes)
+        && includesTwoFormerMembers(passes)
         && (!threeDisks.restsOnMajorities()
             || former.size() < PeerState.MIN_LIST_FOR_THREE_DISKS
             || GroupMembers.of(former).majority(passes));
+  }
+
+  /// One may forget the change, and a start may then ask only the old list. This adds to a majority
+  /// only where a list of two gains a third.
+  private boolean includesTwoFormerMembers(Predicate<RaftMember> passes) {
+    List<RaftMember> staying = former.stream().filter(it -> members.includes(it.id())).toList();
+    return staying.stream().filter(passes).count() >= Math.min(2, staying.size());
   }
 
   boolean all(Predicate<String> test) {

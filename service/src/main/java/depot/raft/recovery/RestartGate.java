@@ -46,6 +46,7 @@ public record RestartGate(
     Optional<FenceRecord> record,
     Map<String, List<RaftMember>> standIns,
     boolean firstRun) {
+  private static final int MIN_LIST_AFTER_A_DROP = 3;
 
   /// For a group whose lost members, if any, have not been replaced.
   public RestartGate(
@@ -107,24 +108,59 @@ public record RestartGate(
   /// this start, and the forgotten reply is not counted.
   private boolean mayMissOne() {
     List<RaftMember> voters = voters();
-    LogPosition last = target().entry();
     boolean threeDisks =
         record.isPresent()
-            ? reachesMark(last)
-            : allStates()
-                .filter(it -> it.last().equals(last) && it.voters().equals(voters))
-                .flatMap(it -> it.switched().stream())
-                .anyMatch(it -> it.shortestList() >= PeerState.MIN_LIST_FOR_THREE_DISKS);
+            ? record.get().adopted()
+                && !isShortOfMark()
+                && listsAtLeast(PeerState.MIN_LIST_BESIDE_A_WITNESS)
+            : listsAtLeast(PeerState.MIN_LIST_FOR_THREE_DISKS);
     return firstRun
         && threeDisks
         && ids(voters).contains(self)
-        && others(voters).anyMatch(this::vouches)
         && others(voters).filter(id -> !vouches(id)).count() <= 1;
   }
 
-  private boolean reachesMark(LogPosition last) {
-    WitnessRecord witness = witness().orElse(WitnessRecord.FIRST);
-    return witness.adopted() && witness.isReachedBy(last.term(), last.index());
+  /// Whether each list that the voters come from has so many members.
+  private boolean listsAtLeast(int size) {
+    List<RaftMember> voters = voters();
+    LogPosition last = target().entry();
+    return allStates()
+        .filter(it -> it.last().equals(last) && it.voters().equals(voters))
+        .flatMap(it -> it.switched().stream())
+        .anyMatch(it -> it.shortestList() >= size);
+  }
+
+  /// Whether the witness has committed an entry that none of these logs has.
+  public boolean isShortOfMark() {
+    LogPosition last = target().entry();
+    return !witness().orElse(WitnessRecord.FIRST).isReachedBy(last.term(), last.index());
+  }
+
+  /// Whether only a peer's damaged files may hold entries beyond the target. That peer may yet be
+  /// mended, and otherwise gives them up in its own start.
+  public boolean awaitsRepairOfPeer() {
+    return !lostEntries(self) && others(voters()).anyMatch(this::lostEntries);
+  }
+
+  /// Whether the list may be one that the group has left: old disks of a member and of the one that
+  /// was replaced agree on it, and so does a member that was away. A witness would have a mark
+  /// beyond such logs, and a fence names the present list.
+  public boolean mayBeFormerList() {
+    return record.filter(FenceRecord::adopted).isEmpty()
+        && !groupRuns()
+        && !fenceEndsWait(voters());
+  }
+
+  /// Whom such a list must also hear from, unless it agrees with the members that are recorded
+  /// outside the log. It may have a newcomer more than those, or have dropped a silent member.
+  public List<String> awaitedAmongRecorded(List<RaftMember> recorded) {
+    Set<String> voters = ids(voters());
+    boolean agrees =
+        voters.containsAll(ids(recorded))
+            || (ids(recorded).containsAll(voters) && voters.size() >= MIN_LIST_AFTER_A_DROP);
+    List<String> silent =
+        others(recorded).filter(id -> !answers.containsKey(id) && !lost.test(id)).toList();
+    return agrees || (silent.size() == 1 && mayMissOne()) ? List.of() : silent;
   }
 
   private boolean vouches(String id) {

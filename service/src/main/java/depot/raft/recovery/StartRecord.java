@@ -3,7 +3,9 @@ package depot.raft.recovery;
 import depot.raft.FenceCommand;
 import depot.raft.FenceRecord;
 import depot.raft.FenceRegistry;
+import depot.raft.RaftMember;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /// The registry's record, as one recovery of a replica knows it. It must not outlive that recovery:
@@ -18,6 +20,7 @@ public final class StartRecord {
   private boolean answered;
   private boolean unfounded;
   private Optional<FenceRecord> latest = Optional.empty();
+  private List<RaftMember> hosts = List.of();
 
   public StartRecord(Optional<FenceRegistry> registry, FenceCommand.StartAs start) {
     this.registry = registry;
@@ -66,6 +69,27 @@ public final class StartRecord {
   /// rebuild, the first members must not found a second group.
   public boolean isUnfounded() {
     return unfounded && latest.filter(it -> it.rebuild().isEmpty()).isPresent();
+  }
+
+  /// See [FenceRegistry#confirmedHosts].
+  public Optional<List<RaftMember>> confirmHosts() {
+    Optional<List<RaftMember>> confirmed = registry.flatMap(FenceRegistry::confirmedHosts);
+    confirmed.ifPresent(this::noteHosts);
+    return confirmed;
+  }
+
+  public void noteHosts(List<RaftMember> recorded) {
+    hosts = recorded;
+  }
+
+  /// The nodes that were last found to have the group, for the next round to ask.
+  public List<RaftMember> hosts() {
+    return hosts;
+  }
+
+  /// See [FenceRegistry#recordLoss].
+  public boolean recordLoss() {
+    return registry.orElseThrow().recordLoss(latest.flatMap(FenceRecord::witness).orElseThrow());
   }
 
   public boolean hasRegistry() {

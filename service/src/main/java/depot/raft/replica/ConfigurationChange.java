@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /// Moves a group to a new list of members: one at a time, and additions first, unless the caller
-/// does not permit the list that would result.
+/// does not permit the list that would result. No removal leaves fewer than the new list has.
 ///
 /// Ratis accepts a swap in one step, but a leader elected in the middle of it drops the old list at
 /// once, committed or not. `{A,B,C}` and `{A,B,D}` have the disjoint majorities `{B,C}` and
@@ -92,6 +92,10 @@ final class ConfigurationChange {
       return requests.notLeader();
     }
     GroupMembers now = replica.members();
+    if (!now.previous().isEmpty()) {
+      // A step that is chosen now may reach Ratis just after that change has ended.
+      return new RaftReply.Unavailable("an earlier change of members has not ended");
+    }
     for (RaftMember wanted : target.current()) {
       if (!now.includes(wanted.id()) && permits(with(now.current(), wanted))) {
         return add(now.current(), wanted);
@@ -102,7 +106,7 @@ final class ConfigurationChange {
         followersByLastContact()
             .filter(peer -> !target.includes(peer.id()))
             .map(leaver -> without(now.current(), leaver))
-            .filter(this::permits)
+            .filter(shorter -> shorter.size() >= target.current().size() && permits(shorter))
             .reduce((_, lessRecent) -> lessRecent);
     if (rest.isPresent()) {
       return setMembers(now.current(), rest.get());
@@ -153,7 +157,10 @@ final class ConfigurationChange {
     } catch (IOException e) {
       return new RaftReply.Unavailable(e.toString());
     }
-    return setMembers(members, with(members, newcomer));
+    // Ratis would fail half way over a second sender, and take no more changes in this term.
+    return replica.adapter().senders().containsKey(newcomer.id())
+        ? new RaftReply.Unavailable("an earlier change has yet to add or remove " + newcomer.id())
+        : setMembers(members, with(members, newcomer));
   }
 
   /// Ratis accepts a change to the same members only once they are committed. The command that

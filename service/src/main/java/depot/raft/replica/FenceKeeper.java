@@ -218,6 +218,9 @@ final class FenceKeeper {
     promise.beginChangeOfMembers();
     try {
       Optional<FenceRecord> record = submit(new FenceCommand.Read());
+      if (record.filter(this::lacksPresentList).isPresent()) {
+        return new RaftReply.Unavailable("the catalog has yet to witness the present members");
+      }
       return record.isPresent() && lift(record.get()) && !promise.exists()
           ? change.get().join()
           : new RaftReply.Unavailable("the catalog has not confirmed that no member is fenced");
@@ -226,6 +229,13 @@ final class FenceKeeper {
     } finally {
       promise.endChangeOfMembers();
     }
+  }
+
+  /// No change begins before that list is marked. So a log that reaches the mark is at most one
+  /// change behind, and former members cannot vouch for each other.
+  private boolean lacksPresentList(FenceRecord record) {
+    return replica.adapter().threeDisks().isOn()
+        && record.witness().orElse(WitnessRecord.FIRST).markIndex() < replica.members().index();
   }
 
   /// A node also answers for a replica that has failed, or that starts and fails in turn. As for a

@@ -2,6 +2,7 @@ package depot.raft.replica;
 
 import depot.raft.FenceRecord;
 import depot.raft.RaftMember;
+import depot.raft.RecordedMembers;
 import depot.raft.ReplicaStatus;
 import depot.raft.StateMachine;
 import depot.raft.ratis.SharedRatisServer;
@@ -195,10 +196,65 @@ final class ReplicaRecovery {
     if (!gate.damagedMajority().isEmpty()) {
       return waitingForOperator(gate.damagedMajority());
     }
+    Optional<Blocked> behind =
+        forgotNothing ? Optional.empty() : checkList(gate).or(() -> accountForMarkedEntries(gate));
+    if (behind.isPresent()) {
+      return behind.get();
+    }
     beginRepair(gate);
     long term = Math.max(gate.target().term(), remembered.map(RecoveryTarget::term).orElse(0L));
     boolean skips = !forgotNothing && gate.skipsLostMember();
     return catchUp(gate, new RecoveryTarget(firstTerm(term, skips), target));
+  }
+
+  private Optional<Blocked> checkList(RestartGate gate) {
+    if (!gate.mayBeFormerList()) {
+      return Optional.empty();
+    }
+    RecordedMembers recorded = ratisServer.recordedMembers.apply(stored.replicaDir().group());
+    startRecord.noteHosts(recorded.members());
+    return waitingForAny(recorded.unheard(), "which may know that the group has moved")
+        .or(() ->
+            waitingForAny(
+                gate.awaitedAmongRecorded(recorded.members()),
+                "since the catalog has recorded other members than these logs have"));
+  }
+
+  private Optional<Blocked> waitingForAny(List<String> silent, String reason) {
+    return silent.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            waiting(
+                "%s, %s. Start each, or declare it lost with 'depot admin lost'"
+                    .formatted(silent, reason)));
+  }
+
+  /// The entries that no log has may have added other members, so every node that has the group
+  /// must answer. If they are then given up, the registry hears of it first.
+  private Optional<Blocked> accountForMarkedEntries(RestartGate gate) {
+    if (!gate.isShortOfMark()) {
+      return Optional.empty();
+    }
+    Optional<List<RaftMember>> hosts = startRecord.confirmHosts();
+    if (hosts.isEmpty()) {
+      return Optional.of(waiting("the catalog, to learn which nodes have the group"));
+    }
+    List<String> silent =
+        ids(hosts.get()).stream()
+            .filter(id -> !id.equals(self) && !gate.answers().containsKey(id))
+            .filter(gate.lost().negate())
+            .toList();
+    if (!silent.isEmpty()) {
+      return waitingForAny(silent, "since the catalog has witnessed entries that no other log has");
+    }
+    // An outsider need not have heard every voter.
+    if (!ids(gate.voters()).contains(self) || gate.awaitsRepairOfPeer()) {
+      return Optional.of(
+          waiting("a peer with a good copy of the entries that the catalog has witnessed"));
+    }
+    return startRecord.recordLoss()
+        ? Optional.empty()
+        : Optional.of(waiting("the catalog, to record that entries were lost"));
   }
 
   /// Nobody that has answered may know the terms that an earlier start skipped to. The epoch, which
@@ -253,6 +309,7 @@ final class ReplicaRecovery {
     var known = new ArrayList<>(knownMembers);
     known.addAll(own.referrals());
     known.addAll(successors());
+    known.addAll(startRecord.hosts());
     losses().standIns().values().forEach(known::addAll);
     if (promise.isBeforeRebuild(own.last())) {
       known.addAll(promise.rebuild().orElseThrow().members());
@@ -296,6 +353,7 @@ final class ReplicaRecovery {
             && round.awaitedUnlisted().isEmpty()
             && gate.awaitedIfOutside().isEmpty()
             && !gate.isOlderThan(stored.leftAt())
+            && !gate.isShortOfMark()
             && !promise.isBeforeRebuild(gate.target().entry())
             && (stored.replicaDir().retiredState().isEmpty()
                 || gate.awaitedAfterLeaving().isEmpty())

@@ -4,6 +4,7 @@ import depot.raft.FenceCommand;
 import depot.raft.FenceRecord;
 import depot.raft.FenceRegistry;
 import depot.raft.RaftMember;
+import depot.raft.WitnessRecord;
 import depot.raft.transport.StartTable;
 import java.time.Duration;
 import java.util.List;
@@ -47,5 +48,10 @@ record StartLearningRegistry(FenceRegistry registry, StartTable starts) implemen
   @Override
   public Optional<List<RaftMember>> confirmedHosts() {
     return registry.confirmedHosts();
+  }
+
+  @Override
+  public boolean recordLoss(WitnessRecord witness) {
+    return registry.recordLoss(witness);
   }
 }

@@ -167,7 +167,8 @@ final class SurvivorWatch {
                     .filter(
                         it -> !last.precedes(it.last()) && isLeftBehind(witness, peer, it.last()))
                     .isPresent())
-        && isLevelWithUnlistedHosts(last)) {
+        && isLevelWithUnlistedHosts(last)
+        && registry.recordLoss(witness)) {
       LOG.warn(
           "{}: giving up any entries after {}, which only {} may have had",
           group,

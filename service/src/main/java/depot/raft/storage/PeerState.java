@@ -31,6 +31,9 @@ public record PeerState(
   /// A majority of so many members is three disks.
   public static final int MIN_LIST_FOR_THREE_DISKS = 4;
 
+  /// So many members, or a majority of them and a witness, are three disks.
+  public static final int MIN_LIST_BESIDE_A_WITNESS = 3;
+
   /// @param shortestList the size of the shortest list that `voters` was made from
   /// @param startsSynced whether its node's disk has the start that it is answering
   public record Switched(int shortestList, boolean startsSynced) {}

@@ -86,6 +86,7 @@ class PartitionFencesTest {
   }
 
   private static PartitionFences fencesOf(MapCache cache, CatalogClient catalog) {
-    return new PartitionFences(0, new FenceClient(catalog), cache, catalog, REPAIR_DELAY);
+    return new PartitionFences(
+        0, new FenceClient(catalog), cache, catalog, REPAIR_DELAY, _ -> false);
   }
 }

@@ -74,7 +74,8 @@ class UpgradeWhileFormingTest {
             DELAY,
             () -> 0);
     var fences =
-        new PartitionFences(0, new FenceClient(node.catalog), node.cache, node.catalog, DELAY);
+        new PartitionFences(
+            0, new FenceClient(node.catalog), node.cache, node.catalog, DELAY, _ -> false);
     var step = new MapChange.PlaceGroups.Step(0, 0, List.of("n0", "n1", "n2"));
     node.catalog.change(new MapChange.PlaceGroups(List.of(step)), DELAY);
 

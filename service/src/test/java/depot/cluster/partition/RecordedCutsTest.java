@@ -29,6 +29,7 @@ import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.planner.DraftHandover;
+import depot.raft.WitnessRecord;
 import depot.search.Deadline;
 import depot.store.RestoreId;
 import java.io.IOException;
@@ -197,6 +198,34 @@ class RecordedCutsTest {
           .isInstanceOf(ExpectedRevision.StaleException.class);
     }
     assertThat(missing()).singleElement().returns(List.of(0), MissingPartitions::partitions);
+  }
+
+  @Test
+  void aLossThatOnlyTheWitnessKnowsOfIsMissingUntilItIsAccepted() throws Exception {
+    saveFirstBatches();
+    for (int drops = 3; drops <= 4; drops++) {
+      assertThat(records().recordLoss(0, WitnessRecord.FIRST)).isTrue();
+      save(0, drops);
+      records().recordAll();
+      assertRefused(UNSEARCHED, "partition 0 went on from a replica that was behind", 0);
+
+      assertThat(administration().acceptLosses(Set.of(0, 1), ExpectedRevision.ANY))
+          .containsExactly(0);
+      assertThat(plan(UNSEARCHED).missing()).isEmpty();
+    }
+  }
+
+  @Test
+  void aPlanThatReadTheRecordsJustBeforeSuchALossIsRefused() throws Exception {
+    saveFirstBatches();
+    beforeCommit =
+        command -> {
+          if (command.contains("\"publish\"")) {
+            assertThat(records().recordLoss(0, WitnessRecord.FIRST)).isTrue();
+          }
+        };
+
+    assertRefused(UNSEARCHED, "partition 0 went on from a replica that was behind", 0);
   }
 
   @Test

@@ -73,15 +73,29 @@ class RestartGateTest {
   /// Two members commit with no mark, so the silent one may have the only copy.
   @Test
   void oneOfTwoMembersWaitsForTheOtherThoughItReachesTheMark() {
-    var witness = new WitnessRecord(true, TERM, 1, TERM, 1, Optional.empty());
-    var record =
-        new FenceRecord(
-            1, Optional.empty(), Optional.empty(), Optional.empty(), Optional.of(witness));
     PeerState own = answer(list("ab"), false);
 
-    var gate = new RestartGate("a", members("ab"), own, Map.of(), _ -> false, Optional.of(record));
+    var gate = new RestartGate("a", members("ab"), own, Map.of(), _ -> false, witnessed());
 
     assertThat(gate.awaited()).containsExactly("b");
+  }
+
+  @Test
+  void aLeaverDoesNotVouchForAListOfTwo() {
+    var change = List.of(new GroupMembers(9, members("ab"), members("abc")));
+    PeerState own = PeerState.holding(TERM, LAST, LAST, list("abc"), change, -1, false, true);
+
+    var gate = new RestartGate("a", members("ab"), own, Map.of("c", own), _ -> false, witnessed());
+
+    assertThat(gate.awaited()).containsExactly("b");
+  }
+
+  /// Every log here reaches its mark.
+  private static Optional<FenceRecord> witnessed() {
+    var witness = new WitnessRecord(true, TERM, 1, TERM, 1, Optional.empty());
+    return Optional.of(
+        new FenceRecord(
+            1, Optional.empty(), Optional.empty(), Optional.empty(), Optional.of(witness)));
   }
 
   private static List<String> awaited(Map<String, PeerState> answers, boolean firstRun) {
