@@ -2,6 +2,8 @@ package depot.cluster.partition;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
@@ -27,6 +29,7 @@ import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.planner.DraftHandover;
+import depot.raft.WitnessRecord;
 import depot.search.Deadline;
 import depot.store.RestoreId;
 import java.io.IOException;
@@ -170,6 +173,59 @@ class RecordedCutsTest {
     // An accepted loss excuses no later one.
     groups.getFirst().putBack(old);
     assertRefused(UNSEARCHED, "version 4 of partition 0 is gone", 0);
+  }
+
+  @Test
+  void aLateCopyOfAnAcceptanceAcceptsNoLaterLoss() throws Exception {
+    Path old = saveFirstBatches();
+    save(0, 3);
+    records().recordAll();
+    groups.getFirst().putBack(old);
+    var first = new ExpectedRevision(0);
+    var told =
+        new ExpectedRevision(
+            catchThrowableOfType(
+                    ExpectedRevision.StaleException.class,
+                    () -> administration().acceptLosses(Set.of(0), first))
+                .current());
+    assertThat(administration().acceptLosses(Set.of(0), told)).containsExactly(0);
+    assertThat(administration().acceptLosses(Set.of(0), told)).isEmpty();
+
+    groups.getFirst().putBack(old);
+
+    for (ExpectedRevision copy : List.of(first, told)) {
+      assertThatThrownBy(() -> administration().acceptLosses(Set.of(0), copy))
+          .isInstanceOf(ExpectedRevision.StaleException.class);
+    }
+    assertThat(missing()).singleElement().returns(List.of(0), MissingPartitions::partitions);
+  }
+
+  @Test
+  void aLossThatOnlyTheWitnessKnowsOfIsMissingUntilItIsAccepted() throws Exception {
+    saveFirstBatches();
+    for (int drops = 3; drops <= 4; drops++) {
+      assertThat(records().recordLoss(0, WitnessRecord.FIRST)).isTrue();
+      save(0, drops);
+      records().recordAll();
+      assertRefused(UNSEARCHED, "partition 0 went on from a replica that was behind", 0);
+
+      assertThat(administration().acceptLosses(Set.of(0, 1), ExpectedRevision.ANY))
+          .containsExactly(0);
+      assertThat(plan(UNSEARCHED).missing()).isEmpty();
+    }
+  }
+
+  @Test
+  void aPlanThatReadTheRecordsJustBeforeSuchALossIsRefused() throws Exception {
+    saveFirstBatches();
+    beforeCommit =
+        command -> {
+          if (command.contains("\"publish\"")) {
+            assertThat(records().recordLoss(0, WitnessRecord.FIRST)).isTrue();
+          }
+        };
+
+    assertRefused(UNSEARCHED, "partition 0 went on from a replica that was behind", 0);
   }
 
   @Test
