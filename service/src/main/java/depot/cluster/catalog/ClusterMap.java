@@ -41,6 +41,11 @@ public interface ClusterMap {
   /// The nodes, in order of id. Some may be down.
   List<Member> members();
 
+  /// The nodes that were removed or declared lost.
+  default List<Member> formerMembers() {
+    return List.of();
+  }
+
   /// The nodes with a role that are neither draining nor known to be away, in order of id.
   List<Member> membersWith(NodeRole role);
 
@@ -52,4 +57,9 @@ public interface ClusterMap {
   /// The nodes that hold a partition, its preferred leader first. Empty until the cluster has
   /// formed; one more than usual while a replica moves.
   List<Member> replicas(int partition);
+
+  /// Whether any node has had a backup store, at format level 6 or later.
+  default boolean hasHadBackupStore() {
+    return false;
+  }
 }
