@@ -414,6 +414,22 @@ class PlanJobRunnerTest {
     assertThat(planOf(again.state()).id()).isEqualTo(first);
   }
 
+  /// A node that has just woken may get no answer to its look-up.
+  @Test
+  void aFinalRefusalStandsThoughItsLookUpFails() throws Exception {
+    PlanRequests node = node();
+    var refusal = new RequestState.Unanswerable("there are no drops");
+    var notes = new RequestNotes(archives.getFirst(), InstantSource.system());
+    var _ = notes.close("a", null, PlanJob.of(QUICK, USER), refusal);
+    failFirstLookUpOfARequest(() -> {});
+
+    var copy = new PlanRequests.Submission("a", true, QUICK, USER, 0, true);
+
+    assertThat(node.start(copy).state()).isEqualTo(refusal);
+    assertThat(node.answer(copy, () -> false).state()).isEqualTo(refusal);
+    assertThat(archives.getFirst().latest(null).newestId()).isZero();
+  }
+
   private void failFirstLookUpOfARequest(Runnable meanwhile) {
     var failed = new AtomicBoolean();
     log =

@@ -373,7 +373,10 @@ class PartitionHostTest {
     outsider().closeLoad(0, "a", ExpectedRevision.ANY, TIMEOUT);
 
     var close = new PartitionCommand.CloseLoad(0, "a");
-    assertThat(group.applied).containsExactly(new PartitionCommand.Strict(close));
+    assertThat(group.applied)
+        .containsExactly(
+            new PartitionCommand.AtRevision(
+                ExpectedRevision.ANY, new PartitionCommand.Strict(close)));
   }
 
   /// The first body is no CSV, so a route that had taken it into memory would answer 400.

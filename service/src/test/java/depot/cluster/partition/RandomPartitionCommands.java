@@ -1,6 +1,7 @@
 package depot.cluster.partition;
 
 import depot.cluster.FormatSamples;
+import depot.cluster.catalog.ExpectedRevision;
 import depot.formats.DropBinary;
 import depot.geometry.Days;
 import depot.geometry.Drops;
@@ -72,8 +73,8 @@ final class RandomPartitionCommands {
           new PartitionCommand.Expire(
               partition, dryRun, Days.monthOf(FIRST_DAY) - 2 + (int) (someVersion / 16));
       case 12, 13 -> underAnyRules(new PartitionCommand.Retract(dryRun, save()));
-      case 14, 15 -> perhapsStrict(opening(load, BATCHES_PER_LOAD * BATCH_ROWS, false));
-      case 16 -> perhapsStrict(new PartitionCommand.CloseLoad(partition, load));
+      case 14, 15 -> perhapsAtRevision(opening(load, BATCHES_PER_LOAD * BATCH_ROWS, false));
+      case 16 -> perhapsAtRevision(new PartitionCommand.CloseLoad(partition, load));
       case 17 -> new PartitionCommand.ListLoads(partition, ALL_LOADS);
       default -> save();
     };
@@ -157,6 +158,13 @@ final class RandomPartitionCommands {
 
   private PartitionCommand perhapsStrict(PartitionCommand entry) {
     return random.nextBoolean() ? entry : new PartitionCommand.Strict(entry);
+  }
+
+  private PartitionCommand perhapsAtRevision(PartitionCommand entry) {
+    return random.nextBoolean()
+        ? perhapsStrict(entry)
+        : new PartitionCommand.AtRevision(
+            new ExpectedRevision(random.nextInt(-1, 3)), new PartitionCommand.Strict(entry));
   }
 
   private PartitionCommand underAnyRules(PartitionCommand entry) {

@@ -19,6 +19,7 @@ import depot.cluster.jobs.PlanJobRunner;
 import depot.cluster.jobs.PlanJobServer;
 import depot.cluster.jobs.RequestState;
 import depot.cluster.membership.MissingPartitions;
+import depot.cluster.rpc.Timeouts;
 import depot.cluster.tree.AggregationTree;
 import depot.geometry.Drops;
 import depot.geometry.Points;
@@ -31,6 +32,8 @@ import depot.plan.Question;
 import depot.planner.DraftHandover;
 import depot.raft.WitnessRecord;
 import depot.search.Deadline;
+import depot.store.Digest;
+import depot.store.ErasureScope;
 import depot.store.RestoreId;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -226,6 +229,29 @@ class RecordedCutsTest {
         };
 
     assertRefused(UNSEARCHED, "partition 0 went on from a replica that was behind", 0);
+  }
+
+  /// The catalog did not say whether partition 1 was there yet.
+  @Test
+  void anErasureOfUncertainScopeIsRefusedWhereItWasNotMade() throws Exception {
+    var everywhere = List.of(Polygon.rectangle(-180, -90, 180, 90));
+    PartitionHost host = hosts.getFirst();
+    long made = host.erase(1, "made", everywhere, false, TIMEOUT).version();
+    for (String id : List.of("made", "missed")) {
+      var first =
+          new PartitionCommand.Erase(
+              0,
+              false,
+              Digest.of(List.of(id.getBytes(UTF_8))),
+              everywhere,
+              new ErasureScope(1, false));
+      host.submitDespiteBusy(new PartitionCommand.Recorded(first), Timeouts.after(TIMEOUT));
+    }
+    save(1, 3);
+
+    assertThat(host.erase(1, "made", everywhere, false, TIMEOUT).version()).isEqualTo(made);
+    assertThat(host.erase(1, "missed", everywhere, false, TIMEOUT).text()).contains("use a new id");
+    assertThat(pin(1).drops()).isEqualTo(3);
   }
 
   @Test

@@ -1,0 +1,28 @@
+# Revisions against late requests
+
+A paused node reads its sockets when it wakes. Testers showed [six kinds of request](../bugs/late-copies-of-changes.md) whose copies then undid later changes.
+
+## The choice
+
+A request that a later one can undo names a revision, in `Depot-If-Revision`. A wrong one gets 412 with the right one, and the client sends the request again. Nobody does that for an abandoned copy.
+So no listing has to carry revisions, and each client has one loop for all routes.
+
+| Subject | Its revision | Checked by |
+|---|---|---|
+| A load | 0 before it exists, then one more than its reopenings | The partition's log |
+| The road maps | The number of changes of their list | The catalog's log |
+| A node | The epoch of its record | The catalog's log; and the node that is asked, before it tells waiting replicas |
+| A loss | A hash of the lost partitions' marks | The node that is asked. Its entry replaces only the marks that it saw |
+| A question | None is needed: any value makes its key's refusal final | The catalog's note |
+
+## Rejected, without building them
+
+- **Ids that the catalog remembers.** An operator whose command timed out runs it again under a new id, and the first copy is then still unknown. The table would also need a limit, and a place in backups.
+- **Looking for a closed connection.** A proxy keeps its own open.
+- **`If-Match`, or a query parameter.** Nodes of 0.2.0 refuse both, so new clients would fail during an upgrade.
+
+## What remains
+
+- A client that is still retrying follows a 412, so its change can overwrite one that was made during its call.
+- A late step of a purge also deletes drops that were removed since. A late `restore/begin` leaves a gap in the ids of plans.
+- A 429 to a question is not noted, since that would turn overload into writes to the catalog.
