@@ -35,7 +35,10 @@ public final class DropDirectory {
   private static final String BACKUP_MANIFEST = "backup.json";
   private static final Pattern BACKUP_FILE =
       Pattern.compile("backup\\.json|\\d+\\.(receipts|loads|erasures)");
-  private static final Pattern HEADER_OF_ASSIGN = Pattern.compile(".*,site,distance(,leftOut)?");
+
+  /// Whatever columns follow those two, and also after a spreadsheet has saved it again.
+  private static final Pattern HEADER_OF_ASSIGN =
+      Pattern.compile("(?s).*([,;\t|])\"?site\"?\\1\"?distance\"?(\\1\"?(leftOut|site[A-Z]).*)?");
 
   private DropDirectory() {}
 

@@ -12,11 +12,14 @@ import depot.RoadMaps;
 import depot.formats.BadInputException;
 import depot.formats.ColumnHeader;
 import depot.formats.CsvRowParser;
+import depot.formats.TruncationCheck;
 import java.io.BufferedInputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +28,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /// Reads a user's own roads from two CSV files: `id,lat,lon[,stop]` and `from,to,seconds`.
@@ -35,16 +41,27 @@ public final class RoadTables {
   private static final int PEEKED_BYTES = 4 << 10;
   private static final int ROWS_PER_REPORT = 1 << 16;
 
-  private RoadTables() {}
+  private static final int COMPARED_ROWS = 1_000;
+  private static final String MINUS_SIGN = new String("\u2212".getBytes(UTF_8), ISO_8859_1);
+
+  private final Map<String, Integer> numbers = new HashMap<>();
+  private final Map<String, NumberColumn> numberColumns = new HashMap<>();
+  private final LongConsumer progress;
+
+  private RoadTables(LongConsumer progress) {
+    this.progress = progress;
+  }
 
   /// @param progress gets numbers of rows as they are read
   /// @throws BadInputException naming the file and the line
   public static void read(Path vertices, Path arcs, RoadMaps.Builder map, LongConsumer progress) {
-    var numbers = new HashMap<String, Integer>();
+    new RoadTables(progress).read(vertices, arcs, map);
+  }
+
+  private void read(Path vertices, Path arcs, RoadMaps.Builder map) {
     readRows(
         vertices,
         List.of("id", "lat", "lon"),
-        progress,
         row -> {
           int vertex = map.addVertex(row.number("lat"), row.number("lon"), row.isStop());
           if (numbers.put(row.text("id"), vertex) != null) {
@@ -54,7 +71,6 @@ public final class RoadTables {
     readRows(
         arcs,
         List.of("from", "to", "seconds"),
-        progress,
         row -> {
           double seconds = row.number("seconds");
           if (seconds < 0) {
@@ -63,10 +79,14 @@ public final class RoadTables {
           map.addArc(
               row.vertex("from", numbers), row.vertex("to", numbers), Math.round(1000 * seconds));
         });
+    column("seconds").requireUnambiguous(arcs.toString(), List.of(column("lat"), column("lon")));
   }
 
-  private static void readRows(
-      Path path, List<String> required, LongConsumer progress, Consumer<Row> sink) {
+  private NumberColumn column(String name) {
+    return numberColumns.computeIfAbsent(name, NumberColumn::new);
+  }
+
+  private void readRows(Path path, List<String> required, Consumer<Row> sink) {
     String source = path.toString();
     try (var file = new BufferedInputStream(DropFile.of(path).open())) {
       byte[] start = peek(file);
@@ -75,7 +95,7 @@ public final class RoadTables {
             throw refusal;
           });
       var text = new TextInput(file, StrictGzipInputStream.isGzip(start));
-      if (parse(source, new BufferedInputStream(text.utf8()), required, progress, sink) == 0) {
+      if (parse(source, new BufferedInputStream(text.utf8()), required, sink) == 0) {
         throw new BadInputException(
             source, "it needs the header %s, and some rows".formatted(String.join(",", required)));
       }
@@ -84,35 +104,40 @@ public final class RoadTables {
     } catch (UncheckedIOException e) {
       throw BadInputException.unreadable(source, Objects.requireNonNull(e.getCause()));
     } catch (CsvParseException e) {
-      throw new BadInputException(source, "it is not CSV: " + e.getMessage());
+      throw new BadInputException(
+          source, "it is not CSV, or a quote is never closed: " + e.getMessage());
     }
   }
 
   /// Returns the number of rows.
-  private static long parse(
-      String source,
-      InputStream text,
-      List<String> required,
-      LongConsumer progress,
-      Consumer<Row> sink)
+  private long parse(String source, InputStream text, List<String> required, Consumer<Row> sink)
       throws IOException {
     String start = new String(peek(text), UTF_8);
     text.skipNBytes(start.startsWith("\uFEFF") ? 3 : 0);
-    String header = start.strip().lines().findFirst().orElse("");
+    List<String> lines = start.replace("\uFEFF", "").lines().toList();
+    int titleLines = titleLines(source, lines, required);
+    String header =
+        lines.stream().skip(titleLines).filter(line -> !line.isBlank()).findFirst().orElse("");
     char separator =
         Stream.of(',', ';', '\t', '|')
             .max(Comparator.comparingLong(mark -> header.chars().filter(it -> it == mark).count()))
             .orElseThrow();
     List<String> names = List.of();
-    var decimalMarks = new HashMap<String, Character>();
+    var latest = new ArrayDeque<Row>();
     long rows = 0;
+    skipLines(text, titleLines);
+    var ending = new EndingInputStream(text);
+    boolean endsWithRow = false;
     for (CsvRecord record :
         CsvReader.builder()
             .fieldSeparator(separator)
             .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
             .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-            .ofCsvRecord(text, ISO_8859_1)) {
+            .allowUnclosedQuote(false)
+            .ofCsvRecord(ending, ISO_8859_1)) {
       List<String> fields = record.getFields();
+      long line = titleLines + record.getStartingLineNumber();
+      endsWithRow = false;
       try {
         if (fields.stream().allMatch(String::isBlank)) {
           continue;
@@ -120,19 +145,80 @@ public final class RoadTables {
           names = names(fields, required);
           continue;
         }
-        sink.accept(new Row(names, fields, separator != ',', decimalMarks));
+        var row = new Row(names, fields, separator, line, this);
+        row.requireNothingSwallowed(required.size());
+        sink.accept(row);
+        endsWithRow = true;
+        latest.add(row);
+        if (latest.size() > COMPARED_ROWS) {
+          latest.remove();
+        }
       } catch (IllegalArgumentException e) {
         throw new BadInputException(
-            source,
-            record.getStartingLineNumber(),
-            String.valueOf(e.getMessage()),
-            BadInputException.Fault.OTHER);
+            source, line, String.valueOf(e.getMessage()), BadInputException.Fault.OTHER);
       }
       if (++rows % ROWS_PER_REPORT == 0) {
         progress.accept(ROWS_PER_REPORT);
       }
     }
+    if (endsWithRow && ending.endsInValue() && mayBeCut(List.copyOf(latest), required)) {
+      Row last = latest.getLast();
+      throw TruncationCheck.cutOff(source, last.line(), String.join("" + separator, last.fields()));
+    }
     return rows;
+  }
+
+  /// A title may have quotes that are never closed, so the parser must not see it.
+  private static void skipLines(InputStream text, int lines) throws IOException {
+    Matcher lineBreak = Pattern.compile("\r\n?|\n").matcher(new String(peek(text), ISO_8859_1));
+    text.skipNBytes(lineBreak.results().limit(lines).mapToInt(MatchResult::end).max().orElse(0));
+  }
+
+  /// Whether the last field of the last of some rows is read, and may have been longer.
+  private boolean mayBeCut(List<Row> rows, List<String> required) {
+    String name = rows.getLast().names().getLast();
+    List<String> column = rows.stream().map(row -> row.fields().getLast().strip()).toList();
+    String last = column.getLast();
+    return required.contains(name)
+        && switch (name) {
+          case "from", "to" ->
+              numbers.keySet().stream().anyMatch(id -> id.startsWith(last) && !id.equals(last));
+          case "lat", "lon", "seconds" ->
+              TruncationCheck.mayBeCut(
+                  last, column.subList(0, column.size() - 1), !name.equals("seconds"));
+          default -> false;
+        };
+  }
+
+  /// How many lines stand above the header, such as a title or Excel's `sep=;`.
+  private static int titleLines(String source, List<String> lines, List<String> required) {
+    boolean hasRowAbove = false;
+    for (int line = 0; line < lines.size(); line++) {
+      List<String> fields = List.of(lines.get(line).replace("\"", "").split("[,;\t|]", -1));
+      if (fields.stream().map(ColumnHeader::canonicalName).toList().containsAll(required)) {
+        if (hasRowAbove) {
+          throw new BadInputException(
+              source,
+              line + 1L,
+              "a line above this header reads as a row; put the header first",
+              BadInputException.Fault.OTHER);
+        }
+        return line;
+      }
+      hasRowAbove |= readsAsRow(fields, required.size());
+    }
+    return 0;
+  }
+
+  private static boolean readsAsRow(List<String> fields, int minFields) {
+    return fields.stream().filter(field -> !field.isBlank()).count() >= minFields
+        && fields.stream()
+            .anyMatch(field -> Double.isFinite(decimal(field.strip().replace(',', '.'))));
+  }
+
+  private static double decimal(String text) {
+    char[] plain = text.replace(MINUS_SIGN, "-").toCharArray();
+    return CsvRowParser.parseDecimal(plain, 0, plain.length);
   }
 
   private static List<String> names(List<String> header, List<String> required) {
@@ -154,16 +240,51 @@ public final class RoadTables {
     return start;
   }
 
-  /// @param decimalMarks by column, that of the rows so far
+  /// Remembers how a stream ends, for a reader that takes it in blocks.
+  private static final class EndingInputStream extends FilterInputStream {
+    private byte last = '\n';
+
+    EndingInputStream(InputStream in) {
+      super(in);
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) throws IOException {
+      int count = super.read(into, offset, length);
+      last = count > 0 ? into[offset + count - 1] : last;
+      return count;
+    }
+
+    boolean endsInValue() {
+      return last != '\n' && last != '\r' && last != '"';
+    }
+  }
+
   private record Row(
-      List<String> names,
-      List<String> fields,
-      boolean allowsDecimalComma,
-      Map<String, Character> decimalMarks) {
+      List<String> names, List<String> fields, char separator, long line, RoadTables tables) {
     Row {
       if (fields.size() != names.size()) {
         throw new IllegalArgumentException(
             "the row has %s fields, and the header %s".formatted(fields.size(), names.size()));
+      }
+    }
+
+    /// Zeros take the place of rows that were never written. A stray quote, closed by another
+    /// further down, makes one field of all the rows between.
+    void requireNothingSwallowed(int minFields) {
+      for (String field : fields) {
+        if (field.indexOf(0) >= 0) {
+          throw new IllegalArgumentException(
+              "it has zero bytes where rows may have been lost; export it again");
+        } else if ((field.indexOf('\n') >= 0 || field.indexOf('\r') >= 0)
+            && field
+                .lines()
+                .anyMatch(line ->
+                    readsAsRow(
+                        List.of(line.split(Pattern.quote("" + separator), -1)), minFields))) {
+          throw new IllegalArgumentException(
+              "a quoted field runs on over other rows; remove the stray quote, or put the field on one line");
+        }
       }
     }
 
@@ -176,13 +297,11 @@ public final class RoadTables {
     }
 
     double number(String name) {
-      char[] text = (allowsDecimalComma ? text(name).replace(',', '.') : text(name)).toCharArray();
-      double value = CsvRowParser.parseDecimal(text, 0, text.length);
+      double value = decimal(separator != ',' ? text(name).replace(',', '.') : text(name));
       if (!Double.isFinite(value)) {
         throw fault(name, "is not a number");
       }
-      char mark = text(name).contains(",") ? ',' : '.';
-      if (text(name).indexOf(mark) >= 0 && decimalMarks.computeIfAbsent(name, _ -> mark) != mark) {
+      if (!tables.column(name).add(text(name), separator, line)) {
         throw fault(
             name,
             "has another decimal mark than an earlier row. Save numbers without thousands separators");
@@ -192,8 +311,8 @@ public final class RoadTables {
 
     boolean isStop() {
       return switch (names.contains("stop") ? text("stop").toLowerCase(Locale.ROOT) : "1") {
-        case "1", "true", "yes" -> true;
-        case "0", "false", "no" -> false;
+        case "1", "1.0", "true", "yes" -> true;
+        case "0", "0.0", "false", "no" -> false;
         default -> throw fault("stop", "is none of 1, 0, true, false, yes and no");
       };
     }

@@ -84,6 +84,41 @@ class ImportCommandTest {
   }
 
   @Test
+  void aTitleAboveTheHeaderIsPassedOverButARowThereIsRefused() throws IOException {
+    String clean = tables(VERTICES, ARCS).exits(0).out();
+
+    String vertices =
+        "Stops; by the \"fleet\" office\nExported,2026\n\n" + VERTICES.replace(",1\n", ",1.0\n");
+    String arcs = "sep=;\r\n" + ARCS.replace(',', ';').replace("from", "\"From\"");
+    assertThat(tables(vertices, arcs).exits(0).out()).isEqualTo(clean);
+    tables(VERTICES, "Arcs\nc,b,1\n" + ARCS).complains("a.csv:3", "put the header first");
+    tables(VERTICES, "c;b;1,5\n" + ARCS).complains("a.csv:2", "put the header first");
+  }
+
+  @Test
+  void tablesThatCouldBeMisreadAreRefused() throws IOException {
+    String named = "from,to,seconds,name\nå,b,1,x\nb,å,1,\"Old Mill\nb,c,2,x\nc,b,2,";
+    tables(VERTICES, named + "x\n").complains("a.csv", "quote");
+    tables(VERTICES, named + "5\"\n").complains("a.csv:3", "stray quote");
+    tables("id,lat,lon,n\nå,1,2,\"x\nb,1,3,x\nc,1,4,x\n", ARCS).complains("v.csv", "quote");
+    for (String seconds : new String[] {"1,250", "1.250"}) {
+      tables(VERTICES, ARCS.replace(',', '\t').replace("1.25", seconds))
+          .complains("a.csv:2", "thousands");
+    }
+    tables(VERTICES, ARCS + "c,b,6").complains("a.csv:5", "cut off");
+    tables(VERTICES + "cc,3,3,1\n", "seconds,from,to\n1,b,c\n1,b,c")
+        .complains("a.csv:3", "cut off");
+    tables("id,lat,lon\nå,1,2.25\nb,1,2.5\nd,1,2.75\nc,1,2.1", ARCS)
+        .complains("v.csv:5", "cut off");
+    tables(VERTICES, ARCS + "c,b,6" + "\0".repeat(512) + "\n").complains("a.csv:5", "zero bytes");
+    assertThat(out()).doesNotExist();
+
+    tables(VERTICES, "from\tto\tseconds\nå\tc\t1.250\nc\tå\t2.000\n").exits(0);
+    assertThat(RoadMaps.read(out()).graph().arcs().millis())
+        .containsExactlyInAnyOrder(1_250, 2_000);
+  }
+
+  @Test
   void aBadRowIsNamed() throws IOException {
     tables(VERTICES + "b,3,3,1\n", ARCS).complains("v.csv:5", "'b' is that of an earlier vertex");
     tables(VERTICES + "d,91,3,1\n", ARCS).complains("v.csv:5", "91");
