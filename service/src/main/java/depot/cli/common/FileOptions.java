@@ -108,6 +108,7 @@ public final class FileOptions {
   private final List<RejectedRow> rejectedSites = new ArrayList<>();
   private final List<String> warningsOfSites = new ArrayList<>();
   private final ReferenceSystemCheck systems = new ReferenceSystemCheck();
+  private final SitesInDegreesCheck sitesInDegrees = new SitesInDegreesCheck();
   private final List<RowTally.Count> siteCounts = new ArrayList<>();
   private final Map<DropFile, ColumnSample> samples = new ConcurrentHashMap<>();
   private final Map<DropFile, RowRules.Edition> editions = new ConcurrentHashMap<>();
@@ -189,7 +190,10 @@ public final class FileOptions {
           }
         }
       }
-      return readSites(given, ColumnMapping.DEFAULT, sink);
+      return readSites(
+          given,
+          ColumnMapping.DEFAULT,
+          editions.containsKey(table) ? sink : sink.andThen(sitesInDegrees::add));
     } catch (BadInputException bad) {
       throw withAdvice(bad);
     } catch (IOException e) {
@@ -238,6 +242,7 @@ public final class FileOptions {
 
   /// For drops in a cluster, where the options can apply only to tables of sites.
   public void finishWithoutDrops(Terminal terminal) throws IOException {
+    sitesInDegrees.requireNoGeometry();
     warningsOfSites.forEach(terminal::warn);
     if (!siteCounts.isEmpty()
         && partition == null
@@ -355,7 +360,7 @@ public final class FileOptions {
       throws IOException {
     Space space = scan(files, threads, work, terminal, sink);
     report(terminal);
-    limits.requireFewRejects(tally.total());
+    requireFewRejects(_ -> true);
     return space;
   }
 
@@ -404,6 +409,7 @@ public final class FileOptions {
     } else if (dropsDecideSpace) {
       target.requireAsAssumed(space);
     }
+    sitesInDegrees.requireLike(degrees);
     suspicion.ifPresent(terminal::warn);
     return space;
   }
@@ -430,11 +436,12 @@ public final class FileOptions {
   }
 
   public boolean hasFewRejects() {
-    return limits.allowsRejects(tally.total());
+    return limits.allowsRejects(tally.total())
+        && tally.byFile(_ -> true).stream().allMatch(limits::allowsRejects);
   }
 
   public void requireFewRejects(Predicate<DropFile> among) {
-    limits.requireFewRejects(tally.total(among));
+    limits.requireFewRejects(tally.byFile(among));
   }
 
   /// Says how many rows were set aside, and refuses a table of sites that lost too many.

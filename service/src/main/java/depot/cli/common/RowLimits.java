@@ -3,6 +3,7 @@ package depot.cli.common;
 import static depot.formats.BadInputException.quote;
 
 import java.math.BigDecimal;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -55,6 +56,12 @@ final class RowLimits {
       limit = limit.movePointLeft(2).multiply(BigDecimal.valueOf(found.rows()));
     }
     return BigDecimal.valueOf(found.rejected()).compareTo(limit) <= 0;
+  }
+
+  /// A share holds for each file too, so that one region's export cannot vanish among the others.
+  void requireFewRejects(List<RowTally.Count> byFile) {
+    requireFewRejects(byFile.stream().reduce(RowTally.Count.NONE, RowTally.Count::plus));
+    byFile.forEach(this::requireFewRejects);
   }
 
   void requireFewRejects(RowTally.Count found) {

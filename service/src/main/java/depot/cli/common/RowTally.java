@@ -3,6 +3,8 @@ package depot.cli.common;
 import depot.files.DropFile;
 import depot.formats.ParsedRows;
 import depot.formats.RejectedRow;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,10 +46,15 @@ public final class RowTally {
   }
 
   public Count total() {
-    return total(_ -> true);
+    return byFile(_ -> true).stream().reduce(Count.NONE, Count::plus);
   }
 
-  public Count total(Predicate<DropFile> among) {
-    return byFile.keySet().stream().filter(among).map(this::of).reduce(Count.NONE, Count::plus);
+  /// In the order of the files' names.
+  List<Count> byFile(Predicate<DropFile> among) {
+    return byFile.keySet().stream()
+        .filter(among)
+        .sorted(Comparator.comparing(DropFile::toString))
+        .map(this::of)
+        .toList();
   }
 }

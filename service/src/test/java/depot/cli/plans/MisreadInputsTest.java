@@ -1,0 +1,141 @@
+package depot.cli.plans;
+
+import static depot.cli.CommandRun.depot;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.cli.CommandRun;
+import depot.formats.PlanFiles;
+import depot.plan.SiteLabel;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// Tables of depots, polygons and sets of files that a question once took for something else.
+class MisreadInputsTest {
+  private static final Path INPUTS =
+      Path.of(System.getProperty("depot.root"), "service/src/test/resources/planner");
+  private static final String DROPS = "lat,lon\n49.01,8\n52.01,12\n";
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--threads=1", "--capacity=5"})
+  void anAssignmentWithCodesOrWeightsIsNotReadAsMoreDrops(String option) throws IOException {
+    Path drops = write("drops/0.csv", "lat,lon,År\n49.01,8,1\n52.01,12,1\n");
+    score(write("depots.csv", "code,lat,lon\nA,49,8\nB,52,12\n"), drops, option).exits(0);
+    Path assigned = directory.resolve("assigned.csv");
+    depot("assign", out(), drops, "--out", assigned).exits(0);
+    Files.move(assigned, drops.resolveSibling("assigned.csv"));
+
+    plan(directory.resolve("drops")).complains("assigned.csv", "'depot assign'");
+  }
+
+  @Test
+  void aFileThatIsBadInEveryRowDoesNotVanishAmongGoodOnes() throws IOException {
+    Path good = write("0.csv", "lat,lon\n" + "1,2\n".repeat(500));
+    Path bad = write("1.csv", "lat,lon\n" + "1,2 E\n".repeat(4));
+    String rejects = "--rejects=" + directory.resolve("bad.csv");
+
+    assertThat(plan(good, bad, rejects).exits(2).err()).contains("4 of 4 rows", "1.csv");
+    plan(good, bad, rejects, "--max-rejects=4").exits(0);
+  }
+
+  @Test
+  void spacesAfterCommasLoseNoIdOrCode() throws IOException {
+    Path depots = write("depots.csv", "lat, lon, ID, code\n49, 8, 7, DEP-1\n52, 12, 9, DEP-2\n");
+
+    assertThat(labels(depots)).map(SiteLabel::id).containsExactly(7L, 9L);
+    assertThat(labels(depots)).map(SiteLabel::code).containsExactly("DEP-1", "DEP-2");
+  }
+
+  @Test
+  void unmarkedTextInParquetIsText() throws IOException {
+    assertThat(labels(INPUTS.resolve("depots-bytes.parquet"), "--capacity=column"))
+        .map(SiteLabel::code)
+        .containsExactly("DEP-1", "DEP-2");
+    assertThat(Files.readString(out().resolve("plan.json")))
+        .containsIgnoringWhitespaces("\"fixedCapacities\":[150,300]");
+  }
+
+  @Test
+  void aLongIdThatIsStoredAsADoubleIsAnId() throws IOException {
+    String feature =
+        "{\"geometry\":{\"type\":\"Point\",\"coordinates\":[8,49]},\"properties\":{\"id\":10234567.0}}";
+
+    assertThat(labels(INPUTS.resolve("ids-8-digits.parquet")))
+        .map(SiteLabel::id)
+        .containsExactly(10_234_567L, 10_234_568L);
+    assertThat(labels(write("depots.geojson", feature)))
+        .map(SiteLabel::id)
+        .containsExactly(10_234_567L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"WKT\nPOINT (8.1 49.2)\n", "x,y\n8.1,49.2\n"})
+  void depotsInDegreesAreNotPutOnAPlaneOfMetres(String text) throws IOException {
+    Path depots = write("depots.csv", text);
+
+    score(depots, write("utm.csv", "x,y\n434180.5,5450160.5\n")).complains("depots.csv", "degrees");
+    score(depots, write("floor.csv", "x,y\n10,40\n900,700\n")).exits(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-999,-999\n", "40.5,-118.5\n", "583960.5,4507523.5\n"})
+  void aStrayRowDoesNotPutDegreesOnAPlane(String stray) throws IOException {
+    String rows = "-74.01,40.71\n-118.24,34.05\n".repeat(3) + stray;
+
+    plan(write("once.csv", "X,Y\n" + rows)).complains("look like degrees", "lon=x,lat=y");
+    plan(write("often.csv", "X,Y\n" + rows.repeat(9))).complains("look like degrees");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--within", "--exclude"})
+  void anEdgeAtLongitude180HoldsItsPlacesUnderEveryName(String option) throws IOException {
+    Path drops = write("0.csv", "lat,lon\n85,175\n85,180\n85,-180\n90,-20\n70,-180\n85,-179\n");
+    Path area =
+        write(
+            "area.geojson",
+            "{\"type\":\"Polygon\",\"coordinates\":[[[170,80],[180,80],[180,90],[170,90],[170,80]]]}");
+
+    plan(drops, option, area).exits(0);
+
+    assertThat(PlanFiles.read(out()).coverage().drops())
+        .isEqualTo(option.equals("--within") ? 4 : 2);
+    depot("verify", out(), drops, option, area).exits(0);
+  }
+
+  private List<SiteLabel> labels(Path depots, Object... options) throws IOException {
+    score(depots, write("0.csv", DROPS), options).exits(0);
+    return PlanFiles.read(out()).labels();
+  }
+
+  private CommandRun score(Path depots, Path drops, Object... options) {
+    return run(Stream.of("score", depots, drops), options);
+  }
+
+  private CommandRun plan(Object... arguments) {
+    return run(Stream.of("plan", "-k=1", "--seconds=0"), arguments);
+  }
+
+  private CommandRun run(Stream<Object> command, Object... more) {
+    return depot(
+        Stream.concat(Stream.concat(command, Stream.of(more)), Stream.of("--out", out()))
+            .toArray());
+  }
+
+  private Path out() {
+    return directory.resolve("plan");
+  }
+
+  private Path write(String name, String text) throws IOException {
+    Path file = directory.resolve(name);
+    Files.createDirectories(file.getParent());
+    return Files.writeString(file, text);
+  }
+}
