@@ -165,6 +165,26 @@ class ClusterTest(unittest.TestCase):
         with self.assertRaisesRegex(ValueError, "'Count' would be ignored"):
             self.cluster.ingest(frame.assign(lat=5), 2, load="counted")
 
+    def test_what_would_be_misread_saves_nothing(self):
+        frame = pandas.DataFrame({"lat": [3, 1], "lon": [2, 4], "kg": [2, 300], "day": ["2026-01-01", "2026-12-01"]})
+        for complaint, drops, options in [
+            ("index of weights", frame.sort_values("lat"), {"weights": frame.kg}),
+            ("index of dates", frame.sort_values("lat"), {"dates": frame.day}),
+            ("'drops' would be ignored", frame.assign(drops=[500, 1]), {}),
+            ("'count' would be ignored", frame.assign(count=[500, 1]).set_index("count"), {}),
+            ("weight of row 1", frame, {"weights": [1, 100000.0078125]}),
+            ("weigh over", frame, {"weights": [3e11, 3e11]}),
+            ("over a year from today", frame, {"dates": "2092-06-01"}),
+        ]:
+            with self.subTest(complaint), self.assertRaisesRegex(ValueError, complaint):
+                self.cluster.ingest(drops, 2, load=complaint, **options)
+
+    def test_depots_keep_the_ids_in_their_index(self):
+        self.cluster.ingest([[1, 2]], 2, load="a/b")
+        depots = pandas.DataFrame({"id": [7, 9], "lat": [1, 3], "lon": [2, 4], " code": [" A", b"B"]})
+        plan = self.cluster.plan(score=depots.set_index("id"), only=range(2, 3))
+        self.assertEqual(plan.to_frame()[["id", "code"]].values.tolist(), [[7, "A"], [9, "B"]])
+
     def test_a_road_map_is_added_and_planned_on(self):
         with tempfile.TemporaryDirectory() as directory:
             vertices, arcs, roads = (pathlib.Path(directory, name) for name in ("v.csv", "a.csv", "own.roads"))
