@@ -173,11 +173,13 @@ public final class LoadRoutes {
   }
 
   private HttpReply restoreReceipts(HttpCall call) throws InterruptedException {
+    call.requireOnlyParameters();
     byte[] body = call.body(MAX_RESTORE_BYTES);
     return restore(call, parse(() -> BackupReceipt.decode(ByteBuffer.wrap(body))), List.of());
   }
 
   private HttpReply restoreLoads(HttpCall call) throws InterruptedException {
+    call.requireOnlyParameters();
     List<Load> loads =
         parse(() -> json(call, MAX_RESTORE_BYTES).valueStream().map(LoadJson::read).toList());
     long batchCount = loads.stream().mapToLong(load -> load.manifest().batches()).sum();
@@ -196,8 +198,6 @@ public final class LoadRoutes {
   private HttpReply restore(HttpCall call, List<BackupReceipt> receipts, List<Load> loads)
       throws InterruptedException {
     int partition = batches.partition(call);
-    call.requireOnlyParameters();
-
     var _ =
         loads(partition, host.restore(partition, id(call), receipts, loads, Timing.CLIENT_COMMIT));
     return HttpReply.json(200, Map.of("partition", partition));
