@@ -1,6 +1,6 @@
 # Two silent URLs stopped a client of a working cluster
 
-> CL7
+> CL7, TL8
 
 **Found by** an independent tester of the clients.
 

@@ -13,6 +13,7 @@ So no listing has to carry revisions, and each client has one loop for all route
 | The road maps | The number of changes of their list | The catalog's log |
 | A node | The epoch of its record | The catalog's log; and the node that is asked, before it tells waiting replicas |
 | A loss | A hash of the lost partitions' marks | The node that is asked. Its entry replaces only the marks that it saw |
+| A node's step of a purge | A number that changes whenever that node forgets a round | The node that is asked |
 | A question | None is needed: any value makes its key's refusal final | The catalog's note |
 
 ## Rejected, without building them
@@ -24,5 +25,5 @@ So no listing has to carry revisions, and each client has one loop for all route
 ## What remains
 
 - A client that is still retrying follows a 412, so its change can overwrite one that was made during its call.
-- A late step of a purge also deletes drops that were removed since. A late `restore/begin` leaves a gap in the ids of plans.
+- The beginning of a partition's purge has no condition. It changes no drop and no plan.
 - A 429 to a question is not noted, since that would turn overload into writes to the catalog.

@@ -2,6 +2,7 @@
 
 import http.server
 import json
+import socket
 import threading
 import time
 import unittest
@@ -75,6 +76,21 @@ class IdentityTest(unittest.TestCase):
                 with self.assertRaisesRegex(depot.DepotError, "no one cluster"):
                     self.save(Connection(self.urls(kinds), None, None, 0, None))
                 self.assertEqual(self.saved, [])
+
+    def test_a_node_whose_tls_handshake_times_out_is_not_dead(self):
+        with socket.create_server(("127.0.0.1", 0)) as paused:
+            urls = [f"https://127.0.0.1:{paused.getsockname()[1]}", *self.urls("stale")]
+            with self.assertRaisesRegex(depot.DepotError, "no one cluster"):
+                self.save(Connection(urls, None, None, 0, None))
+        self.assertEqual(self.saved, [])
+
+    def test_a_token_is_stripped_and_never_quoted(self):
+        urls = self.urls("own")
+        self.save(Connection(urls, "hidden\n", None, 0, OWN))
+        self.assertEqual(self.saved, [OWN])
+        with self.assertRaises(ValueError) as refused:
+            Connection(urls, "hidden\nword", None, 0, OWN)
+        self.assertNotIn("hidden", str(refused.exception))
 
     def test_a_stale_url_that_turns_up_late_gets_nothing(self):
         connection = Connection(self.urls("own dead own"), None, None, 60, None)

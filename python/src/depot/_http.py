@@ -5,6 +5,7 @@ import hashlib
 import http.client
 import json
 import random
+import re
 import socket
 import ssl
 import threading
@@ -12,12 +13,14 @@ import time
 import urllib.error
 import urllib.request
 from email.message import Message
+from urllib.parse import urlsplit
 
 from depot import _identity
 from depot._errors import TRANSIENT_STATUSES, DepotError, NoReply
 
 _FIRST_PAUSE_SECONDS = 0.05
 _MAX_PAUSE_SECONDS = 2.0
+_CONNECT_TIMEOUT_SECONDS = 3.0
 _REVISION_HEADER = "Depot-If-Revision"
 _MAX_REVISIONS_TRIED = 100
 
@@ -38,6 +41,10 @@ class Connection:
         self._urls = list(dict.fromkeys(url.rstrip("/") for url in urls))
         if not self._urls or not all(u.startswith(("http://", "https://")) for u in self._urls):
             raise ValueError(f"expected URLs like http://127.0.0.1:7400, not {urls!r}")
+        token = (token or "").strip()
+        # Python's own message for such a header would reveal the token.
+        if not re.fullmatch("[!-~]*", token):
+            raise ValueError("a token is one word of printable ASCII characters")
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._headers["Cache-Control"] = "no-cache"
         self._retry_seconds = retry_seconds
@@ -107,7 +114,11 @@ class Connection:
     def _pin(self, timeout: float) -> str:
         def get(url: str, path: str) -> tuple[str, bytes]:
             request = urllib.request.Request(url + path, headers=self._headers)
-            status, body, headers = self._exchange(request, timeout)
+            try:
+                status, body, headers = self._exchange(request, timeout)
+            except NoReply as silence:
+                silence.dead = not _listens(url)
+                raise
             if _identity.HEADER not in headers:
                 raise _refusal(request, status, body)
             return headers[_identity.HEADER], body
@@ -127,9 +138,18 @@ class Connection:
                 with reply:
                     return reply.code, _undamaged(reply), reply.headers
         except (OSError, http.client.HTTPException) as error:
-            # A timeout in connecting comes wrapped in a URLError.
-            dead = not isinstance(error, socket.timeout)
-            raise NoReply(f"{request.host} did not answer: {error}", dead) from error
+            raise NoReply(f"{request.host} did not answer: {error}") from error
+
+
+def _listens(url: str) -> bool:
+    """A failed request does not tell: a paused node's kernel takes the connection, and TLS then times out."""
+    parts = urlsplit(url)
+    try:
+        port = parts.port or (443 if parts.scheme == "https" else 80)
+        socket.create_connection((parts.hostname, port), _CONNECT_TIMEOUT_SECONDS).close()
+    except (OSError, ValueError):
+        return False
+    return True
 
 
 def _refusal(request: urllib.request.Request, status: int, body: bytes) -> DepotError:

@@ -49,7 +49,7 @@ def vote(urls: list[str], get: Callable[[str, str], tuple[str, bytes]]) -> tuple
     replies: queue.SimpleQueue[tuple[str, str, _Ballot, bytes]] = queue.SimpleQueue()
 
     def ask(url: str, path: str) -> None:
-        reply: tuple[_Ballot, bytes] = NoReply(f"{url} could not be asked", dead=True), b""
+        reply: tuple[_Ballot, bytes] = NoReply(f"{url} could not be asked"), b""
         try:
             reply = get(url, path)
         except DepotError as error:

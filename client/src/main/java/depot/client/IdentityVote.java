@@ -7,6 +7,8 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.net.http.HttpResponse;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -84,9 +87,13 @@ final class IdentityVote {
       awaited++;
       var _ =
           get.apply(url, BALLOT_PATH)
-              .whenComplete((reply, failure) ->
-                  replies.add(
-                      () -> ballots.put(url, failure == null ? of(reply) : of(url, failure))));
+              .whenComplete((reply, failure) -> {
+                if (failure == null) {
+                  cast(url, of(reply));
+                } else {
+                  Thread.startVirtualThread(() -> cast(url, of(url, failure)));
+                }
+              });
     }
     Duration grace = Collections.min(List.of(SILENCE_GRACE, timeout));
     while (true) {
@@ -112,6 +119,10 @@ final class IdentityVote {
     }
   }
 
+  private void cast(URI url, Ballot ballot) {
+    replies.add(() -> ballots.put(url, ballot));
+  }
+
   private static Ballot of(HttpResponse<byte[]> reply) {
     String identity = ClusterConnection.identityIn(reply.headers());
     if (ClusterConnection.isIdentity(identity)) {
@@ -129,7 +140,21 @@ final class IdentityVote {
         failure instanceof CompletionException && failure.getCause() != null
             ? failure.getCause()
             : failure;
-    return new Blank(ClusterConnection.noReply(url, cause), true);
+    return new Blank(
+        ClusterConnection.noReply(url, cause),
+        !(cause instanceof CancellationException) && !listens(url));
+  }
+
+  /// A failed request does not tell: the kernel of a paused node takes the connection, and the TLS
+  /// handshake then times out just as a connection to a dead machine does.
+  private static boolean listens(URI url) {
+    try (var socket = new Socket()) {
+      int port = url.getPort() >= 0 ? url.getPort() : url.toURL().getDefaultPort();
+      socket.connect(new InetSocketAddress(url.getHost(), port), (int) SILENCE_GRACE.toMillis());
+      return true;
+    } catch (IOException | IllegalArgumentException _) {
+      return false;
+    }
   }
 
   /// The identity that more URLs state than any other.

@@ -15,6 +15,7 @@ import depot.geometry.Space;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -94,6 +95,20 @@ class ClusterIdentityTest {
   void inDoubtNothingIsSaved(String kinds, int status) throws IOException {
     try (var connection = connect(Duration.ZERO, urls(kinds))) {
       assertRefused(status, () -> new PartitionClient(connection).save(0, "a", DROP));
+    }
+    assertThat(saved).isEmpty();
+  }
+
+  @Test
+  void aNodeWhoseTlsHandshakeTimesOutIsNotDead() throws IOException {
+    try (var paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        var connection =
+            connect(
+                Duration.ZERO,
+                List.of(
+                    URI.create("https://127.0.0.1:" + paused.getLocalPort()),
+                    urls("stale").getFirst()))) {
+      assertRefused(503, () -> new PartitionClient(connection).save(0, "a", DROP));
     }
     assertThat(saved).isEmpty();
   }

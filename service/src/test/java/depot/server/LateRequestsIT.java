@@ -63,11 +63,20 @@ class LateRequestsIT {
   @TempDir private Path directory;
   private TestCluster cluster;
   private HttpServer proxy;
+  private long newestPlan;
   private ClusterConnection connection;
 
   @BeforeEach
   void start() throws IOException {
-    cluster = TestCluster.up(directory.resolve("new"), 1, 2, "--single-copy");
+    cluster =
+        TestCluster.up(
+            directory.resolve("new"),
+            1,
+            2,
+            "--single-copy",
+            "--",
+            "--backup-store",
+            Files.createDirectory(directory.resolve("store")).toString());
     proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     proxy.createContext("/", this::relay);
     proxy.setExecutor(Thread::startVirtualThread);
@@ -101,6 +110,7 @@ class LateRequestsIT {
       var _ = deliver(copy);
       assertThat(state()).as("after a copy of %s %s", copy, copy.headers()).isEqualTo(before);
     }
+    assertThat(new PlanClient(connection).plan(Question.of(1, 0)).id()).isEqualTo(newestPlan + 1);
   }
 
   private void eraseBeforeARestoreAndGrowth() throws IOException {
@@ -167,6 +177,7 @@ class LateRequestsIT {
     send("POST", "/v1/admin/losses/accept?acceptRisk=true", "{\"partitions\": [0]}");
     send("POST", "/v1/admin/restore/abandon?acceptRisk=true", "");
     depot("purge");
+    depot("backups", "take");
   }
 
   private void askQuestions() throws IOException {
@@ -188,7 +199,9 @@ class LateRequestsIT {
     var plans = new PlanClient(connection);
     send("DELETE", "/v1/plans/" + plans.plan(Question.of(1, 0)).id(), "");
     plans.ask(Question.of(2, 3600)).withdraw();
-    plans.plan(Question.of(3, 0));
+    newestPlan = plans.plan(Question.of(99, 0)).id();
+    // A new purge would withdraw that plan.
+    depot("erase", "--within", area);
   }
 
   private void changeNodes() throws IOException {
@@ -223,6 +236,7 @@ class LateRequestsIT {
     for (String path :
         List.of(
             "requests",
+            "admin/backups",
             "plans",
             "loads",
             "partitions",

@@ -196,7 +196,8 @@ public final class PurgeCommand implements Callable<Integer> {
       throws IOException {
     ApiRequest request =
         ApiRequest.of("POST", "/v1/admin/%s/purge".formatted(subject), "application/json", body)
-            .withTimeout(CALL_TIMEOUT);
+            .withTimeout(CALL_TIMEOUT)
+            .conditional();
     return JsonMapper.shared().readValue(connection.send(request).body(), reply);
   }
 }

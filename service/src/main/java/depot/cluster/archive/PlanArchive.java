@@ -25,6 +25,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.function.BooleanSupplier;
@@ -103,6 +104,11 @@ public final class PlanArchive {
   /// only its id is found.
   public PlanChainReply latest(@Nullable String name) throws ArchiveUnavailableException {
     return chain.read(new PlanChainCommand.Latest(name), Timing.CLIENT_READ);
+  }
+
+  /// The same as [#latest] of any name, if there were no other names than these.
+  public PlanChainReply latestAmong(SortedSet<String> names) throws ArchiveUnavailableException {
+    return new LatestAmongNames(chain).find(names);
   }
 
   /// Removes a plan from the chain, and its body from the disks.

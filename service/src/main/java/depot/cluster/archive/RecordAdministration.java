@@ -77,8 +77,14 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
   ///
   /// @return false, and nothing is done, if a restore of one of them was abandoned
   public boolean beginRestore(List<Integer> restored) throws ArchiveUnavailableException {
-    skipIds();
-    return markRestoring(restored);
+    if (!markRestoring(restored)) {
+      return false;
+    }
+    // A late copy finds the restore finished.
+    if (restored.isEmpty() || records.isRestoring()) {
+      skipIds();
+    }
+    return true;
   }
 
   /// The same, but the ids stay as they are, for the backup's plans to take theirs.

@@ -3,6 +3,7 @@ package depot.cluster.purge;
 import depot.cluster.archive.CompleteCuts;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.UnlistedBodies;
+import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Topology;
 import depot.cluster.jobs.RecentRequests;
@@ -23,6 +24,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,8 @@ public final class NodePurge {
   private static final RpcMethod<Request, Report> STEP =
       RpcMethod.of("purge.step", Request.class, Report.class);
 
+  private static final RpcMethod<RpcMethod.Empty, Long> REVISION =
+      RpcMethod.of("purge.revision", Long.class);
   private static final int MAX_REPORTED = 10;
 
   /// @param round any text. The cluster examines its plans once for each
@@ -83,7 +88,13 @@ public final class NodePurge {
   private final PlanPurgeRunner plans;
   private final Path groups;
   private final Path foreign;
-  private final RecentRounds<Round> rounds = new RecentRounds<>(_ -> {});
+
+  /// Changes whenever this node forgets a round, as by a restart. A late step would begin that
+  /// round anew, and withdraw plans for removals that nobody has asked to purge.
+  private final AtomicLong revision =
+      new AtomicLong(ThreadLocalRandom.current().nextLong(1, 1L << 52));
+
+  private final RecentRounds<Round> rounds = new RecentRounds<>(_ -> revision.incrementAndGet());
 
   /// @param catalogReplica this node's, while it has one
   /// @param groups where this node keeps its replicas
@@ -120,13 +131,20 @@ public final class NodePurge {
                         catalog,
                         Thread::sleep)));
     peers.serve(STEP, (request, _) -> step(request));
+    peers.serve(REVISION, (_, _) -> revision.get());
   }
 
   /// Has any node take its next step.
-  public Report ask(String node, Request request) {
-    return peers
-        .tryCall(node, STEP, request, Timeouts.SLOW_CALL)
-        .orElseGet(() -> new Report(List.of("it does not answer"), List.of(), 0, List.of()));
+  public Report ask(String node, Request request, ExpectedRevision expected) {
+    var silent = new Report(List.of("it does not answer"), List.of(), 0, List.of());
+    if (expected.isGiven()) {
+      Optional<Long> current = peers.tryCall(node, REVISION, new RpcMethod.Empty(), Timeouts.CALL);
+      if (current.isEmpty()) {
+        return silent;
+      }
+      expected.require(current.get());
+    }
+    return peers.tryCall(node, STEP, request, Timeouts.SLOW_CALL).orElse(silent);
   }
 
   private synchronized Report step(Request request) {

@@ -25,8 +25,7 @@ public record BackupRoutes(Backups backups) {
   private HttpReply list(HttpCall call) {
     call.requireOnlyParameters();
     try {
-      return HttpReply.json(200, backups.list().orElseThrow(BackupRoutes::noStore))
-          .withHeader("Cache-Control", "no-store");
+      return HttpReply.json(200, backups.list().orElseThrow(BackupRoutes::noStore));
     } catch (IOException e) {
       throw new ProblemException(503, String.valueOf(e.getMessage()));
     }

@@ -91,7 +91,8 @@ public final class LoadRoutes {
           400,
           "ids such as 'restore-' with 32 hexadecimal digits are for restores, and a restore has no other; see 'depot restore'");
     }
-    if (manifest.restore()) {
+    if (manifest.restore()
+        && page(call, partition, new LoadQuery("", manifest.id(), "", "")).isEmpty()) {
       records.skipIds();
     }
     PartitionReply answer =

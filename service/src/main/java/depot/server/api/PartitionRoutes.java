@@ -384,10 +384,9 @@ public final class PartitionRoutes {
                 new ProblemException(
                     503, "no replica of partition %s answers".formatted(partition)));
     return HttpReply.json(
-            200,
-            new PartitionClient.VersionInfo(
-                partition, version, HexFormat.of().toHexDigits(digest), current))
-        .withHeader("Cache-Control", "no-store");
+        200,
+        new PartitionClient.VersionInfo(
+            partition, version, HexFormat.of().toHexDigits(digest), current));
   }
 
   private HttpReply page(HttpCall call) {

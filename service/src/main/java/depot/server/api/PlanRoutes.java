@@ -26,7 +26,6 @@ import depot.server.http.ProblemException;
 import depot.server.http.Router;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
@@ -112,8 +111,7 @@ public final class PlanRoutes {
             file.of(plan, k, timeout)
                 .withHeader(
                     "Content-Location",
-                    pathOf(plan.id()) + "/" + name + k.map(it -> "?k=" + it).orElse(""))
-                .withHeader("Cache-Control", "no-store");
+                    pathOf(plan.id()) + "/" + name + k.map(it -> "?k=" + it).orElse(""));
     return call ->
         (call.path("id").equals("latest") ? read(this::latest, located) : read(this::find, file))
             .answer(call);
@@ -167,8 +165,7 @@ public final class PlanRoutes {
       throw new ProblemException(
           400, "name is empty; leave it out for the latest plan of any name");
     }
-    List<PlanChainReply> replies = readable(call, name, archive::latest);
-    PlanChainReply latest = Collections.max(replies, comparingLong(PlanChainReply::latestId));
+    PlanChainReply latest = latestReadable(call, name);
     long id = latest.latestId();
     String plan = "complete plan" + name.map(" named '%s'"::formatted).orElse(" of all the drops");
     if (id > 0 && latest.first().isEmpty()) {
@@ -179,6 +176,17 @@ public final class PlanRoutes {
       throw new ProblemException(409, "no %s is as new as plan %s".formatted(plan, atLeast));
     }
     return latest.first().orElseThrow(() -> new ProblemException(404, "there is no " + plan));
+  }
+
+  private PlanChainReply latestReadable(HttpCall call, Optional<String> name)
+      throws ArchiveUnavailableException {
+    if (name.isEmpty() && call.readablePlanNames().isPresent()) {
+      SortedSet<String> names = readableNames(call, archive.latest(null));
+      if (!names.isEmpty()) {
+        return archive.latestAmong(names);
+      }
+    }
+    return readable(call, name, archive::latest).getFirst();
   }
 
   /// What the archive has under the name, or under any; for the read token, under each that it may
@@ -243,7 +251,7 @@ public final class PlanRoutes {
           "/v1/plans?limit=%s&before=%s%s"
               .formatted(limit, found.get(limit - 1).id(), name.map("&name="::concat).orElse("")));
     }
-    return HttpReply.json(200, page).withHeader("Cache-Control", "no-store");
+    return HttpReply.json(200, page);
   }
 
   private FileOfPlan certificate(Function<Certificate, byte[]> csv) {
@@ -337,7 +345,7 @@ public final class PlanRoutes {
     byte[] json =
         PlanJson.withPublication(
             written, listing.id(), listing.superseded(), listing.publishedAt());
-    return HttpReply.of(status, "application/json", json).withHeader("Cache-Control", "no-store");
+    return HttpReply.of(status, "application/json", json);
   }
 
   private PlanListing find(HttpCall call) throws ArchiveUnavailableException {

@@ -1,6 +1,7 @@
 package depot.server.api;
 
 import depot.client.RemovalAcknowledgment;
+import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionHost;
@@ -50,7 +51,7 @@ public final class RemovalRoutes {
         .post("/v1/partitions/{p}/loads/{id}/batches/{n}/retract", this::retractBatchOfLoad)
         .put("/v1/partitions/{p}/erasures/{id}", this::erase)
         .post("/v1/admin/partitions/{p}/purge", this::beginPurge)
-        .post("/v1/admin/nodes/{id}/purge", this::purgeNode);
+        .post("/v1/admin/nodes/{id}/purge", Revisions.orStale(this::purgeNode));
   }
 
   private HttpReply retractBatch(HttpCall call) throws InterruptedException {
@@ -153,7 +154,11 @@ public final class RemovalRoutes {
     if (request == null) {
       throw new ProblemException(400, "the body is null");
     }
-    return HttpReply.json(200, purge.ask(node, request));
+    ExpectedRevision expected =
+        topology.map().formatLevel() >= FormatLevels.RELEASE_0_3
+            ? Revisions.expectedBy(call)
+            : ExpectedRevision.ANY;
+    return HttpReply.json(200, purge.ask(node, request, expected));
   }
 
   private List<Polygon> polygons(byte[] body) {
