@@ -112,7 +112,8 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             new DropExporter(topology, peers, partitions),
             planning.records()::objectionTo,
             urls,
-            policy.allowedArea());
+            policy.allowedArea(),
+            planning.calendar()::roughly);
     allowedAreaDigest = policy.allowedAreaDigest();
     loadRoutes = new LoadRoutes(topology, partitions, partitionRoutes, recordRoutes);
     LossCheck.serve(peers, partitions);
@@ -130,7 +131,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             directory.resolve(NodeDirectory.GROUPS),
             directory.resolve(NodeDirectory.FOREIGN));
     removalRoutes = new RemovalRoutes(topology, partitions, partitionRoutes, purge);
-    expiryRoutes = new ExpiryRoutes(partitions, partitionRoutes, InstantSource.system());
+    expiryRoutes = new ExpiryRoutes(partitions, partitionRoutes, planning::agreedTime);
     growthRoutes = new GrowthRoutes(catalog);
     opening =
         new PeriodicTask(

@@ -7,7 +7,6 @@ import depot.cluster.archive.RecordCheck;
 import depot.cluster.archive.Requester;
 import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.GroupAssignment;
-import depot.cluster.catalog.LeaderTime;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
@@ -39,10 +38,12 @@ import depot.server.api.DensityRoutes;
 import depot.server.api.PlanRoutes;
 import depot.server.api.ProbeRoutes;
 import depot.server.api.RequestRoutes;
+import depot.server.http.ProblemException;
 import depot.server.http.Router;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -109,13 +110,7 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
     membership = new PlannerMembership(topology, archive);
     jobRunner = new PlanJobRunner(tree, archive, InstantSource.system());
     requests = new PlanRequests(topology, peers, archive, System::nanoTime, InstantSource.system());
-    calendar =
-        new ClusterCalendar(
-            topology,
-            peers,
-            InstantSource.system(),
-            () -> archive.leaderTime(Timing.CLIENT_READ).map(LeaderTime::timeOfDay),
-            System::nanoTime);
+    calendar = new ClusterCalendar(topology, peers, InstantSource.system(), System::nanoTime);
     calendar.serve();
     if (topology.self().has(NodeRole.PLANNER)) {
       var capacity = new PlannerCapacity(runtime.availableProcessors(), runtime.maxMemory());
@@ -177,7 +172,20 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
     return records;
   }
 
+  ClusterCalendar calendar() {
+    return calendar;
+  }
+
+  /// For a route that decides a date.
+  Instant agreedTime() {
+    return calendar
+        .now()
+        .orElseThrow(
+            () -> new ProblemException(503, ClusterCalendar.UNKNOWN).with("missing", List.of()));
+  }
+
   private void watchCatalog(Topology topology) {
+    calendar.refreshIfOld();
     try {
       if (archive.leaderTime(Timing.CLIENT_READ).isPresent()
           && topology.self().has(NodeRole.PLANNER)) {
@@ -241,7 +249,8 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
     var plans = new PlanRoutes(archive);
     plans.addTo(router);
     new DensityRoutes(tree::drops, System::nanoTime).addTo(router);
-    new RequestRoutes(requests, plans, tree.drops(), maxSeconds, UUID::randomUUID).addTo(router);
+    new RequestRoutes(requests, plans, tree.drops(), maxSeconds, this::agreedTime, UUID::randomUUID)
+        .addTo(router);
   }
 
   /// Tells the catalog, in the background, the name of this planner's schedule or that it has none.
@@ -290,8 +299,7 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
   }
 
   private void checkSchedule(NightlyScheduler nightly) throws InterruptedException {
-    if (membership.hasReservedName()) {
-      calendar.refreshIfDue();
+    if (membership.hasReservedName() && calendar.now().isPresent()) {
       nightly.runIfDue();
     }
   }
@@ -334,8 +342,7 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
                 Timing.Planning.RETENTION_CHECK_DELAY,
                 Timing.Planning.RETENTION_CHECK_DELAY,
                 () -> {
-                  if (membership.isPlanningMember()) {
-                    calendar.refreshIfDue();
+                  if (membership.isPlanningMember() && calendar.now().isPresent()) {
                     retention.expireIfDue(LocalDate.ofInstant(calendar.instant(), ZoneOffset.UTC));
                   }
                 }));

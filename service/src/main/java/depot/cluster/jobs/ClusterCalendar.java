@@ -4,30 +4,48 @@ import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
+import depot.search.Deadline;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/// The median time of day of up to five machines, for the schedule. One clock that is ahead would
-/// otherwise use up the request of a night to come, and one that is behind would let a night pass.
-/// Of two middle clocks the earlier counts, since a late plan is made up and an early one is not.
+/// The time of day by which the cluster decides a date: that of a scheduled plan, of a window, or
+/// of an expiry. No single wrong clock moves it.
 ///
-/// Between readings it runs on this node's monotonic clock. Its users call [#refreshIfDue].
+/// It is the median of up to five machines' clocks. Of two middle ones the earlier counts, since a
+/// late plan or expiry is made up and an early one is not. With only two clocks, the last such time
+/// is the third: it runs on this node's monotonic clock, and picks the nearer of them.
 public final class ClusterCalendar implements InstantSource {
+  /// Why [#now] is empty, and what to do.
+  public static final String UNKNOWN =
+      "the date is not known, since no two machines that answer agree on the time. Set their clocks,"
+          + " and see 'depot status' for nodes that are down";
+
+  private static final Logger log = LoggerFactory.getLogger(ClusterCalendar.class);
   private static final RpcMethod<RpcMethod.Empty, Reply> READ =
       RpcMethod.of("plans.time-of-day", Reply.class);
 
   private static final int MAX_OTHER_MACHINES = 4;
   private static final Duration READING_LIFETIME = Duration.ofSeconds(5);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
+
+  /// A node that decides no date still reads the clocks this often, to have a last time.
+  private static final Duration IDLE_READING_LIFETIME = Duration.ofMinutes(1);
+
+  /// Two clocks alone agree within this. A plan that is so much late is still made up.
+  private static final Duration MAX_SKEW = Duration.ofHours(1);
 
   record Reply(long epochMillis) {}
 
@@ -41,21 +59,16 @@ public final class ClusterCalendar implements InstantSource {
   private final Topology topology;
   private final Peers peers;
   private final InstantSource own;
-  private final Supplier<Optional<Instant>> leadersTime;
   private final LongSupplier nanoClock;
-  private volatile @Nullable Reading median;
+  private volatile @Nullable Reading agreed;
+  private @Nullable Deadline sinceLastRound;
+  private boolean disagreed;
 
-  /// @param leadersTime that of the catalog's leader, for when no other machine answers
   public ClusterCalendar(
-      Topology topology,
-      Peers peers,
-      InstantSource own,
-      Supplier<Optional<Instant>> leadersTime,
-      LongSupplier nanoClock) {
+      Topology topology, Peers peers, InstantSource own, LongSupplier nanoClock) {
     this.topology = topology;
     this.peers = peers;
     this.own = own;
-    this.leadersTime = leadersTime;
     this.nanoClock = nanoClock;
   }
 
@@ -64,17 +77,37 @@ public final class ClusterCalendar implements InstantSource {
     peers.serve(READ, (_, _) -> new Reply(own.millis()));
   }
 
-  /// Never waits. Before the first reading it is this machine's time.
+  /// Never waits, and is this machine's time until one has been agreed. Whatever decides by it
+  /// calls [#now] first.
   @Override
   public Instant instant() {
-    Reading last = median;
-    return last == null ? own.instant() : last.at(nanoClock.getAsLong());
+    return lastAgreed().orElseGet(own::instant);
   }
 
-  /// A node that is cut off from all others keeps its last reading.
-  public void refreshIfDue() {
-    Reading last = median;
-    if (last != null && nanoClock.getAsLong() - last.nanos() < READING_LIFETIME.toNanos()) {
+  /// Reads the clocks, unless that has just been done, which can take a second. A node that is cut
+  /// off from all others goes on from its last reading. Empty if the time is [#UNKNOWN].
+  public Optional<Instant> now() {
+    refreshAfter(READING_LIFETIME);
+    return lastAgreed();
+  }
+
+  /// The same, but it waits only until a time has first been agreed.
+  public Optional<Instant> roughly() {
+    return lastAgreed().or(this::now);
+  }
+
+  /// Every node calls this repeatedly.
+  public void refreshIfOld() {
+    refreshAfter(IDLE_READING_LIFETIME);
+  }
+
+  private Optional<Instant> lastAgreed() {
+    return Optional.ofNullable(agreed).map(last -> last.at(nanoClock.getAsLong()));
+  }
+
+  private synchronized void refreshAfter(Duration lifetime) {
+    Duration pause = agreed == null ? CALL_TIMEOUT : lifetime;
+    if (sinceLastRound != null && sinceLastRound.secondsElapsed() < pause.toSeconds()) {
       return;
     }
     List<CompletableFuture<Optional<Reading>>> calls =
@@ -84,24 +117,48 @@ public final class ClusterCalendar implements InstantSource {
             .toList();
     var readings = new ArrayList<Reading>();
     calls.forEach(call -> call.join().ifPresent(readings::add));
-    if (readings.isEmpty()) {
-      leadersTime.get().map(this::arrivedNow).ifPresent(readings::add);
-    }
-    if (!readings.isEmpty()) {
-      readings.add(arrivedNow(own.instant()));
-      long now = nanoClock.getAsLong();
-      List<Instant> times = readings.stream().map(it -> it.at(now)).sorted().toList();
-      median = new Reading(times.get((times.size() - 1) / 2), now);
-    }
+    readings.add(arrivedNow(own.instant()));
+    long nowNanos = nanoClock.getAsLong();
+    agreedAmong(readings.stream().map(it -> it.at(nowNanos)).sorted().toList())
+        .ifPresent(time -> agreed = new Reading(time, nowNanos));
+    sinceLastRound = Deadline.after(0, nanoClock);
   }
 
-  /// One node on each.
+  /// @param times in order, one of each machine
+  private Optional<Instant> agreedAmong(List<Instant> times) {
+    Optional<Instant> median = Optional.of(times.get((times.size() - 1) / 2));
+    if (times.size() == 1) {
+      return median.filter(_ -> otherMachines().isEmpty());
+    } else if (times.size() > 2) {
+      return median;
+    }
+    boolean close = distance(times.getFirst(), times.getLast()).compareTo(MAX_SKEW) <= 0;
+    if (!close && !disagreed) {
+      log.warn("Only two clocks can be read, and they disagree: {}. Set the wrong one", times);
+    }
+    disagreed = !close;
+    return lastAgreed()
+        .map(last -> Collections.min(times, Comparator.comparing(time -> distance(time, last))))
+        .or(() -> median.filter(_ -> close));
+  }
+
+  private static Duration distance(Instant one, Instant other) {
+    return Duration.between(one, other).abs();
+  }
+
+  /// One node on each. Suspected ones are asked only if there is no other.
   private List<String> otherMachines() {
+    List<String> answering = otherMachines(node -> !peers.detector().isSuspected(node));
+    return answering.isEmpty() ? otherMachines(_ -> true) : answering;
+  }
+
+  private List<String> otherMachines(Predicate<String> usable) {
     var machines = new HashSet<>(List.of(topology.self().machine()));
     var nodes = new ArrayList<String>();
     for (Member member : topology.map().members()) {
       if (nodes.size() < MAX_OTHER_MACHINES
-          && !peers.detector().isSuspected(member.id())
+          && !member.id().equals(topology.self().id())
+          && usable.test(member.id())
           && machines.add(member.machine())) {
         nodes.add(member.id());
       }

@@ -113,11 +113,6 @@ public final class PlanRequests {
     this.follower = new RequestFollower(planners, archive, notes, admissions, nanoClock, calendar);
   }
 
-  /// In UTC, by this node's clock.
-  public LocalDate today() {
-    return LocalDate.ofInstant(calendar.instant(), ZoneOffset.UTC);
-  }
-
   /// @param busyHere whether this node is answering a question
   public IdlePlanners idlePlanners(BooleanSupplier busyHere) {
     return new IdlePlanners(planners, busyHere);

@@ -31,6 +31,7 @@ import depot.spatial.Area;
 import depot.store.Digest;
 import depot.store.LoadQuery;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.HexFormat;
 import java.util.List;
@@ -76,6 +77,7 @@ public final class PartitionRoutes {
   private final ExportCheck exportCheck;
   private final Function<RpcEndpoint, String> urls;
   private final Optional<Area> allowedArea;
+  private final Supplier<Optional<Instant>> calendar;
 
   public PartitionRoutes(
       Topology topology,
@@ -83,7 +85,9 @@ public final class PartitionRoutes {
       DropExporter exporter,
       ExportCheck exportCheck,
       Function<RpcEndpoint, String> urls,
-      List<Polygon> allowedArea) {
+      List<Polygon> allowedArea,
+      Supplier<Optional<Instant>> calendar) {
+    this.calendar = calendar;
     this.allowedArea =
         allowedArea.isEmpty()
             ? Optional.empty()
@@ -222,7 +226,7 @@ public final class PartitionRoutes {
               body,
               columns,
               allowedArea.filter(_ -> checkArea),
-              checkArea ? Days.lastPlausible(InstantSource.system()) : Days.LAST);
+              checkArea ? lastPlausibleDay() : Days.LAST);
     } catch (ProblemException unreadable) {
       return untilOneMatches(asSaved.get(), change).orElseThrow(() -> unreadable);
     }
@@ -518,5 +522,13 @@ public final class PartitionRoutes {
       throw new ProblemException(400, "'%s' is not a version".formatted(text));
     }
     return Long.parseLong(text);
+  }
+
+  /// While the date is not known, no batch is refused for its own.
+  private int lastPlausibleDay() {
+    return calendar
+        .get()
+        .map(now -> Days.lastPlausible(InstantSource.fixed(now)))
+        .orElse(Days.LAST);
   }
 }

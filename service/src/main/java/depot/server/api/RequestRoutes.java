@@ -15,6 +15,7 @@ import depot.files.PolygonValidator;
 import depot.formats.PlanSize;
 import depot.formats.QuestionJson;
 import depot.geometry.Space;
+import depot.plan.DateWindow;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.query.DropSource;
@@ -25,7 +26,11 @@ import depot.server.http.HttpReply;
 import depot.server.http.ProblemException;
 import depot.server.http.Router;
 import java.time.Duration;
+import java.time.InstantSource;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -40,6 +45,7 @@ public record RequestRoutes(
     PlanRoutes plans,
     DropSource drops,
     int maxSeconds,
+    InstantSource calendar,
     Supplier<UUID> randomIds) {
   /// One for the process, whose heap and carrier threads it protects.
   private static final ParseLimiter PARSING = new ParseLimiter(Timing.Http.CAPACITY_WAIT);
@@ -172,10 +178,20 @@ public record RequestRoutes(
     return new PlanRequests.Submission(
         request,
         repeatable,
-        question.askedOn(requests.today()),
+        withDates(question),
         callerOf(call),
         received.secondsElapsed(),
         repeatable && Revisions.expectedBy(call).isGiven());
+  }
+
+  /// The calendar may wait or refuse, so only a question that counts back from today reads it.
+  private Question withDates(Question question) {
+    DateWindow window = question.scope().window();
+    return window.last() == null
+        ? question
+        : question.askedOn(
+            Objects.requireNonNullElseGet(
+                window.until(), () -> LocalDate.ofInstant(calendar.instant(), ZoneOffset.UTC)));
   }
 
   private Question question(byte[] body) throws InterruptedException {

@@ -1,39 +1,86 @@
 package depot.cluster.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ClusterCalendarTest {
   private static final Instant NOW = Instant.parse("2027-01-04T02:00:00Z");
 
+  private FakeNetwork network = new FakeNetwork(3, 1);
+  private Instant right = NOW;
+  private volatile int daysOffOnFirst;
+  private volatile long nanos;
+
   @ParameterizedTest
-  @CsvSource({"2, 1", "3, 1", "3, -1", "4, 1", "4, -1", "9, 400", "9, -400"})
+  @CsvSource({"1, 0", "2, 0", "3, 1", "3, -1", "4, 1", "4, -1", "9, 400", "9, -400"})
   void oneWrongClockMovesNobodysCalendar(int nodes, int daysOff) {
-    var network = new FakeNetwork(nodes, 1);
-    Instant wrong = NOW.plus(Duration.ofDays(daysOff));
+    network = new FakeNetwork(nodes, 1);
+    daysOffOnFirst = daysOff;
+
+    assertThat(calendars()).extracting(ClusterCalendar::now).containsOnly(Optional.of(NOW));
+  }
+
+  @Test
+  void aClockAloneDecidesNothing() {
+    daysOffOnFirst = 1;
+    ClusterCalendar first = calendars().getFirst();
+    network.dead.addAll(List.of("n1", "n2"));
+    assertThat(first.now()).isEmpty();
+
+    network.dead.clear();
+    await().atMost(Duration.ofMinutes(1)).until(() -> afterAMinute(first).isPresent());
+    network.dead.addAll(List.of("n1", "n2"));
+
+    assertThat(afterAMinute(first)).contains(right);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 400", "0, -400", "1, 1", "1, -1"})
+  void ofTwoClocksThatDisagreeTheOneThatWasRightCounts(int asked, int daysOff) {
+    ClusterCalendar calendar = calendars().get(asked);
+    calendar.refreshIfOld();
+    network.dead.add("n2");
+    daysOffOnFirst = daysOff;
+
+    assertThat(afterAMinute(calendar)).contains(right);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "-1"})
+  void twoThatHaveAlwaysDisagreedGiveNoDate(int daysOff) {
+    network = new FakeNetwork(2, 1);
+    daysOffOnFirst = daysOff;
+
+    assertThat(calendars()).extracting(ClusterCalendar::now).containsOnly(Optional.empty());
+  }
+
+  private Optional<Instant> afterAMinute(ClusterCalendar calendar) {
+    right = right.plusSeconds(60);
+    nanos = Duration.between(NOW, right).toNanos();
+    return calendar.now();
+  }
+
+  private List<ClusterCalendar> calendars() {
     List<ClusterCalendar> calendars =
-        IntStream.range(0, nodes)
+        IntStream.range(0, network.members().size())
             .mapToObj(node ->
                 new ClusterCalendar(
                     network.topologyOf("n" + node),
                     network.peersOf("n" + node),
-                    InstantSource.fixed(node == 0 ? wrong : NOW),
-                    Optional::empty,
-                    () -> 0))
+                    () -> right.plus(Duration.ofDays(node == 0 ? daysOffOnFirst : 0)),
+                    () -> nanos))
             .toList();
     calendars.forEach(ClusterCalendar::serve);
-
-    calendars.forEach(ClusterCalendar::refreshIfDue);
-
-    assertThat(calendars).extracting(ClusterCalendar::instant).containsOnly(NOW);
+    return calendars;
   }
 }

@@ -283,7 +283,13 @@ class PlanJobRunnerTest {
     planOf(answer("a", QUICK));
     var drops = new LocalDropSource(Space.EUCLIDEAN_2, List.of(), ForkJoinPool.commonPool());
     var routes =
-        new RequestRoutes(node, new PlanRoutes(archives.getFirst()), drops, 600, UUID::randomUUID);
+        new RequestRoutes(
+            node,
+            new PlanRoutes(archives.getFirst()),
+            drops,
+            600,
+            InstantSource.system(),
+            UUID::randomUUID);
 
     try (var http = new RouteFixture(routes::addTo)) {
       var reply =

@@ -392,7 +392,8 @@ class PartitionHostTest {
             exporters.get(3),
             (_, _) -> Optional.empty(),
             _ -> "",
-            List.of());
+            List.of(),
+            Optional::empty);
     try (var node = new RouteFixture(routes::addTo)) {
       var refused = node.putCsv("/v1/partitions/0/batches/b", "?".repeat(1 << 20)).join();
       assertThat(refused.statusCode()).isEqualTo(503);
