@@ -53,7 +53,7 @@ class MapSurveyTest {
     nodes.getLast().cache.adopt(new MapChange.Moved(CATALOG, moving.epoch()).applyTo(moving));
     onceUnheardAre("n3");
 
-    network.dead.remove("n3");
+    network.dead.clear();
 
     assertThat(onceUnheardAre().members()).map(RaftMember::id).containsExactly("n0", "n1", "n3");
   }
