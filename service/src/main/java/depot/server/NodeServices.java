@@ -25,6 +25,7 @@ import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.raft.Replica;
 import depot.raft.StateMachine;
+import depot.raft.WitnessRecord;
 import depot.runtime.PeriodicTask;
 import depot.runtime.Timing;
 import depot.server.api.ApiDescription;
@@ -111,7 +112,8 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             new DropExporter(topology, peers, partitions),
             planning.records()::objectionTo,
             urls,
-            policy.allowedArea());
+            policy.allowedArea(),
+            planning.calendar()::roughly);
     allowedAreaDigest = policy.allowedAreaDigest();
     loadRoutes = new LoadRoutes(topology, partitions, partitionRoutes, recordRoutes);
     LossCheck.serve(peers, partitions);
@@ -129,7 +131,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             directory.resolve(NodeDirectory.GROUPS),
             directory.resolve(NodeDirectory.FOREIGN));
     removalRoutes = new RemovalRoutes(topology, partitions, partitionRoutes, purge);
-    expiryRoutes = new ExpiryRoutes(partitions, partitionRoutes, InstantSource.system());
+    expiryRoutes = new ExpiryRoutes(partitions, partitionRoutes, planning::agreedTime);
     growthRoutes = new GrowthRoutes(catalog);
     opening =
         new PeriodicTask(
@@ -211,6 +213,11 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   @Override
   public List<MissingPartitions> missing(IntPredicate hasLeader) throws IOException {
     return planning.records().missing(hasLeader);
+  }
+
+  @Override
+  public boolean recordLoss(int partition, WitnessRecord witness) {
+    return planning.records().recordLoss(partition, witness);
   }
 
   @Override

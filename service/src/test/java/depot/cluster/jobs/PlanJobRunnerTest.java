@@ -283,7 +283,13 @@ class PlanJobRunnerTest {
     planOf(answer("a", QUICK));
     var drops = new LocalDropSource(Space.EUCLIDEAN_2, List.of(), ForkJoinPool.commonPool());
     var routes =
-        new RequestRoutes(node, new PlanRoutes(archives.getFirst()), drops, 600, UUID::randomUUID);
+        new RequestRoutes(
+            node,
+            new PlanRoutes(archives.getFirst()),
+            drops,
+            600,
+            InstantSource.system(),
+            UUID::randomUUID);
 
     try (var http = new RouteFixture(routes::addTo)) {
       var reply =
@@ -412,6 +418,22 @@ class PlanJobRunnerTest {
 
     assertThat(again.replayed()).isTrue();
     assertThat(planOf(again.state()).id()).isEqualTo(first);
+  }
+
+  /// A node that has just woken may get no answer to its look-up.
+  @Test
+  void aFinalRefusalStandsThoughItsLookUpFails() throws Exception {
+    PlanRequests node = node();
+    var refusal = new RequestState.Unanswerable("there are no drops");
+    var notes = new RequestNotes(archives.getFirst(), InstantSource.system());
+    var _ = notes.close("a", null, PlanJob.of(QUICK, USER), refusal);
+    failFirstLookUpOfARequest(() -> {});
+
+    var copy = new PlanRequests.Submission("a", true, QUICK, USER, 0, true);
+
+    assertThat(node.start(copy).state()).isEqualTo(refusal);
+    assertThat(node.answer(copy, () -> false).state()).isEqualTo(refusal);
+    assertThat(archives.getFirst().latest(null).newestId()).isZero();
   }
 
   private void failFirstLookUpOfARequest(Runnable meanwhile) {

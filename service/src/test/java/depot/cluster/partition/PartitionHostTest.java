@@ -373,7 +373,10 @@ class PartitionHostTest {
     outsider().closeLoad(0, "a", ExpectedRevision.ANY, TIMEOUT);
 
     var close = new PartitionCommand.CloseLoad(0, "a");
-    assertThat(group.applied).containsExactly(new PartitionCommand.Strict(close));
+    assertThat(group.applied)
+        .containsExactly(
+            new PartitionCommand.AtRevision(
+                ExpectedRevision.ANY, new PartitionCommand.Strict(close)));
   }
 
   /// The first body is no CSV, so a route that had taken it into memory would answer 400.
@@ -389,7 +392,8 @@ class PartitionHostTest {
             exporters.get(3),
             (_, _) -> Optional.empty(),
             _ -> "",
-            List.of());
+            List.of(),
+            Optional::empty);
     try (var node = new RouteFixture(routes::addTo)) {
       var refused = node.putCsv("/v1/partitions/0/batches/b", "?".repeat(1 << 20)).join();
       assertThat(refused.statusCode()).isEqualTo(503);
