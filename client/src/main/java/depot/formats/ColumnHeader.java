@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,9 @@ public record ColumnHeader(
   /// In the weight's slot: the row has none, so each of its drops weighs 1.
   public static final double NO_WEIGHT = -Double.MIN_VALUE;
 
+  private static final Pattern PUNCTUATION = Pattern.compile("[\\s_()°-]");
+  private static final Pattern UNIT =
+      Pattern.compile("^decimal|(coord|coordinate|dd|deg|degrees)$");
   private static final int MAX_PARTITION = 999_999;
   private static final int MAX_COUNT = 1_000_000_000;
 
@@ -309,9 +313,8 @@ public record ColumnHeader(
 
   public static String canonicalName(String name) {
     String bare =
-        name.toLowerCase(Locale.ROOT)
-            .replaceAll("[\\s_()°-]", "")
-            .replaceAll("^decimal|(coord|coordinate|dd|deg|degrees)$", "");
+        UNIT.matcher(PUNCTUATION.matcher(name.toLowerCase(Locale.ROOT)).replaceAll(""))
+            .replaceAll("");
     return switch (bare) {
       case "latitude" -> "lat";
       case "longitude", "long", "lng" -> "lon";

@@ -55,7 +55,13 @@ public final class PositionResolver {
     }
     Reprojection reprojection = reprojection(system).orElse(Reprojection.NONE);
     if (!reprojection.equals(Reprojection.NONE)) {
-      double[] lonLat = reprojection.toLonLat(slots[1], slots[0]);
+      double[] lonLat;
+      try {
+        lonLat = reprojection.toLonLat(slots[1], slots[0]);
+      } catch (IllegalArgumentException inexact) {
+        throw new BadInputException(
+            header.source(), 0, String.valueOf(inexact.getMessage()), Fault.DOUBT);
+      }
       rows.noteConverted(slots[1], slots[0]);
       slots[0] = lonLat[1];
       slots[1] = lonLat[0];
@@ -83,7 +89,12 @@ public final class PositionResolver {
     if (reprojection(point.system()).isEmpty()) {
       return Optional.empty();
     }
-    double[] lonLat = reprojection(point.system()).get().toLonLat(point.x(), point.y());
+    double[] lonLat;
+    try {
+      lonLat = reprojection(point.system()).get().toLonLat(point.x(), point.y());
+    } catch (IllegalArgumentException inexact) {
+      return Optional.empty();
+    }
     boolean agree =
         isSame(columns[0], lonLat[1], 1)
             && isSame(columns[1], lonLat[0], Math.cos(Math.toRadians(columns[0])));

@@ -8,6 +8,8 @@ public interface Reprojection {
   Reprojection NONE = (x, y) -> new double[] {x, y};
 
   /// The longitude and the latitude, which are NaN if the system has no such position.
+  ///
+  /// @throws IllegalArgumentException if it cannot be converted well in that region
   double[] toLonLat(double x, double y);
 
   /// Finds a system's conversion, for the calling thread alone.

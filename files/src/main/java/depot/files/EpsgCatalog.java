@@ -2,13 +2,16 @@ package depot.files;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import depot.formats.PositionResolver;
 import depot.formats.Reprojection;
 import depot.formats.SystemNames;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -52,11 +55,30 @@ final class EpsgCatalog implements Reprojection.Catalog {
 
   @Override
   public Optional<Reprojection> find(String system) {
+    Optional<Reprojection> found = anywhere(system);
+    if (!checked || found.isEmpty() || system.equals(SystemNames.WGS84)) {
+      return found;
+    }
+    GoodCells cells = Verified.IN_PART.get(codeOf(system));
+    return cells == null
+        ? found
+        : Optional.of((x, y) -> {
+          double[] lonLat = found.get().toLonLat(x, y);
+          if (!Double.isNaN(lonLat[0]) && cells.rulesOut(lonLat[0], lonLat[1])) {
+            throw new IllegalArgumentException(
+                "near %.1f,%.1f, %s"
+                    .formatted(lonLat[1], lonLat[0], PositionResolver.cannotConvert(system)));
+          }
+          return lonLat;
+        });
+  }
+
+  private Optional<Reprojection> anywhere(String system) {
     if (system.equals(SystemNames.WGS84)) {
       return Optional.of(Reprojection.NONE);
     }
     List<String> parameters = parameters(system);
-    if (parameters.isEmpty() || (checked && !isVerified(codeOf(system)))) {
+    if (parameters.isEmpty() || !isVerified(codeOf(system))) {
       return Optional.empty();
     } else if (isGeographic(system) && parameters.stream().noneMatch(EpsgCatalog::isShift)) {
       return Optional.of(Reprojection.NONE);
@@ -174,17 +196,48 @@ final class EpsgCatalog implements Reprojection.Catalog {
     }
   }
 
-  /// Read on first use. Each line is the first and the last code of a run.
+  /// Where in its area a system is converted well. PROJ shifts an old datum differently in each
+  /// region, and Proj4J has one shift for all.
+  ///
+  /// @param bits one for each cell of a grid, by rows from the south-west
+  private record GoodCells(double west, double south, double east, double north, BigInteger bits) {
+    private static final int SIDE = 32;
+
+    /// A place beyond the area counts as in the nearest cell.
+    boolean rulesOut(double lon, double lat) {
+      double across = 0.5 + Math.IEEEremainder(lon - (west + east) / 2, 360) / (east - west);
+      double up = (lat - south) / (north - south);
+      return !bits.testBit(cell(up) * SIDE + cell(across));
+    }
+
+    private static int cell(double share) {
+      return Math.clamp((long) (share * SIDE), 0, SIDE - 1);
+    }
+  }
+
+  /// Read on first use. Each line is the first and the last code of a run, or a code and its
+  /// [GoodCells].
   private static final class Verified {
     static final BitSet CODES = new BitSet();
+    static final Map<Integer, GoodCells> IN_PART = new HashMap<>();
+
+    private static void add(String[] fields) {
+      int code = Integer.parseInt(fields[0]);
+      CODES.set(code, (fields.length == 2 ? Integer.parseInt(fields[1]) : code) + 1);
+      if (fields.length > 2) {
+        double[] area = Arrays.stream(fields, 1, 5).mapToDouble(Double::parseDouble).toArray();
+        IN_PART.put(
+            code, new GoodCells(area[0], area[1], area[2], area[3], new BigInteger(fields[5], 16)));
+      }
+    }
 
     static {
       try (InputStream in = EpsgCatalog.class.getResourceAsStream("epsg-codes.txt")) {
         new String(Objects.requireNonNull(in).readAllBytes(), US_ASCII)
             .lines()
             .filter(line -> !line.startsWith("#"))
-            .map(line -> line.split(" ", 2))
-            .forEach(run -> CODES.set(Integer.parseInt(run[0]), Integer.parseInt(run[1]) + 1));
+            .map(line -> line.split(" ", -1))
+            .forEach(Verified::add);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

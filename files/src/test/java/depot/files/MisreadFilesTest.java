@@ -55,8 +55,8 @@ class MisreadFilesTest {
           X,Y,geom,WKT~8.5,49,POINT (12 52),POINT (12 52)~   @ its geometry says
           x,y,geom~3,4,?~3,4,POINT (1 2)~3,5,POINT (1 3)~    @ also degrees in 'geom'
           geom~SRID=3857;POINT(1e12 0)~                      @ POINT(1e12 0)
-          geom~SRID=4087;POINT(25000000 0)~                  @ POINT(25000000 0)
-          geom~SRID=24878;POINT(500000 4500000)~             @ 'EPSG:24878' is not one
+          geom~SRID=6933;POINT(25000000 0)~                  @ POINT(25000000 0)
+          geom~SRID=24878;POINT(650000 5400000)~             @ 'EPSG:24878' is not one
           {"geometry":{"type":"MultiPoint","coordinates":[[1,2],[3,4]]},"properties":{"n":10}} @ have one count
           {"geometry":{"type":"MultiPoint","coordinates":[[1,2]]},"properties":{"lat":5,"lon":6}} @ its geometry says
           """)

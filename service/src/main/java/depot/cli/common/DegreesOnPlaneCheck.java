@@ -85,7 +85,7 @@ final class DegreesOnPlaneCheck {
             "the columns %s look like degrees. If they are longitude and latitude, give --columns %s; if they are %s, give --columns %s"
                 .formatted(
                     axes,
-                    maxY <= 90 || ifYIsLatitude.places < ifXIsLatitude.places
+                    maxY <= 90 || ifYIsLatitude.places <= ifXIsLatitude.places
                         ? "lon=x,lat=y"
                         : "lat=x,lon=y",
                     space == Space.EUCLIDEAN_2 ? "on a plane" : "in three dimensions",

@@ -70,7 +70,7 @@ class MisreadInputsTest {
 
     assertThat(labels(INPUTS.resolve("ids-8-digits.parquet")))
         .map(SiteLabel::id)
-        .containsExactly(10_234_567L, 10_234_568L);
+        .containsExactly(10_234_567L, 10_234_568L, 10_234_569L);
     assertThat(labels(write("depots.geojson", feature)))
         .map(SiteLabel::id)
         .containsExactly(10_234_567L);
