@@ -17,11 +17,13 @@ import depot.plan.SiteCodes;
 import depot.plan.SiteColumns;
 import depot.planner.PlanOutcome;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -42,13 +44,30 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
   /// The map's density is fetched this long before the plan is due, so that it delays no file.
   private static final double DENSITY_LEAD_SECONDS = 4;
 
+  /// An interrupt waits for the reply, since only that names the request to withdraw.
+  private PlanClient.Pending ask(Question question) throws IOException {
+    var taken = new CompletableFuture<ShutdownCleanup.Cleanup>();
+    try (var _ = new ShutdownCleanup(() -> taken.join().run())) {
+      try {
+        PlanClient.Pending pending = new PlanClient(connection).ask(question);
+        taken.complete(pending::withdraw);
+        return pending;
+      } finally {
+        taken.complete(() -> {});
+      }
+    }
+  }
+
+  /// The wait for the density ends this long before the plan would be too old to hand over.
+  private static final Duration DENSITY_MARGIN = Duration.ofSeconds(2);
+
   /// An interrupted command withdraws its question, which frees the planner for others.
   @Override
   public Answer answer(Question question, Consumer<Space> checkSpace) throws IOException {
     Space space = new PartitionClient(connection).shape().space();
     checkSpace.accept(space);
     long startNanos = System.nanoTime();
-    PlanClient.Pending pending = new PlanClient(connection).ask(withinLimits(question));
+    PlanClient.Pending pending = ask(withinLimits(question));
     var densityDue = new CompletableFuture<Boolean>();
     CompletableFuture<JsonNode> density =
         densityDue
@@ -65,18 +84,27 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
           pending.await(draft ->
               terminal.progress(
                   PlanSummaryText.of(
-                      Measure.of(space), draft, (System.nanoTime() - startNanos) / 1e9)));
+                      Measure.of(space, question), draft, (System.nanoTime() - startNanos) / 1e9)));
       densityDue.complete(true);
     } finally {
       densityDue.cancel(false);
     }
+    pending
+        .currentFor()
+        .ifPresent(left -> {
+          var _ = density.orTimeout(left.minus(DENSITY_MARGIN).toNanos(), TimeUnit.NANOSECONDS);
+        });
+    JsonNode shown = NullNode.getInstance();
     try {
-      return new Answer(new PlanOutcome.Issued(plan), density.join());
+      shown = density.join();
     } catch (CompletionException failure) {
+      Throwable cause = Objects.requireNonNull(failure.getCause());
       terminal.warn(
-          "the map will show no drops: " + Objects.requireNonNull(failure.getCause()).getMessage());
-      return new Answer(new PlanOutcome.Issued(plan), NullNode.getInstance());
+          "the map will show no drops: "
+              + (cause instanceof TimeoutException ? "they came too late" : cause.getMessage()));
     }
+    pending.requireCurrent();
+    return new Answer(new PlanOutcome.Issued(plan), shown);
   }
 
   private JsonNode density() {
