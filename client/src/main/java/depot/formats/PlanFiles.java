@@ -240,10 +240,9 @@ public final class PlanFiles {
     for (Map.Entry<String, byte[]> file : siteFiles(plan).entrySet()) {
       Path path = directory.resolve(file.getKey());
       byte[] found = Files.exists(path) ? Files.readAllBytes(path) : file.getValue();
-      // It may have come over HTTP.
       if (!Arrays.equals(found, file.getValue())
           && !(file.getKey().equals(SITES)
-              && Arrays.equals(found, SiteFormats.csvWithoutFormulas(plan)))) {
+              && Arrays.equals(found, SiteFormats.unguardedCsv(plan)))) {
         mismatched.add(file.getKey());
       }
     }

@@ -7,7 +7,6 @@ import de.siegmar.fastcsv.writer.LineDelimiter;
 import depot.geometry.Space;
 import depot.plan.ByRoad;
 import depot.plan.Plan;
-import depot.plan.SiteCodes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -52,25 +51,14 @@ public final class SiteFormats {
 
   private SiteFormats() {}
 
-  /// `sites.csv`, which can itself be read as drops.
+  /// `sites.csv`, which can itself be read as drops. See [FormulaGuard] for its texts.
   public static byte[] csv(Plan plan) {
+    return csv(plan, FormulaGuard::reversibleCell);
+  }
+
+  /// The same as it is in the plans that releases before 0.3 wrote.
+  static byte[] unguardedCsv(Plan plan) {
     return csv(plan, text -> text);
-  }
-
-  /// The same for someone other than the question's author: a text that a spreadsheet would run as
-  /// a formula gets an apostrophe in front.
-  public static byte[] csvWithoutFormulas(Plan plan) {
-    return csv(plan, SiteFormats::withoutFormula);
-  }
-
-  /// A field that a spreadsheet will not run.
-  public static String withoutFormula(String text) {
-    return isFormula(text) ? "'" + text : text;
-  }
-
-  private static boolean isFormula(String text) {
-    return SiteCodes.startsLikeAFormula(text)
-        && Double.isNaN(CsvRowParser.parseDecimal(text.toCharArray(), 0, text.length()));
   }
 
   private static List<String> ownColumns(Plan plan) {

@@ -2,6 +2,7 @@ package depot.files;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
+import depot.formats.FormulaGuard;
 import depot.formats.OutputFile;
 import depot.formats.RejectedRow;
 import java.io.IOException;
@@ -23,7 +24,11 @@ public final class RejectsFile implements AutoCloseable {
 
   public synchronized void add(List<RejectedRow> rejects) {
     for (RejectedRow reject : rejects) {
-      csv.writeRecord(reject.source(), Long.toString(reject.line()), reject.reason(), reject.row());
+      csv.writeRecord(
+          FormulaGuard.cell(reject.source()),
+          Long.toString(reject.line()),
+          reject.reason(),
+          FormulaGuard.cell(reject.row()));
     }
   }
 

@@ -4,6 +4,7 @@ import de.siegmar.fastcsv.writer.CsvWriter;
 import depot.cli.common.PlanSummaryText;
 import depot.files.DropFiles;
 import depot.formats.BadInputException;
+import depot.formats.FormulaGuard;
 import depot.formats.RowText;
 import depot.geometry.Drops;
 import depot.geometry.Points;
@@ -96,6 +97,7 @@ final class AssignedRows {
             Stream.concat(
                     columns.stream().map(name -> added.contains(name) ? "input_" + name : name),
                     added.stream())
+                .map(FormulaGuard::cell)
                 .toList()));
   }
 
@@ -204,6 +206,7 @@ final class AssignedRows {
           weight,
           codes.get(trip.site()));
     }
+    fields.replaceAll(FormulaGuard::cell);
     csv.writeRecord(fields);
   }
 

@@ -4,8 +4,8 @@ import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import depot.cli.common.Measure;
 import depot.cli.common.PlanSummaryText;
+import depot.formats.FormulaGuard;
 import depot.formats.Gazetteer;
-import depot.formats.SiteFormats;
 import depot.geometry.Space;
 import depot.geometry.Weights;
 import depot.plan.ByRoad;
@@ -170,7 +170,7 @@ record PlanComparison(
                     change.before() < 0 ? absent : fields(first, change.before()),
                     change.after() < 0 ? absent : fields(second, change.after()))
                 .flatMap(List::stream)
-                .map(SiteFormats::withoutFormula)
+                .map(FormulaGuard::cell)
                 .toList());
       }
     }

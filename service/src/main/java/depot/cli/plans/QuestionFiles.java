@@ -4,6 +4,7 @@ import depot.cli.common.FileOptions;
 import depot.cli.common.PlanSummaryText;
 import depot.formats.BadInputException;
 import depot.formats.CsvLayout;
+import depot.formats.FormulaGuard;
 import depot.formats.PlanFiles;
 import depot.formats.PlanJson;
 import depot.formats.RowText;
@@ -95,9 +96,28 @@ final class QuestionFiles {
     }
     return new SiteTable(
         chunks.stream().reduce(Points.of(space), Points::concat),
-        columns(rows),
+        columns(
+            isCsvOfPlan(file, rows.getFirst())
+                ? rows.stream().map(QuestionFiles::unguarded).toList()
+                : rows),
         file,
         rows.getFirst().layout());
+  }
+
+  private static boolean isCsvOfPlan(Path file, RowText row) {
+    return file.endsWith(PlanFiles.SITES)
+        || (!file.toString().matches("(?is).*(json|parquet)")
+            && row.names().contains(SiteCodes.ID)
+            && (row.names().containsAll(List.of("drops", "radius"))
+                || row.names().contains("townDistance")));
+  }
+
+  private static RowText unguarded(RowText row) {
+    return new RowText(
+        row.names().stream().map(FormulaGuard::text).toList(),
+        row.values().stream().map(FormulaGuard::text).toList(),
+        row.coordinates(),
+        row.layout());
   }
 
   /// The sites of `--from` with their ids and codes and, from a plan's directory, the next id that

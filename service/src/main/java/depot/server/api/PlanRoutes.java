@@ -310,7 +310,7 @@ public final class PlanRoutes {
   }
 
   private static HttpReply sites(Plan plan) {
-    return HttpReply.of(200, "text/csv", SiteFormats.csvWithoutFormulas(plan));
+    return HttpReply.of(200, "text/csv", SiteFormats.csv(plan));
   }
 
   private static HttpReply geoJson(Plan plan) {

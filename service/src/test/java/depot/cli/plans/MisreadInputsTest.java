@@ -110,6 +110,25 @@ class MisreadInputsTest {
     depot("verify", out(), drops, option, area).exits(0);
   }
 
+  @Test
+  void noCsvHasAFormulaAndAPlanThatIsReadBackKeepsItsCodes() throws IOException {
+    Path depots = write("depots.csv", "lat,lon,code\n49,-8,=1+1\n52,12,'-A\n");
+    Path drops = write("notes.csv", "@note;lat;lon\n+A1;49,5;-8,5\n=B2;91;8\n");
+    Path assigned = directory.resolve("assigned.csv");
+    Path bad = directory.resolve("bad.csv");
+    score(depots, drops, "--rejects", bad, "--max-rejects=1").exits(0);
+    depot("assign", out(), drops, "--out", assigned, "--rejects", bad, "--max-rejects=1").exits(0);
+
+    assertThat(assigned)
+        .content()
+        .startsWith("'@note,")
+        .contains("\n'+A1,\"49,5\",\"-8,5\",", ",'=1+1");
+    assertThat(bad).content().contains(",'=B2;91;8");
+    assertThat(out().resolve("sites.csv")).content().contains(",-8.0,", ",'=1+1");
+    Path copy = Files.copy(out().resolve("sites.csv"), directory.resolve("yesterday.csv"));
+    assertThat(labels(copy)).map(SiteLabel::code).containsExactly("=1+1", "'-A");
+  }
+
   private List<SiteLabel> labels(Path depots, Object... options) throws IOException {
     score(depots, write("0.csv", DROPS), options).exits(0);
     return PlanFiles.read(out()).labels();
