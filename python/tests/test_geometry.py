@@ -70,3 +70,16 @@ class GeometryTest(unittest.TestCase):
         heard = []
         array = _points.to_array(frame(*DEGREES, lat=[1, 2], lon=[3, 4]), "geo", None, heard.append)
         self.assertEqual((array.tolist(), len(heard)), ([[1, 3], [2, 4]], 1))
+
+    def test_stale_columns_are_refused_on_a_plane_too(self):
+        for x, y in (DEGREES[:2], ([555776.0, 611544.0], [6651833.0, 6653097.0])):
+            with self.assertRaisesRegex(ValueError, "row 0 the columns say"):
+                _points.to_array(frame(*MERCATOR, x=x, y=y), "euclidean:2")
+        for geometry in (MERCATOR, DEGREES):
+            projected = frame(*geometry, x=MERCATOR[0], y=MERCATOR[1])
+            self.assertEqual(_points.to_array(projected, "euclidean:2")[:, 0].tolist(), MERCATOR[0])
+
+    def test_converted_points_are_also_known_by_their_own_coordinates(self):
+        points = frame(*MERCATOR)
+        unconverted = _points.default_id(np.float32(MERCATOR[:2]).T)
+        self.assertIn(unconverted, _points.fingerprints(points, _points.to_array(points, "geo"), "geo"))

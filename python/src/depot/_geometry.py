@@ -8,6 +8,7 @@ import numpy as np
 _SAME_PLACE_DEGREES = 1e-4
 _COARSE_STEP_DEGREES = 1e-3
 _CONVERTED_DECIMALS = 7
+_SAME_PLACE_UNITS = 1
 
 
 def of(points: Any) -> Optional[Any]:
@@ -40,18 +41,14 @@ def unconverted(points: Any, space: str) -> Optional[np.ndarray]:
 
 
 def disagreement(points: Any, array: np.ndarray, space: str) -> Optional[str]:
-    """Why the `lat,lon` that were read from a frame and its geometry cannot both be right."""
+    """Why the coordinates that were read from a frame and its geometry cannot both be right."""
     geometry = of(points)
-    if geometry is None or space != "geo":
+    if geometry is None:
         return None
     rows = np.flatnonzero(np.asarray(geometry.geom_type == "Point"))
-    exact, columns = _lat_lon(geometry.iloc[rows]), array[rows]
-    steps = columns / _COARSE_STEP_DEGREES
-    rounding = np.where(np.abs(steps - np.rint(steps)) < 1e-6, _COARSE_STEP_DEGREES / 2, 0)
-    gap = np.abs((columns - exact + 180) % 360 - 180) - rounding
-    gap[:, 1] *= np.cos(np.radians(columns[:, 0]))
-    # A geometry of no declared system may be in metres.
-    differs = (gap > _SAME_PLACE_DEGREES).any(axis=1) & (np.abs(exact) <= 180).all(axis=1)
+    columns = array[rows]
+    compare = _compare_degrees if space == "geo" else _compare_on_plane
+    exact, differs = compare(geometry.iloc[rows], columns)
     if not differs.any():
         return None
     first = int(np.argmax(differs))
@@ -59,6 +56,24 @@ def disagreement(points: Any, array: np.ndarray, space: str) -> Optional[str]:
         f"in row {rows[first]} the columns say {columns[first].tolist()} but the geometry says"
         f" {exact[first].tolist()}; pass frame.geometry, or only the columns"
     )
+
+
+def _compare_degrees(geometry: Any, columns: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """The geometry's points, and whether each differs from the columns' own."""
+    exact = _lat_lon(geometry)
+    steps = columns / _COARSE_STEP_DEGREES
+    rounding = np.where(np.abs(steps - np.rint(steps)) < 1e-6, _COARSE_STEP_DEGREES / 2, 0)
+    gap = np.abs((columns - exact + 180) % 360 - 180) - rounding
+    gap[:, 1] *= np.cos(np.radians(columns[:, 0]))
+    # A geometry of no declared system may be in metres.
+    return exact, (gap > _SAME_PLACE_DEGREES).any(axis=1) & (np.abs(exact) <= 180).all(axis=1)
+
+
+def _compare_on_plane(geometry: Any, columns: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """The same in a Euclidean space, where the columns may be a projection of degrees."""
+    exact = np.column_stack([geometry.x, geometry.y])
+    projects = (np.abs(exact) <= (180, 90)).all(axis=1) & (np.abs(columns[:, :2]) > (180, 90)).any(axis=1)
+    return exact, (np.linalg.norm(columns[:, :2] - exact, axis=1) > _SAME_PLACE_UNITS) & ~projects
 
 
 def _lat_lon(geometry: Any) -> np.ndarray:

@@ -37,6 +37,12 @@ record GivenSitesJson(Points points, SiteColumns columns) {
           given.require(_ -> Double.isNaN(at[axis]), "a point that has each axis once");
           at[axis] = given.get(name).number();
         } else {
+          // An axis of a larger space is no mere label: ignoring it would move the site.
+          given.require(
+              _ ->
+                  space == Space.GEO
+                      || !Space.EUCLIDEAN_4.axisNames().contains(ColumnHeader.canonicalName(name)),
+              "a point of %s, which has no axis %s".formatted(space, name));
           given.require(
               _ -> columns.containsKey(name) || (columns.size() + 1L) * sites.size() <= MAX_VALUES,
               "an object with fewer members");

@@ -79,9 +79,10 @@ public final class PositionResolver {
   public Optional<BadInputException> disagreement(
       long line, double[] columns, GeometryValue.Point point) {
     if (header.space() != Space.GEO) {
-      // One of the two may be in degrees, and the other in metres.
+      // The columns may be a projection of degrees. Beside a projected geometry, they are stale.
       var asPoint = new GeometryValue.Point(columns[0], columns[1], Double.NaN, "");
-      return asPoint.fitsDegrees() == point.fitsDegrees()
+      return (asPoint.fitsDegrees() == point.fitsDegrees()
+                  || (rules.current() && !point.fitsDegrees()))
               && Math.hypot(columns[0] - point.x(), columns[1] - point.y()) > SAME_PLACE_UNITS
           ? Optional.of(conflict(line, columns, new double[] {point.x(), point.y()}))
           : Optional.empty();
