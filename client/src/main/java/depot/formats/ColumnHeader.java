@@ -51,6 +51,8 @@ public record ColumnHeader(
   private static final Pattern PUNCTUATION = Pattern.compile("[\\s_()°-]");
   private static final Pattern UNIT =
       Pattern.compile("^decimal|(coord|coordinate|dd|deg|degrees)$");
+  private static final Pattern SPELLED_ANGLE =
+      Pattern.compile("(?i)[NSEW] ?\\d.*|-?\\d[\\d.,: ]*+([NSEW]|[°º].*)");
   private static final int MAX_PARTITION = 999_999;
   private static final int MAX_COUNT = 1_000_000_000;
 
@@ -123,14 +125,13 @@ public record ColumnHeader(
   }
 
   /// @param rows the first of the file, which may show how its dates are written
-  ColumnHeader with(CsvLayout other, List<List<String>> rows, RowRules rules) {
+  ColumnHeader with(CsvLayout other, List<List<String>> rows) {
     int column = Arrays.stream(slotByColumn).boxed().toList().indexOf(dateSlot);
     DateSource seen =
         dateSlot < 0
             ? dates
             : dates.seeing(
-                rows.stream().filter(row -> column < row.size()).map(row -> row.get(column)),
-                rules.current());
+                rows.stream().filter(row -> column < row.size()).map(row -> row.get(column)));
     return new ColumnHeader(
         source,
         space,
@@ -286,6 +287,12 @@ public record ColumnHeader(
               slot == partitionSlot ? "partition" : "count", quote(text), maxWholeNumber(slot));
     }
     String name = space.axisNames().get(slot);
+    if (space == Space.GEO
+        && Double.isNaN(value)
+        && SPELLED_ANGLE.matcher(text.strip()).matches()) {
+      return "%s %s has a hemisphere's letter or a sign for degrees; write plain decimal degrees, with a minus for south and west"
+          .formatted(name, quote(text));
+    }
     return space
         .describeError(slot, value)
         .orElseThrow()

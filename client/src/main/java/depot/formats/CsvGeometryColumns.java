@@ -68,7 +68,7 @@ record CsvGeometryColumns(String source, List<String> names, List<List<String>> 
             .toList());
   }
 
-  private static boolean isHeader(List<String> row) {
+  static boolean isHeader(List<String> row) {
     return namesAPlace(row.stream().map(ColumnHeader::canonicalName).toList());
   }
 

@@ -98,8 +98,14 @@ final class CsvHeaderReader {
         }
       } catch (BadInputException bad) {
         long names = fields.getFirst().stream().filter(name -> !name.isBlank()).count();
-        if (mayBeHeader && names > mostNames) {
-          mostNames = names;
+        // One that has the coordinates, and lacks another column, is the header for certain.
+        boolean hasAxes =
+            columns.space().isPresent()
+                ? fields.getFirst().containsAll(columns.byAxis().values())
+                : CsvGeometryColumns.isHeader(fields.getFirst());
+        if ((mayBeHeader && names > mostNames)
+            || (hasAxes && names > 1 && mostNames < Long.MAX_VALUE)) {
+          mostNames = hasAxes && names > 1 ? Long.MAX_VALUE : names;
           likeliest = bad.atLine(line - 1 + rows.getFirst().getStartingLineNumber());
         }
       }
@@ -135,8 +141,7 @@ final class CsvHeaderReader {
                 choice.column(),
                 choice.ordinateByAxis(),
                 rules.current() ? geometry.comparedWith(choice) : List.of()),
-            rows.subList(1, rows.size()),
-            rules);
+            rows.subList(1, rows.size()));
   }
 
   private char decimalMark(ColumnHeader header, List<List<String>> sample, char separator) {

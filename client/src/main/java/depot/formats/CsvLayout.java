@@ -1,5 +1,6 @@
 package depot.formats;
 
+import depot.geometry.Weights;
 import java.math.BigDecimal;
 import java.util.List;
 
@@ -32,6 +33,9 @@ public record CsvLayout(
     double weight = WeightText.parse(field.toCharArray(), 0, field.length(), this);
     if (!Double.isFinite(weight)) {
       throw new NumberFormatException(WeightText.error(field, this));
+    }
+    if (Weights.thousandths(weight) > 0 && !Weights.isRounded(weight)) {
+      return Weights.decimal(Weights.thousandths(weight)).toPlainString();
     }
     return weight == ColumnHeader.NO_WEIGHT
         ? ""

@@ -255,7 +255,10 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
 
   private void applyGeometry() {
     List<Integer> ordinates = header.layout().ordinateByAxis();
-    GeometryValue value = GeometryText.parse(geometry, header.namedByUser());
+    GeometryValue value =
+        !rules.current() && GeometryText.isWkbMultipoint(geometry)
+            ? GeometryValue.NonPoint.MULTIPOINT
+            : GeometryText.parse(geometry, header.namedByUser());
     if (value instanceof GeometryValue.NonPoint other && !ordinates.isEmpty()) {
       error = other.complaint() + ": " + quote(geometry);
     } else if (value instanceof GeometryValue.Point point && ordinates.isEmpty()) {

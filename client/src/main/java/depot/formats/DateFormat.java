@@ -18,6 +18,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /// such as `2026-03-04`, `20260304`, `4.3.2026`, `04-MAR-26` or `March 4, 2026`. A time of day and
 /// a zone may follow, and are ignored: the day is the one that was written.
 public final class DateFormat {
-  public static final DateFormat USUAL = new DateFormat("", null, Order.UNKNOWN);
+  public static final DateFormat USUAL = new DateFormat("", null, Order.UNKNOWN, true);
 
   /// In place of a day: the text is no date.
   public static final int BAD = -1;
@@ -62,9 +63,33 @@ public final class DateFormat {
       Map.of("excel", 1.0, "epoch-days", 1.0, "epoch-seconds", 86_400.0, "epoch-millis", 86_400e3);
 
   private static final Map<String, String> STRFTIME =
-      Map.of(
-          "Y", "yyyy", "y", "yy", "m", "MM", "d", "dd", "e", "d", "b", "MMM", "B", "MMMM", "H",
-          "HH", "M", "mm", "S", "ss");
+      Stream.of(
+              "Y yyyy",
+              "y yy",
+              "m MM",
+              "d dd",
+              "e d",
+              "b MMM",
+              "h MMM",
+              "B MMMM",
+              "a EEE",
+              "A EEEE",
+              "H HH",
+              "I hh",
+              "M mm",
+              "S ss",
+              "f SSSSSS",
+              "p a",
+              "z XX",
+              "Z z",
+              "F yyyy-MM-dd",
+              "D MM/dd/yy",
+              "T HH:mm:ss",
+              "R HH:mm")
+          .collect(Collectors.toMap(code -> code.substring(0, 1), code -> code.substring(2)));
+
+  private static final Pattern DOTTED_HALF_DAY =
+      Pattern.compile("(?i)(?<=[\\d\\h])([ap])\\.\\h?m\\.");
 
   /// Of the first two numbers in a date such as `03/04/2026`.
   private enum Order {
@@ -77,7 +102,12 @@ public final class DateFormat {
   private final @Nullable DateTimeFormatter formatter;
   private final Order order;
 
-  private DateFormat(String name, @Nullable DateTimeFormatter formatter, Order order) {
+  /// See [RowRules#current].
+  private final boolean current;
+
+  private DateFormat(
+      String name, @Nullable DateTimeFormatter formatter, Order order, boolean current) {
+    this.current = current;
     this.name = name;
     this.formatter = formatter;
     this.order = order;
@@ -91,7 +121,7 @@ public final class DateFormat {
   ///   `epoch-seconds` or `epoch-millis`
   public static DateFormat of(String pattern) {
     if (UNITS_PER_DAY.containsKey(pattern)) {
-      return new DateFormat(pattern, null, Order.UNKNOWN);
+      return new DateFormat(pattern, null, Order.UNKNOWN, true);
     }
     var refusal =
         new IllegalArgumentException(
@@ -110,7 +140,7 @@ public final class DateFormat {
               .withResolverStyle(ResolverStyle.STRICT);
       var sample = ZonedDateTime.of(2026, 11, 23, 14, 35, 46, 0, ZoneOffset.UTC);
       if (LocalDate.parse(formatter.format(sample), formatter).equals(sample.toLocalDate())) {
-        return new DateFormat(pattern, formatter, Order.UNKNOWN);
+        return new DateFormat(pattern, formatter, Order.UNKNOWN, true);
       }
     } catch (IllegalArgumentException | DateTimeException cause) {
       refusal.addSuppressed(cause);
@@ -121,11 +151,15 @@ public final class DateFormat {
   /// SQL and spreadsheets write `DD/MM/YYYY` or `dd/mm/yyyy`, which mean other things to Java. In
   /// either case, `mm` is the minutes after an hour, and otherwise the month.
   private static String inJavaLetters(String pattern) {
-    char[] letters =
-        Pattern.compile("%-?(.)")
+    // Among strftime's codes every other letter stands for itself, as a `T` does in any pattern.
+    String converted =
+        Pattern.compile("%-?(.)|'[^']*'|(" + (pattern.contains("%") ? "[a-zA-Z]+" : "T") + ")")
             .matcher(pattern)
-            .replaceAll(code -> STRFTIME.getOrDefault(code.group(1), "#"))
-            .toCharArray();
+            .replaceAll(part ->
+                part.group(1) != null
+                    ? STRFTIME.getOrDefault(part.group(1), "#")
+                    : part.group(2) != null ? "'$0'" : "$0");
+    char[] letters = converted.toCharArray();
     boolean quoted = false;
     char previous = ' ';
     for (int at = 0; at < letters.length; at++) {
@@ -136,7 +170,7 @@ public final class DateFormat {
             switch (letters[at]) {
               case 'Y', 'y' -> 'u';
               case 'D' -> 'd';
-              case 'h' -> pattern.contains("a") ? 'h' : 'H';
+              case 'h' -> converted.replaceAll("'[^']*'", "").contains("a") ? 'h' : 'H';
               case 'M', 'm' -> minutes ? 'm' : 'M';
               default -> letters[at];
             };
@@ -147,13 +181,8 @@ public final class DateFormat {
   }
 
   /// The same for a file that has these dates, of which one such as `13/04/2026` may show that the
-  /// day comes first in all.
+  /// day comes first in all. A single one among many is taken for a stray.
   DateFormat seeing(Stream<String> dates) {
-    return seeing(dates, true);
-  }
-
-  /// @param doubtsOne whether a single such date among many others is taken for a stray
-  DateFormat seeing(Stream<String> dates, boolean doubtsOne) {
     List<Order> orders =
         dates
             .map(text -> YEAR_LAST.matcher(text.strip()))
@@ -161,9 +190,13 @@ public final class DateFormat {
             .map(DateFormat::orderOf)
             .toList();
     List<Order> shown = orders.stream().filter(it -> it != Order.UNKNOWN).toList();
-    int needed = doubtsOne && orders.size() > MAX_DATES_SHOWN_BY_ONE ? 2 : 1;
+    int needed = current && orders.size() > MAX_DATES_SHOWN_BY_ONE ? 2 : 1;
     return new DateFormat(
-        name, formatter, shown.size() < needed ? Order.UNKNOWN : shown.getFirst());
+        name, formatter, shown.size() < needed ? Order.UNKNOWN : shown.getFirst(), current);
+  }
+
+  DateFormat asInRelease02() {
+    return new DateFormat(name, formatter, order, false);
   }
 
   private static boolean isDotted(Matcher yearLast) {
@@ -215,7 +248,9 @@ public final class DateFormat {
       return Days.NONE;
     } else if (text.length() > MAX_CHARS) {
       return BAD;
-    } else if (formatter != null) {
+    }
+    text = current ? DOTTED_HALF_DAY.matcher(text).replaceFirst("$1m") : text;
+    if (formatter != null) {
       return byPattern(text, formatter);
     }
     Double units = UNITS_PER_DAY.get(name);

@@ -40,7 +40,14 @@ public record DateSource(
   }
 
   /// See [DateFormat#seeing].
-  DateSource seeing(Stream<String> dates, boolean doubtsOne) {
-    return new DateSource(column, format.seeing(dates, doubtsOne), dayOfAll, period);
+  DateSource seeing(Stream<String> dates) {
+    return new DateSource(column, format.seeing(dates), dayOfAll, period);
+  }
+
+  /// The same as the release with these rules read it.
+  public DateSource under(RowRules rules) {
+    return rules.current()
+        ? this
+        : new DateSource(column, format.asInRelease02(), dayOfAll, period);
   }
 }

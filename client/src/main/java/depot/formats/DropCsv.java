@@ -51,7 +51,12 @@ public final class DropCsv {
       Consumer<Drops> sink) {
     var rules =
         new RowRules(false, edition, () -> space != Space.GEO, Reprojection.Catalog.WGS84_ONLY);
-    try (var blocks = new CsvBlockReader(source, new ByteArrayInputStream(csv), columns, rules)) {
+    try (var blocks =
+        new CsvBlockReader(
+            source,
+            new ByteArrayInputStream(csv),
+            columns.withDates(columns.dates().under(rules)),
+            rules)) {
       ColumnHeader header = blocks.header().requireSpace(space, "the cluster");
       var buffer = new byte[Math.min(csv.length + 1, CsvBlockReader.BLOCK_BYTES)];
       var ambiguity = new AmbiguityCheck();

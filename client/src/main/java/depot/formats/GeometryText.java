@@ -64,6 +64,14 @@ final class GeometryText {
     return text.startsWith("{") ? ofGeoJson(text) : MALFORMED;
   }
 
+  /// See [Wkb#isMultipoint].
+  static boolean isWkbMultipoint(String field) {
+    Matcher hex = HEX_WKB.matcher(field.strip());
+    return hex.matches()
+        && hex.group(1).length() % 2 == 0
+        && Wkb.isMultipoint(HexFormat.of().parseHex(hex.group(1)));
+  }
+
   /// Whether it is two numbers that do not say which is the latitude.
   static boolean isBarePair(String field) {
     return field.contains(".") && PAIR.matcher(field.strip()).matches();

@@ -17,6 +17,7 @@ public sealed interface GeometryValue {
 
   /// @param kind such as "a line" or "empty"
   record NonPoint(String kind) implements GeometryValue {
+    public static final NonPoint MULTIPOINT = new NonPoint("a multipoint");
     static final NonPoint MALFORMED = new NonPoint("malformed");
 
     public String complaint() {

@@ -6,6 +6,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import depot.formats.GeometryValue.NonPoint;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 
 /// Points in Well-Known Binary, as ISO and as PostGIS write it.
@@ -24,7 +25,33 @@ public final class Wkb {
 
   private Wkb() {}
 
+  /// A multipoint of one point is that point.
   public static GeometryValue parse(byte[] geometry) {
+    GeometryValue plain = parsePoint(geometry);
+    if (!plain.equals(NonPoint.MULTIPOINT)) {
+      return plain;
+    }
+    var bytes = ByteBuffer.wrap(geometry).order(geometry[0] == 1 ? LITTLE_ENDIAN : BIG_ENDIAN);
+    boolean hasSrid = (bytes.getInt(1) & POSTGIS_SRID) != 0;
+    int start = PREFIX_BYTES + (hasSrid ? 2 : 1) * Integer.BYTES;
+    return geometry.length > start
+            && bytes.getInt(start - Integer.BYTES) == 1
+            && parsePoint(Arrays.copyOfRange(geometry, start, geometry.length))
+                instanceof GeometryValue.Point only
+        ? new GeometryValue.Point(
+            only.x(),
+            only.y(),
+            only.z(),
+            hasSrid ? SystemNames.ofSrid(bytes.getInt(PREFIX_BYTES)) : only.system())
+        : plain;
+  }
+
+  /// Before release 0.3, any multipoint in WKB was a bad row.
+  public static boolean isMultipoint(byte[] geometry) {
+    return parsePoint(geometry).equals(NonPoint.MULTIPOINT);
+  }
+
+  private static GeometryValue parsePoint(byte[] geometry) {
     if (geometry.length < PREFIX_BYTES || (geometry[0] != 0 && geometry[0] != 1)) {
       return MALFORMED;
     }

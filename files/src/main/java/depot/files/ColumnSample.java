@@ -68,7 +68,7 @@ public final class ColumnSample {
 
   /// A directory such as `region=17` counts as a column too.
   public boolean has(String column) {
-    return file.partitionInPath(column).isPresent()
+    return file.valueInPath(column).isPresent()
         || valuesByName.keySet().stream()
             .map(ColumnHeader::canonicalName)
             .anyMatch(ColumnHeader.canonicalName(column)::equals);

@@ -59,11 +59,19 @@ public record DropFile(Path path, Path content) {
 
   /// 17 for a file below `column=17/`, where Hive, Spark and DuckDB put the rows with that value.
   public Optional<Integer> partitionInPath(String column) {
-    Pattern directory = Pattern.compile(Pattern.quote(column) + "=(\\d{1,6})");
-    return StreamSupport.stream(path.spliterator(), false)
-        .map(name -> directory.matcher(name.toString()))
-        .filter(Matcher::matches)
-        .map(name -> Integer.parseInt(name.group(1)))
+    return valueInPath(column).filter(value -> value.matches("\\d{1,6}")).map(Integer::valueOf);
+  }
+
+  /// The same for any value. It is empty text where the rows have none.
+  Optional<String> valueInPath(String column) {
+    return StreamSupport.stream(path.resolveSibling("").spliterator(), false)
+        .map(Path::toString)
+        .filter(name -> name.startsWith(column + "="))
+        .map(name ->
+            name.substring(column.length() + 1)
+                .replace("__HIVE_DEFAULT_PARTITION__", "")
+                .replace("%3A", ":")
+                .replace("%20", " "))
         .reduce((_, inner) -> inner);
   }
 

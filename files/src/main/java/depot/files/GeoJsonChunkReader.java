@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -43,7 +44,10 @@ final class GeoJsonChunkReader implements ChunkReader {
   private static final int CHUNK_FEATURES = 65_536;
   private static final Set<String> GEOMETRY_COLUMNS = Set.of("lon", "lat", "x", "y");
   private static final JsonMapper JSON =
-      JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).build();
+      JsonMapper.builder()
+          .enable(JsonReadFeature.ALLOW_RS_CONTROL_CHAR)
+          .disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .build();
 
   private final TextInput text;
   private final Options options;

@@ -3,8 +3,11 @@ package depot.files;
 import depot.files.DropFiles.Chunk;
 import depot.formats.BadInputException;
 import depot.formats.ColumnHeader;
+import depot.formats.ColumnMapping;
 import depot.formats.CsvBlockReader;
+import depot.formats.DateSource;
 import depot.formats.ParsedRows;
+import depot.formats.RowRules;
 import depot.geometry.Drops;
 import depot.geometry.Space;
 import depot.geometry.Weights;
@@ -141,23 +144,41 @@ final class ParallelFileReader {
   /// @param previous what its first chunk must wait for
   private OpenFile open(Map.Entry<Integer, DropFile> entry, CompletableFuture<?> previous) {
     try {
-      var own =
-          new ChunkReader.Options(
-              partitionInPath(entry.getValue()).isEmpty()
-                  ? files.columns()
-                  : files.columns().withoutPartition(),
-              options.rulesFor(entry.getValue()),
-              options.warnings(),
-              files.keepText());
-
       var file =
-          new OpenFile(
-              entry.getKey(), entry.getValue(), ChunkReader.open(entry.getValue(), own), previous);
+          new OpenFile(entry.getKey(), entry.getValue(), readerOf(entry.getValue()), previous);
       open.add(file);
       return file;
     } catch (IOException e) {
       throw BadInputException.unreadable(entry.getValue().toString(), e);
     }
+  }
+
+  /// A table that lacks its column of dates may be below a directory such as `day=2026-03-04`.
+  private ChunkReader readerOf(DropFile file) throws IOException {
+    DateSource dates = files.columns().dates();
+    try {
+      return readerOf(file, dates);
+    } catch (BadInputException unread) {
+      String written = dates.column().flatMap(file::valueInPath).orElseThrow(() -> unread);
+      int day = dates.format().parse(written);
+      if (day < 0) {
+        throw new BadInputException(
+            file.toString(), "in its directory's name, " + dates.format().error(written));
+      }
+      return readerOf(file, new DateSource(Optional.empty(), dates.format(), day, dates.period()));
+    }
+  }
+
+  private ChunkReader readerOf(DropFile file, DateSource dates) throws IOException {
+    RowRules rules = options.rulesFor(file);
+    ColumnMapping columns = files.columns().withDates(dates.under(rules));
+    return ChunkReader.open(
+        file,
+        new ChunkReader.Options(
+            partitionInPath(file).isEmpty() ? columns : columns.withoutPartition(),
+            rules,
+            options.warnings(),
+            files.keepText()));
   }
 
   private Optional<Integer> partitionInPath(DropFile file) {

@@ -185,6 +185,10 @@ final class ParquetChunkReader implements ChunkReader {
   }
 
   private void add(RowReader row, double[] slots, ParsedRows parsed, PositionResolver positions) {
+    if (!options.rules().current() && schema.fields().getFirst().isMultipointIn(row)) {
+      reject(row, GeometryValue.NonPoint.MULTIPOINT.complaint(), parsed);
+      return;
+    }
     for (int slot = 0; slot < slots.length; slot++) {
       Object value = schema.fields().get(slot).valueIn(row);
       if (slot == header().dateSlot()) {

@@ -58,7 +58,11 @@ record ParquetField(String name, ColumnSchema column, int ordinate) {
   /// Whether its type can hold numbers at all, which booleans and timestamps cannot.
   boolean isNumeric() {
     return switch (column.logicalType()) {
-      case LogicalType.IntType _, LogicalType.DecimalType _, LogicalType.StringType _ -> true;
+      case LogicalType.IntType _,
+          LogicalType.DecimalType _,
+          LogicalType.StringType _,
+          LogicalType.NullType _ ->
+          true;
       case null ->
           ordinate != WHOLE_COLUMN
               || Set.of(
@@ -97,9 +101,18 @@ record ParquetField(String name, ColumnSchema column, int ordinate) {
 
   /// Null unless the field is an ordinate of WKB, and the row has a geometry.
   @Nullable GeometryValue geometryIn(StructAccessor row) {
-    StructAccessor holder = ordinate == WHOLE_COLUMN ? null : holderIn(row);
-    byte[] wkb = holder == null ? null : holder.getBinary(column.fieldPath().elements().getLast());
+    byte[] wkb = wkbIn(row);
     return wkb == null ? null : Wkb.parse(wkb);
+  }
+
+  boolean isMultipointIn(StructAccessor row) {
+    byte[] wkb = wkbIn(row);
+    return wkb != null && Wkb.isMultipoint(wkb);
+  }
+
+  private byte @Nullable [] wkbIn(StructAccessor row) {
+    StructAccessor holder = ordinate == WHOLE_COLUMN ? null : holderIn(row);
+    return holder == null ? null : holder.getBinary(column.fieldPath().elements().getLast());
   }
 
   private @Nullable StructAccessor holderIn(StructAccessor row) {

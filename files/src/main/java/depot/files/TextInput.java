@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 /// A text file as UTF-8, though it may be gzipped, or in UTF-16 with a byte order mark.
 final class TextInput {
   private static final int PEEKED_BYTES = 256;
-  private static final Pattern JSON_OBJECT = Pattern.compile("\uFEFF?\\s*\\{\\s*\"");
+  private static final Pattern JSON_OBJECT = Pattern.compile("\uFEFF?[\\s\\x1e]*\\{\\s*\"");
 
   private final CountingInputStream file;
   private final PushbackInputStream utf8;

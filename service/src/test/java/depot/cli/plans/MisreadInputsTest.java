@@ -1,10 +1,14 @@
 package depot.cli.plans;
 
 import static depot.cli.CommandRun.depot;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import depot.cli.CommandRun;
 import depot.formats.PlanFiles;
+import depot.formats.QuestionJson;
+import depot.geometry.Space;
 import depot.plan.SiteLabel;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// Tables of depots, polygons and sets of files that a question once took for something else.
@@ -127,6 +132,69 @@ class MisreadInputsTest {
     assertThat(out().resolve("sites.csv")).content().contains(",-8.0,", ",'=1+1");
     Path copy = Files.copy(out().resolve("sites.csv"), directory.resolve("yesterday.csv"));
     assertThat(labels(copy)).map(SiteLabel::code).containsExactly("=1+1", "'-A");
+  }
+
+  @Test
+  void aRefusalNamesItsTrueCause() throws IOException {
+    plan(write("0.csv", "Deliveries, May\nlat;lon;kg\n1;2;3\n"), "--weight-column=mass")
+        .complains("0.csv:2", "no column 'mass'");
+    plan(write("0.csv", "lat,lon\n12.5S,3E\n")).complains("hemisphere");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "%Y-%m-%dT%H:%M:%S | 2026-03-04T10:00:00",
+        "yyyy-MM-ddTHH:mm | 2026-03-04T10:00",
+        "%FT%T.%f%z | 2026-03-04T10:00:00.25+0100",
+        "%a %d/%m/%Y %I:%M %p | Wed 04/03/2026 1:05 p.m."
+      })
+  void aPatternOfStrftimeMayHaveLettersAndATime(String pattern, String date) throws IOException {
+    plan(
+            write("0.csv", "lat,lon,day\n1,2," + date + "\n"),
+            "--date-column=day",
+            "--date-format",
+            pattern,
+            "--months=3")
+        .exits(0);
+
+    assertThat(PlanFiles.read(out()).coverage().drops()).isOne();
+  }
+
+  @Test
+  void aDirectoryMayHaveTheDateOfItsFiles() throws IOException {
+    write("drops/day=2026-03-04/a.csv", DROPS);
+    write("drops/day=2026-04-04/a.csv", "lat,lon\n1,2\n");
+
+    plan(directory.resolve("drops"), "--date-column=day", "--months=3").exits(0);
+
+    assertThat(PlanFiles.read(out()).coverage().drops()).isEqualTo(2);
+  }
+
+  @Test
+  void nullWeightsMultipointsOfOneAndAnInexactCapacityAreRead() throws IOException {
+    Path depots = write("depots.csv", "lat,lon,capacity\n49,8,110.00000000000001\n");
+
+    score(depots, INPUTS.resolve("weights-null-type.parquet"), "--weight-column=kg").exits(0);
+    assertThat(PlanFiles.read(out()).coverage().drops()).isEqualTo(2);
+    score(depots, INPUTS.resolve("multipoints.parquet"), "--capacity=column").exits(0);
+    assertThat(PlanFiles.read(out()).coverage().drops()).isEqualTo(2);
+  }
+
+  @Test
+  void degreesBesideAProjectedGeometryAreStale() throws IOException {
+    Path depots = write("depots.csv", "x,y,WKT\n0.5,1.5,POINT (530000 180000)\n");
+
+    score(depots, write("0.csv", "x,y\n530000,180000\n")).complains("its geometry says");
+  }
+
+  @Test
+  void aGivenSiteMayNotHaveAFurtherAxis() {
+    byte[] question = "{\"score\":[{\"x\":3,\"y\":4,\"z\":900}]}".getBytes(UTF_8);
+
+    assertThatThrownBy(() -> QuestionJson.read(question, Space.EUCLIDEAN_2, _ -> {}))
+        .hasMessageContaining("no axis z");
   }
 
   private List<SiteLabel> labels(Path depots, Object... options) throws IOException {
