@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// Tables of depots, polygons and sets of files that a question once took for something else.
-class MisreadInputsTest {
+class QuestionInputsTest {
   private static final Path INPUTS =
       Path.of(System.getProperty("depot.root"), "service/src/test/resources/planner");
   private static final String DROPS = "lat,lon\n49.01,8\n52.01,12\n";
