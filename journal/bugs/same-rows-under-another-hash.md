@@ -8,10 +8,10 @@
 
 **Cause.** The default id is a hash of the good rows' exact coordinates, so it depends on options, parsers and projections.
 
-**Fix.** The id stays, so what 0.2.0 saved or still sends keeps its load. A load with no chosen id also has *fingerprints*: the id of its places without counts, weights, dates or period; that of its coordinates as 32-bit floats; and that of its coordinates before conversion. From format level 6 the partition stores them, and refuses a load that shares one with another, whichever client opens it. The command also looks up the ids under each subset of its options, which finds loads that have no fingerprints.
+**Fix.** The id stays, so what 0.2.0 saved or still sends keeps its load. A load with no chosen id also has *fingerprints*: the id of its places without counts, weights, dates or period; that of its coordinates as 32-bit floats; and that of its coordinates before conversion. From format level 6 the partition stores them, and refuses a load that shares one with another, whichever client opens it. The command also looks up the ids under each subset of its options, which finds loads that have no fingerprints. If such a load has nearly the file's number of rows, it tries the file's other columns as weights and dates too.
 
 Making the coarse hash the id itself needed no new format, but a client of 0.2.0 would then have doubled every load of a newer one.
 
-**Cost.** 16 bytes or so in each such load, and a pass over the partition's loads when one opens. A second SHA-256 of each file, and further readings of a file that has bad rows or counts. Two files with the same places in the same order, and other counts, now need `--load`. A last digit that crosses a float's rounding, about one in a billion, still gives another fingerprint. A load that 0.2.0 saved has no fingerprints, so it is not found from a reading with *fewer* options if one of its own had set rows aside.
+**Cost.** 16 bytes or so in each such load, and a pass over the partition's loads when one opens. A second SHA-256 of each file, and further readings of a file that has bad rows or counts. Two files with the same places in the same order, and other counts, now need `--load`. A last digit that crosses a float's rounding, about one in a billion, still gives another fingerprint. Without `--load`, the command lists a partition's loads for each file. Trying other columns cannot find a load that 0.2.0 read with counts, with a `--date-format`, or with over 1% of bad rows.
 
 **Tests.** `CountsOnceIT`, which runs one table through the command, Python, Java and HTTP; `test_geometry.py`.

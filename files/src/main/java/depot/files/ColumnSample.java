@@ -74,9 +74,24 @@ public final class ColumnSample {
             .anyMatch(ColumnHeader.canonicalName(column)::equals);
   }
 
-  /// The first column of which most values are dates. A bare number may be an id or a postcode, so
-  /// it is a date only under a name that says so.
+  /// The columns of which most values are positive numbers, as weights are.
+  public List<String> columnsOfNumbers() {
+    return valuesByName.entrySet().stream()
+        .filter(column ->
+            2 * column.getValue().stream().filter(NUMBER.asMatchPredicate()).count()
+                > column.getValue().size())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /// The first of the [#columnsOfDates].
   public Optional<String> columnOfDates() {
+    return columnsOfDates().stream().findFirst();
+  }
+
+  /// The columns of which most values are dates. A bare number may be an id or a postcode, so it is
+  /// a date only under a name that says so.
+  public List<String> columnsOfDates() {
     return valuesByName.entrySet().stream()
         .filter(column -> {
           boolean named = NAME_OF_DATES.matcher(column.getKey()).matches();
@@ -88,6 +103,6 @@ public final class ColumnSample {
           return 2 * dates > column.getValue().size();
         })
         .map(Map.Entry::getKey)
-        .findFirst();
+        .toList();
   }
 }

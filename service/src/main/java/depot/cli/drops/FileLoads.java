@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,6 +33,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -57,6 +59,10 @@ final class FileLoads {
 
   private static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
 
+  /// An earlier reading is taken to have set aside at most so many rows, beyond the usual 1%.
+  private static final int FEW_REJECTS = 10;
+
+  private final Semaphore guessing = new Semaphore(THREADS);
   private DropFiles files;
 
   /// The position of each part of an export; empty if the files are no such parts.
@@ -137,10 +143,33 @@ final class FileLoads {
   }
 
   /// The other ids under which a release that kept no fingerprints may have saved a part.
-  List<String> otherIdsOf(FilePart part) {
-    return givenId.isPresent()
-        ? List.of()
-        : readingsOf(part.file()).skip(1).map(FileScan::defaultId).distinct().toList();
+  Set<String> otherIdsOf(FilePart part) throws IOException {
+    var ids = new LinkedHashSet<String>();
+    readingsOf(part.file()).skip(1).forEach(scan -> ids.add(scan.defaultId()));
+    if (givenId.isEmpty()
+        && !files.joined()
+        && Objects.requireNonNull(scans.get(part.file())).heaviestPartition() == part.partition()) {
+      long rows = manifestOf(part).rows();
+      Set<Optional<LoadPeriod>> periods =
+          earlier.client().listAll(OptionalInt.of(part.partition())).stream()
+              .map(Load::manifest)
+              .filter(other -> other.fingerprints().isEmpty() && other.id().matches("[0-9a-f]{32}"))
+              .filter(
+                  other -> other.rows() <= rows && rows - other.rows() <= FEW_REJECTS + rows / 100)
+              .map(LoadManifest::period)
+              .collect(Collectors.toCollection(LinkedHashSet::new));
+      if (!periods.isEmpty()) {
+        guessing.acquireUninterruptibly();
+        try {
+          ids.addAll(
+              earlier.idsWithMoreOptions(
+                  part.file(), periods, Math.ceilDiv(THREADS, scans.size())));
+        } finally {
+          guessing.release();
+        }
+      }
+    }
+    return ids;
   }
 
   private List<String> namesOf(Stream<FileScan> readings, FilePart part) {

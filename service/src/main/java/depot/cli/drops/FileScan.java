@@ -14,6 +14,7 @@ import depot.load.LoadPeriod;
 import depot.store.Digest;
 import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,6 +78,11 @@ final class FileScan {
   /// The earliest date of its rows in a partition.
   Optional<LocalDate> firstDate(int partition) {
     return Optional.ofNullable(firstDayByPartition.get(partition)).map(LocalDate::ofEpochDay);
+  }
+
+  int heaviestPartition() {
+    return Collections.max(thousandthsByPartition.entrySet(), Map.Entry.comparingByValue())
+        .getKey();
   }
 
   boolean hasColumns() {

@@ -2,6 +2,7 @@ package depot.cli.drops;
 
 import depot.cli.common.ParallelTasks;
 import depot.client.LoadClient;
+import depot.files.ColumnSample;
 import depot.files.DropFile;
 import depot.files.DropFiles;
 import depot.files.ReadOptions;
@@ -12,9 +13,11 @@ import depot.formats.RowRules.Edition;
 import depot.geometry.Drops;
 import depot.load.Load;
 import depot.load.LoadManifest;
+import depot.load.LoadPeriod;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,10 +26,12 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
-/// Reads files as an earlier command may have: by the rules of an earlier release, or with fewer
+/// Reads files as an earlier command may have: by the rules of an earlier release, or with other
 /// options. Read in today's way alone, such a file would be refused, or have another hash and count
 /// twice, and it could not be retracted.
 ///
@@ -37,6 +42,9 @@ record OtherReadings(
     Optional<String> givenId,
     boolean planar,
     LoadClient client) {
+  /// Each takes a reading of the file.
+  private static final int MAX_GUESSES = 24;
+
   /// The files that the cluster has as an earlier release read them, and whose rules those were.
   Map<DropFile, Edition> savedAmong(Collection<DropFile> candidates, Edition edition, int threads)
       throws IOException {
@@ -65,16 +73,43 @@ record OtherReadings(
     List<ColumnMapping> choices = fewerOptions();
     int wanted = hasRejects ? choices.size() : files.columns().count().isPresent() ? 1 : 0;
     for (ColumnMapping columns : choices.subList(0, wanted)) {
-      var scan = new FileScan(file);
-      if (read(file, columns, Edition.CURRENT, threads, chunk -> add(chunk, scan))
-          && !scan.finish(Optional.empty(), Optional.empty(), Map.of()).isEmpty()) {
-        if (scans.isEmpty() && scan.defaultId().equals(id)) {
-          break;
-        }
-        scans.add(scan);
+      Optional<FileScan> scan = scan(file, columns, Edition.CURRENT, threads);
+      if (scans.isEmpty() && scan.filter(it -> it.defaultId().equals(id)).isPresent()) {
+        break;
       }
+      scan.ifPresent(scans::add);
     }
     return scans;
+  }
+
+  /// The ids of a file under each choice of weights, dates and period that sets rows aside. A load
+  /// that has no fingerprints can be found only so, since it does not say which columns it read.
+  Set<String> idsWithMoreOptions(DropFile file, Set<Optional<LoadPeriod>> periods, int threads) {
+    ColumnMapping plain = files.columns().withWeight(Optional.empty()).withDates(DateSource.NONE);
+    ColumnSample sample =
+        ColumnSample.of(
+            file,
+            plain.byAxis().entrySet().stream()
+                .map(Object::toString)
+                .collect(Collectors.joining(",")));
+    var byId = new LinkedHashMap<String, ColumnMapping>();
+    var attemptsLeft = new AtomicInteger(MAX_GUESSES);
+    Consumer<ColumnMapping> attempt =
+        columns -> {
+          if (attemptsLeft.getAndDecrement() > 0) {
+            scan(file, columns, Edition.RELEASE_0_2, threads)
+                .ifPresent(scan -> byId.putIfAbsent(scan.defaultId(), columns));
+          }
+        };
+    attempt.accept(plain);
+    sample.columnsOfNumbers().forEach(name -> attempt.accept(plain.withWeight(Optional.of(name))));
+    for (ColumnMapping weighted : List.copyOf(byId.values())) {
+      for (String name : sample.columnsOfDates()) {
+        var dates = DateSource.of(Optional.of(name), Optional.empty(), Optional.empty());
+        periods.forEach(period -> attempt.accept(weighted.withDates(dates.within(period))));
+      }
+    }
+    return byId.keySet();
   }
 
   private List<ColumnMapping> fewerOptions() {
@@ -91,6 +126,16 @@ record OtherReadings(
     }
     choices.remove(all);
     return List.copyOf(choices);
+  }
+
+  /// Empty if the file has no row in that reading.
+  private Optional<FileScan> scan(
+      DropFile file, ColumnMapping columns, Edition edition, int threads) {
+    var scan = new FileScan(file);
+    return read(file, columns, edition, threads, chunk -> add(chunk, scan))
+            && !scan.finish(Optional.empty(), Optional.empty(), Map.of()).isEmpty()
+        ? Optional.of(scan)
+        : Optional.empty();
   }
 
   private void add(DropFiles.Chunk chunk, FileScan scan) {

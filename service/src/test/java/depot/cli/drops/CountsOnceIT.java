@@ -138,6 +138,30 @@ class CountsOnceIT {
     assertThat(held()).isEqualTo(once);
   }
 
+  /// The default id of a file of two partitions, given by hand, makes a load without fingerprints.
+  @Test
+  void aLoadWithoutFingerprintsIsFoundThoughItsOptionsSetRowsAside() throws IOException {
+    int other = NEXT_PARTITION.getAndIncrement();
+    String good =
+        "lat,lon,kg,day,p\n1,2,5,2026-12-05,%s\n3,4,5,2026-12-05,%s\n".formatted(partition, other);
+    String all = good + "5,6,0,2026-12-05,%1$s\n7,8,5,1900-01-01,%1$s\n".formatted(partition);
+    String id =
+        run("retract", good, "--partition-column=p")
+            .err()
+            .replaceAll("(?s).*no load '(\\w+)'.*", "$1");
+    run(
+            "ingest",
+            all,
+            "--partition-column=p",
+            "--weight-column=kg",
+            "--date-column=day",
+            "--load=" + id)
+        .exits(0);
+
+    assertThat(run("ingest", all, "--partition-column=p").exits(1).err()).contains("count twice");
+    assertThat(held()).isOne();
+  }
+
   @Test
   void aFileThatOnePartitionRefusesLeavesNoLoadOpenInAnother() throws IOException {
     int other = NEXT_PARTITION.getAndIncrement();
