@@ -23,7 +23,7 @@ TOLERANCE_METRES = 20
 METRES_PER_DEGREE = 111_195
 MAX_LATITUDE = 84
 CENTRAL_SHARES = [(0.5, 0.5), (0.2, 0.25), (0.8, 0.7), (0.25, 0.8), (0.7, 0.2)]
-GRID_SHARES = list(itertools.product([0.02, 0.18, 0.34, 0.5, 0.66, 0.82, 0.98], repeat=2))
+GRID_SHARES = [(0.02 + 0.16 * across, 0.02 + 0.16 * up) for across in range(7) for up in range(7)]
 CELLS = 32
 STEPS_IN_CELL = 2
 CONVERTER = """
