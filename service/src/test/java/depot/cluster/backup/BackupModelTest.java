@@ -123,7 +123,7 @@ class BackupModelTest {
   }
 
   private Drops rowsOf(String batch) {
-    var rows = new Drops.Builder(Space.GEO, 3);
+    var rows = new Drops.Builder(Space.EUCLIDEAN_2, 3);
     drops.stream()
         .filter(it -> it.batch().equals(batch))
         .forEach(it -> rows.add(new double[] {it.x(), 1}, 0, 1, 2000, it.day()));

@@ -1,5 +1,7 @@
 package depot.cluster.backup;
 
+import java.util.HashMap;
+import java.util.Objects;
 import depot.cluster.archive.ArchiveBackup;
 import depot.cluster.catalog.FormatLevels;
 import depot.geometry.Space;
@@ -35,7 +37,8 @@ final class LocalPartitions implements AutoCloseable {
   final MemoryStore objects = new MemoryStore();
   final List<PartitionStore> partitions = new ArrayList<>();
   int formatLevel = FormatLevels.RELEASE_0_3;
-  private final Path directory;
+  private final Map<StoredPartition, List<Double>> dropsByImage = new HashMap<>();
+private final Path directory;
   private String identity = "first";
 
   LocalPartitions(Path directory, int count) throws IOException {
@@ -63,7 +66,7 @@ final class LocalPartitions implements AutoCloseable {
             List.of(),
             new ArchiveBackup.Ids(0, 0, Map.of()),
             List.of());
-    BackupSummary taken = backups.add(contents, Instant.EPOCH, "geo", kept);
+    BackupSummary taken = backups.add(contents, Instant.EPOCH, "euclidean:2", kept);
     backups.commit(identity, Optional.empty());
     return taken;
   }
@@ -106,9 +109,14 @@ final class LocalPartitions implements AutoCloseable {
     var drops = new TreeSet<Double>();
     List<StoredPartition> images = entry(id).read(objects).partitions();
     for (int partition = 0; partition < images.size(); partition++) {
-      try (PartitionStore restored = open(partition, images.get(partition))) {
-        drops.addAll(dropsOf(restored));
+      StoredPartition image = images.get(partition);
+      for (StoredFile file : image.filesByName().values()) {
+        var _ = file.read(objects);
       }
+      if (!dropsByImage.containsKey(image)) {
+        try (PartitionStore restored = open(partition, image)) { dropsByImage.put(image, dropsOf(restored)); }
+      }
+      drops.addAll(Objects.requireNonNull(dropsByImage.get(image)));
     }
     return drops;
   }
@@ -163,7 +171,7 @@ final class LocalPartitions implements AutoCloseable {
   PartitionStore open(int partition, Path checkpoint) throws IOException {
     return new PartitionStore(
         partition,
-        Space.GEO,
+        Space.EUCLIDEAN_2,
         checkpoint,
         directory.resolve("scratch"),
         TINY,

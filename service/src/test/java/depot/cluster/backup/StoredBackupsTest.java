@@ -181,7 +181,7 @@ class StoredBackupsTest {
     cluster
         .partitions
         .get(partition)
-        .save(LocalPartitions.part("batch " + x), Points.of(Space.GEO, x, 1));
+        .save(LocalPartitions.part("batch " + x), Points.of(Space.EUCLIDEAN_2, x, 1));
   }
 
   private void erase(int x) throws IOException {
