@@ -2,6 +2,8 @@ package depot.cluster.partition;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
@@ -17,6 +19,7 @@ import depot.cluster.jobs.PlanJobRunner;
 import depot.cluster.jobs.PlanJobServer;
 import depot.cluster.jobs.RequestState;
 import depot.cluster.membership.MissingPartitions;
+import depot.cluster.rpc.Timeouts;
 import depot.cluster.tree.AggregationTree;
 import depot.geometry.Drops;
 import depot.geometry.Points;
@@ -27,7 +30,10 @@ import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.planner.DraftHandover;
+import depot.raft.WitnessRecord;
 import depot.search.Deadline;
+import depot.store.Digest;
+import depot.store.ErasureScope;
 import depot.store.RestoreId;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -170,6 +176,82 @@ class RecordedCutsTest {
     // An accepted loss excuses no later one.
     groups.getFirst().putBack(old);
     assertRefused(UNSEARCHED, "version 4 of partition 0 is gone", 0);
+  }
+
+  @Test
+  void aLateCopyOfAnAcceptanceAcceptsNoLaterLoss() throws Exception {
+    Path old = saveFirstBatches();
+    save(0, 3);
+    records().recordAll();
+    groups.getFirst().putBack(old);
+    var first = new ExpectedRevision(0);
+    var told =
+        new ExpectedRevision(
+            catchThrowableOfType(
+                    ExpectedRevision.StaleException.class,
+                    () -> administration().acceptLosses(Set.of(0), first))
+                .current());
+    assertThat(administration().acceptLosses(Set.of(0), told)).containsExactly(0);
+    assertThat(administration().acceptLosses(Set.of(0), told)).isEmpty();
+
+    groups.getFirst().putBack(old);
+
+    for (ExpectedRevision copy : List.of(first, told)) {
+      assertThatThrownBy(() -> administration().acceptLosses(Set.of(0), copy))
+          .isInstanceOf(ExpectedRevision.StaleException.class);
+    }
+    assertThat(missing()).singleElement().returns(List.of(0), MissingPartitions::partitions);
+  }
+
+  @Test
+  void aLossThatOnlyTheWitnessKnowsOfIsMissingUntilItIsAccepted() throws Exception {
+    saveFirstBatches();
+    for (int drops = 3; drops <= 4; drops++) {
+      assertThat(records().recordLoss(0, WitnessRecord.FIRST)).isTrue();
+      save(0, drops);
+      records().recordAll();
+      assertRefused(UNSEARCHED, "partition 0 went on from a replica that was behind", 0);
+
+      assertThat(administration().acceptLosses(Set.of(0, 1), ExpectedRevision.ANY))
+          .containsExactly(0);
+      assertThat(plan(UNSEARCHED).missing()).isEmpty();
+    }
+  }
+
+  @Test
+  void aPlanThatReadTheRecordsJustBeforeSuchALossIsRefused() throws Exception {
+    saveFirstBatches();
+    beforeCommit =
+        command -> {
+          if (command.contains("\"publish\"")) {
+            assertThat(records().recordLoss(0, WitnessRecord.FIRST)).isTrue();
+          }
+        };
+
+    assertRefused(UNSEARCHED, "partition 0 went on from a replica that was behind", 0);
+  }
+
+  /// The catalog did not say whether partition 1 was there yet.
+  @Test
+  void anErasureOfUncertainScopeIsRefusedWhereItWasNotMade() throws Exception {
+    var everywhere = List.of(Polygon.rectangle(-180, -90, 180, 90));
+    PartitionHost host = hosts.getFirst();
+    long made = host.erase(1, "made", everywhere, false, TIMEOUT).version();
+    for (String id : List.of("made", "missed")) {
+      var first =
+          new PartitionCommand.Erase(
+              0,
+              false,
+              Digest.of(List.of(id.getBytes(UTF_8))),
+              everywhere,
+              new ErasureScope(1, false));
+      host.submitDespiteBusy(new PartitionCommand.Recorded(first), Timeouts.after(TIMEOUT));
+    }
+    save(1, 3);
+
+    assertThat(host.erase(1, "made", everywhere, false, TIMEOUT).version()).isEqualTo(made);
+    assertThat(host.erase(1, "missed", everywhere, false, TIMEOUT).text()).contains("use a new id");
+    assertThat(pin(1).drops()).isEqualTo(3);
   }
 
   @Test
