@@ -149,7 +149,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             planning.records(),
             roads,
             policy.backups(),
-            InstantSource.system());
+            planning.calendar());
     warmUp = new JitWarmUp(topology, partitions, planning);
   }
 

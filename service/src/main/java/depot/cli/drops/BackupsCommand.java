@@ -53,9 +53,10 @@ public final class BackupsCommand {
       if (listing.owned()) {
         listing
             .problem()
-            .ifPresent(it -> terminal.warn("the scheduled backups have stopped: " + it));
+            .ifPresent(it -> warn(terminal, "the scheduled backups have stopped: " + it));
       } else {
-        terminal.warn(
+        warn(
+            terminal,
             "%s belongs to another cluster, so this one takes no backups"
                 .formatted(listing.store()));
       }
@@ -121,7 +122,8 @@ public final class BackupsCommand {
               .formatted(contents(backup), backup.id(), backup.takenAt()));
       warnOfRemovals(backup, terminal);
       if (!takeOver && !listing.owned()) {
-        terminal.warn(
+        warn(
+            terminal,
             "this cluster takes no backups, since the store is still the other's. If that one is gone, run this again with --take-over");
       }
     }
@@ -130,7 +132,7 @@ public final class BackupsCommand {
 
   private static void warnOfDefects(BackupSummary backup, Terminal terminal) {
     if (backup.defects().filter(BackupDefects::damaged).isPresent()) {
-      terminal.warn("backup %s is damaged, and cannot be restored".formatted(backup.id()));
+      warn(terminal, "backup %s is damaged, and cannot be restored".formatted(backup.id()));
     }
     warnOfRemovals(backup, terminal);
   }
@@ -138,10 +140,16 @@ public final class BackupsCommand {
   private static void warnOfRemovals(BackupSummary backup, Terminal terminal) {
     int partitions = backup.defects().map(it -> it.lacksRemovalsIn().size()).orElse(0);
     if (partitions > 0) {
-      terminal.warn(
+      warn(
+          terminal,
           "backup %s lacks later removals in %s; after a restore of it, make them again"
               .formatted(backup.id(), PlanSummaryText.count(partitions, "partition")));
     }
+  }
+
+  /// [Terminal#warn] would wait for another result.
+  private static void warn(Terminal terminal, String warning) {
+    terminal.note("warning: " + warning);
   }
 
   private static String contents(BackupSummary backup) {

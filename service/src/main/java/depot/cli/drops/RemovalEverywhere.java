@@ -47,7 +47,7 @@ record RemovalEverywhere(
       }
     } catch (IOException failure) {
       if (!dryRun && !answers.isEmpty()) {
-        terminal.warn(
+        terminal.note(
             answers.size() == partitions
                 ? "%s partitions have confirmed the %s, but there may be more; %s"
                     .formatted(partitions, name, advice)

@@ -117,9 +117,9 @@ public final class RestoreCommand implements Callable<Integer> {
       if (!parts.isEmpty()) {
         client.finishRestore(parts.getFirst().partition(), parts.getFirst().load().id());
       }
+      backup.warnings().forEach(terminal::warn);
       terminal.result("Restored %,d drops from %s".formatted(backup.drops(), directory));
       roads.restore(maps, connection, terminal);
-      backup.warnings().forEach(terminal::warn);
     }
     return backup.warnings().isEmpty() ? ExitCode.DONE : ExitCode.FAILED;
   }

@@ -2,7 +2,6 @@ package depot.cluster.backup;
 
 import java.io.IOException;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
@@ -18,13 +17,12 @@ final class BackupCoordinator {
 
   private final BackupSources cluster;
   private final BackupSettings settings;
-  private final InstantSource clock;
+
   private final PolledTasks jobs = new PolledTasks("backup-job", 1);
 
-  BackupCoordinator(BackupSources cluster, BackupSettings settings, InstantSource clock) {
+  BackupCoordinator(BackupSources cluster, BackupSettings settings) {
     this.cluster = cluster;
     this.settings = settings;
-    this.clock = clock;
   }
 
   /// For a client. Only the request that starts the job needs the right revision.
@@ -101,7 +99,7 @@ final class BackupCoordinator {
   private TaskState take(
       Backups.Request request, boolean forClient, boolean full, int kept, PolledTasks.Task task)
       throws IOException {
-    Instant now = clock.instant().truncatedTo(ChronoUnit.SECONDS);
+    Instant now = cluster.now().truncatedTo(ChronoUnit.SECONDS);
     String key = request.keyIn(cluster.identity());
     StoredBackups backups = cluster.claimStore(cluster.identity());
     // This node may have been paused since it began the job.

@@ -6,6 +6,7 @@ import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Topology;
+import depot.cluster.jobs.ClusterCalendar;
 import depot.cluster.objectstore.ObjectStore;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.roads.ClusterRoads;
@@ -25,7 +26,13 @@ record BackupSources(
     PartitionTransfers transfers,
     ArchiveBackup archive,
     RecordCheck records,
-    ClusterRoads roads) {
+    ClusterRoads roads,
+    ClusterCalendar calendar) {
+
+  /// Never by one clock alone: after a restore, senders send again only what came after this time.
+  Instant now() throws IOException {
+    return calendar.now().orElseThrow(() -> new IOException(ClusterCalendar.UNKNOWN));
+  }
 
   int formatLevel() {
     return topology.map().formatLevel();
@@ -37,13 +44,15 @@ record BackupSources(
   }
 
   /// A backup, if the newest is too old. One from the future shows that a clock has been wrong.
-  Optional<BackupJob> dueBackup(Duration interval, Instant now) throws IOException {
+  Optional<BackupJob> dueBackup(Duration interval) throws IOException {
     Optional<BackupIndex.Entry> newest = newestBackup();
     boolean due =
         interval.isPositive()
             && (newest.isEmpty()
                 ? records.hasAnyVersion()
-                : Duration.between(newest.get().summary().takenAt(), now).abs().compareTo(interval)
+                : Duration.between(newest.get().summary().takenAt(), now())
+                        .abs()
+                        .compareTo(interval)
                     >= 0)
             && !records.isRestoring();
     return due ? Optional.of(new BackupJob.Take(false)) : Optional.empty();

@@ -9,6 +9,7 @@ import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
+import depot.cluster.jobs.ClusterCalendar;
 import depot.cluster.membership.BoundedFanOut;
 import depot.cluster.objectstore.ObjectStore;
 import depot.cluster.partition.PartitionHost;
@@ -19,7 +20,6 @@ import depot.cluster.rpc.RpcMethod;
 import depot.runtime.PeriodicTask;
 import depot.runtime.Threads;
 import java.io.IOException;
-import java.time.InstantSource;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -89,7 +89,7 @@ public final class Backups implements AutoCloseable {
       RecordCheck records,
       ClusterRoads roads,
       Optional<BackupSettings> settings,
-      InstantSource clock) {
+      ClusterCalendar calendar) {
     this.identity = identity;
     this.topology = topology;
     this.peers = peers;
@@ -107,13 +107,12 @@ public final class Backups implements AutoCloseable {
               transfers,
               archive,
               records,
-              roads);
-      var jobs = new BackupCoordinator(cluster, given, clock);
+              roads,
+              calendar);
+      var jobs = new BackupCoordinator(cluster, given);
       var own =
           new BackupSchedule(
-              List.of(
-                  new UnstoredRemovals(cluster),
-                  () -> cluster.dueBackup(given.interval(), clock.instant())),
+              List.of(new UnstoredRemovals(cluster), () -> cluster.dueBackup(given.interval())),
               jobs::runToEnd);
       coordinator = Optional.of(jobs);
       schedule = Optional.of(own);

@@ -1,5 +1,6 @@
 package depot.cluster.backup;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Member;
@@ -36,14 +37,26 @@ final class PartitionTransfers {
   private static final RpcMethod<Marks.Mark, Long> LAST_REMOVAL =
       RpcMethod.of("backup.last-removal", Marks.Mark.class, Long.class);
 
+  /// The reply is -1 unless the node leads the partition.
+  private static final RpcMethod<Integer, Long> READ_INDEX =
+      RpcMethod.of("backup.read-index", Integer.class, Long.class);
+
   private static final RpcMethod<Claim, Boolean> LACKS_CLAIM =
       RpcMethod.of("backup.lacks-claim", Claim.class, Boolean.class);
 
   private static final RpcMethod<Marks.Mark, Boolean> HAS_PARTED =
       RpcMethod.of("backup.has-parted", Marks.Mark.class, Boolean.class);
 
+  private static final String BEHIND = "its replica is behind, or does not run";
+
   /// @param pinned the image descends from it
-  record Upload(Claim claim, Marks.Mark pinned, Optional<StoredPartition> earlier) {}
+  /// @param logIndex the image has the log up to here, since a change of a load may make no
+  ///   version. From format level 6
+  record Upload(
+      Claim claim,
+      Marks.Mark pinned,
+      Optional<StoredPartition> earlier,
+      @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> logIndex) {}
 
   record Download(int partition, String restoreId, StoredPartition image) {}
 
@@ -64,13 +77,19 @@ final class PartitionTransfers {
     this.images = images;
     peers.serve(LACKS_CLAIM, (claim, _) -> store.isPresent() && !claim.isIn(store.get()));
     peers.serve(HAS_PARTED, (mark, _) -> images.hasPartedFrom(mark));
+    peers.serve(
+        READ_INDEX,
+        (partition, _) -> images.readIndex(partition, BackupTiming.POLL_TIMEOUT).orElse(-1L));
     var tasks = new PolledTasks("backup-transfer", StoredFile.AT_ONCE);
     peers.serve(
         UPLOAD,
         (request, _) ->
             store.isEmpty()
                 ? TaskState.noStore()
-                : tasks.poll(request, task -> uploadHere(store.get(), request, task)));
+                : images.hasApplied(
+                        request.pinned().partition(), request.logIndex().orElse(Long.MIN_VALUE))
+                    ? tasks.poll(request, task -> uploadHere(store.get(), request, task))
+                    : TaskState.of(TaskState.Phase.FAILED, BEHIND));
     peers.serve(
         DOWNLOAD,
         (request, _) ->
@@ -94,12 +113,14 @@ final class PartitionTransfers {
     }
   }
 
-  /// The version of a partition's latest removal, by a replica that has reached a version.
-  Optional<Long> lastRemoval(Marks.Mark reached) {
-    return peers
-        .select(() -> replicas(reached.partition(), ""))
-        .firstAnswer(node ->
-            peers.tryCall(node, LAST_REMOVAL, reached, Timeouts.CALL).filter(it -> it >= 0));
+  /// The version of a partition's latest removal, or 0. Any one replica may be behind.
+  long lastRemoval(int partition) {
+    return peers.detector().unsuspected(replicas(partition, "")).stream()
+        .flatMap(node ->
+            peers
+                .tryCall(node, LAST_REMOVAL, new Marks.Mark(partition, 0, 0), Timeouts.CALL)
+                .stream())
+        .reduce(0L, Math::max);
   }
 
   /// Whether the partition is known to have reached the mark's version by another history.
@@ -111,9 +132,32 @@ final class PartitionTransfers {
             .orElse(false);
   }
 
-  StoredPartition upload(Upload request) throws IOException, InterruptedException {
-    String preferred = request.earlier().map(StoredPartition::node).orElse("");
-    return run(request.pinned().partition(), preferred, UPLOAD, request).image().orElseThrow();
+  StoredPartition upload(Claim claim, Marks.Mark pinned, Optional<StoredPartition> earlier)
+      throws IOException, InterruptedException {
+    var request = new Upload(claim, pinned, earlier, readIndex(pinned.partition()));
+    String preferred = earlier.map(StoredPartition::node).orElse("");
+    return run(pinned.partition(), preferred, UPLOAD, request).image().orElseThrow();
+  }
+
+  private Optional<Long> readIndex(int partition) throws IOException, InterruptedException {
+    if (topology.map().formatLevel() < FormatLevels.RELEASE_0_3) {
+      return Optional.empty();
+    }
+    for (int round = 0; round < BackupTiming.TRANSFER_ROUNDS; round++) {
+      Optional<Long> index =
+          peers
+              .select(() -> replicas(partition, ""))
+              .firstAnswer(node ->
+                  peers
+                      .tryCall(node, READ_INDEX, partition, BackupTiming.POLL_TIMEOUT)
+                      .filter(it -> it >= 0));
+      if (index.isPresent()) {
+        return index;
+      }
+      topology.doubt();
+      Thread.sleep(BackupTiming.RETRY_PAUSE);
+    }
+    throw new IOException("partition %s has no leader; see 'depot status'".formatted(partition));
   }
 
   /// Returns once the partition has ended its restore.
@@ -168,7 +212,7 @@ final class PartitionTransfers {
                 StoredPartition.of(
                     image, identity, topology.self().id(), request.earlier(), uploader))
         .map(TaskState::done)
-        .orElseThrow(() -> new IOException("its replica is behind, or does not run"));
+        .orElseThrow(() -> new IOException(BEHIND));
   }
 
   private TaskState downloadHere(ObjectStore store, Download request, PolledTasks.Task task)

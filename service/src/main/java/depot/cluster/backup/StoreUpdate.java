@@ -70,7 +70,9 @@ final class StoreUpdate {
         mark -> {
           images.put(
               mark.partition(),
-              storeImage(mark, earlier.flatMap(it -> it.partition(mark.partition()))));
+              cluster
+                  .transfers()
+                  .upload(claim, mark, earlier.flatMap(it -> it.partition(mark.partition()))));
           counter.run();
         });
 
@@ -104,8 +106,12 @@ final class StoreUpdate {
           try {
             images.put(
                 partition,
-                storeImage(
-                    requireSound(pin(partition)), Optional.ofNullable(earlier.get(partition))));
+                cluster
+                    .transfers()
+                    .upload(
+                        claim,
+                        requireSound(pin(partition)),
+                        Optional.ofNullable(earlier.get(partition))));
           } catch (IOException | BackupRefusedException failure) {
             failures.put(partition, failure);
           }
@@ -200,10 +206,5 @@ final class StoreUpdate {
       throw new IOException("the catalog does not answer; see 'depot status'");
     }
     return markOf(pinned);
-  }
-
-  private StoredPartition storeImage(Marks.Mark mark, Optional<StoredPartition> shared)
-      throws IOException, InterruptedException {
-    return cluster.transfers().upload(new PartitionTransfers.Upload(claim, mark, shared));
   }
 }

@@ -42,7 +42,7 @@ final class UnstoredRemovals implements BackupSchedule.Duty {
                   .flatMap(it -> it.partition(partition))
                   .map(it -> it.markOf(partition))
                   .orElse(start);
-          var gap = new Gap(stored, cluster.transfers().lastRemoval(start).orElse(0L));
+          var gap = new Gap(stored, cluster.transfers().lastRemoval(partition));
           if (!gap.equals(handled.get(partition))
               && (gap.lastRemoval() > stored.version()
                   || (gap.lastRemoval() > 0 && cluster.transfers().hasPartedFrom(stored)))) {

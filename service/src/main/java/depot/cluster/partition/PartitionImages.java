@@ -1,6 +1,9 @@
 package depot.cluster.partition;
 
 import depot.cluster.rpc.Timeouts;
+import depot.raft.RaftReply;
+import depot.raft.Replica;
+import depot.raft.ReplicaStatus;
 import depot.store.ImageChunk;
 import depot.store.PartitionImage;
 import java.io.IOException;
@@ -14,6 +17,11 @@ public final class PartitionImages {
   public interface Reader<R> {
     R read(PartitionImage image) throws IOException;
   }
+
+  /// A follower hears of a commit within a tenth of a second.
+  private static final Duration LOOK_PAUSE = Duration.ofMillis(20);
+
+  private static final int MAX_LOOKS = 100;
 
   private final PartitionHost host;
   private final IntFunction<Optional<HostedPartition>> local;
@@ -53,6 +61,32 @@ public final class PartitionImages {
                     store.version() < version
                         ? Optional.empty()
                         : Optional.of(store.lastRemoval())));
+  }
+
+  /// On the partition's leader: an index of its log with every command acknowledged so far.
+  public Optional<Long> readIndex(int partition, Duration timeout) {
+    return local
+        .apply(partition)
+        .map(HostedPartition::replica)
+        .filter(replica -> replica.status().phase() == ReplicaStatus.Phase.LEADING)
+        .filter(replica -> replica.submit(new byte[0], timeout).join() instanceof RaftReply.Done)
+        .map(Replica::status)
+        .filter(status -> status.phase().running())
+        .map(ReplicaStatus::appliedIndex);
+  }
+
+  /// Whether this node's replica has applied its log up to an index, after a short wait.
+  public boolean hasApplied(int partition, long index) throws InterruptedException {
+    for (int look = 0; look < MAX_LOOKS; look++) {
+      if (local
+          .apply(partition)
+          .filter(it -> it.replica().status().appliedIndex() >= index)
+          .isPresent()) {
+        return true;
+      }
+      Thread.sleep(LOOK_PAUSE);
+    }
+    return false;
   }
 
   /// Whether this node's replica has reached the mark's version by another history.

@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import depot.cli.CommandRun;
+import depot.cli.local.ClusterFile;
+import depot.cli.local.NodeProcesses;
 import depot.client.ApiRequest;
 import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
@@ -315,10 +317,12 @@ class ClusterBackupsIT {
     try (var cluster = TestCluster.up(directory.resolve("cluster"), 3, 1, "--", option)) {
       depot(cluster, "backups", "take").exits(0);
       cluster.kill("node-01", "node-02");
-      Path commands = directory.resolve("cluster/cluster.json");
-      Files.writeString(
-          commands, Files.readString(commands).replace(option, "--plan-retention-days=90"));
-      cluster.start("node-01", "node-02");
+      for (ClusterFile.Entry node : List.of(cluster.node("node-01"), cluster.node("node-02"))) {
+        List<String> command = node.command().stream().filter(it -> !it.equals(option)).toList();
+        NodeProcesses.start(
+            new ClusterFile.Entry(
+                node.id(), node.url(), node.raftPort(), 0, node.dir(), node.log(), command));
+      }
       cluster.awaitHealthy();
       cluster.kill("node-00");
 

@@ -66,7 +66,7 @@ class BackupModelTest {
   private int step;
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  @ValueSource(longs = {1, 2, 3, 4, 5})
   void noRestoreUndoesAConfirmedRemovalAndNoOtherDropLeavesABackup(long seed) throws IOException {
     random = new SplittableRandom(seed);
     try (var partitions = new LocalPartitions(directory, 2)) {

@@ -1,7 +1,5 @@
 package depot.cluster.backup;
 
-import java.util.HashMap;
-import java.util.Objects;
 import depot.cluster.archive.ArchiveBackup;
 import depot.cluster.catalog.FormatLevels;
 import depot.geometry.Space;
@@ -20,8 +18,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -38,7 +38,7 @@ final class LocalPartitions implements AutoCloseable {
   final List<PartitionStore> partitions = new ArrayList<>();
   int formatLevel = FormatLevels.RELEASE_0_3;
   private final Map<StoredPartition, List<Double>> dropsByImage = new HashMap<>();
-private final Path directory;
+  private final Path directory;
   private String identity = "first";
 
   LocalPartitions(Path directory, int count) throws IOException {
@@ -114,7 +114,9 @@ private final Path directory;
         var _ = file.read(objects);
       }
       if (!dropsByImage.containsKey(image)) {
-        try (PartitionStore restored = open(partition, image)) { dropsByImage.put(image, dropsOf(restored)); }
+        try (PartitionStore restored = open(partition, image)) {
+          dropsByImage.put(image, dropsOf(restored));
+        }
       }
       drops.addAll(Objects.requireNonNull(dropsByImage.get(image)));
     }
