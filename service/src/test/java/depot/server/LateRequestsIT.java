@@ -75,6 +75,7 @@ class LateRequestsIT {
             2,
             "--single-copy",
             "--",
+            "--backup-every-hours=0",
             "--backup-store",
             Files.createDirectory(directory.resolve("store")).toString());
     proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
