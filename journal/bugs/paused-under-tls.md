@@ -8,8 +8,8 @@
 
 **Cause.** Half of the URLs win the vote if the others are dead. A paused node's kernel takes the connection, and both clients took the handshake's timeout for one of connecting.
 
-**Fix.** A URL whose request fails is dead only if a plain TCP connection to it fails too.
+**Fix.** A URL whose connection times out, or whose handshake fails, is dead only if a plain TCP connection to it fails too.
 
-**Cost.** A machine that is off counts as dead up to 3 s later. A URL that takes connections and fails them, as with a wrong certificate, now blocks a vote that has only half; give `--identity`.
+**Cost.** A machine that is off counts as dead up to 3 s later. A URL with a wrong certificate now blocks a vote that has only half; give `--identity`.
 
 **Test.** `ClusterIdentityTest.aNodeWhoseTlsHandshakeTimesOutIsNotDead`, and its like in `test_identity.py`.

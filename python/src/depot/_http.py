@@ -117,7 +117,9 @@ class Connection:
             try:
                 status, body, headers = self._exchange(request, timeout)
             except NoReply as silence:
-                silence.dead = not _listens(url)
+                reason = getattr(silence.__cause__, "reason", None)
+                if isinstance(reason, (socket.timeout, ssl.SSLError)):
+                    silence.dead = not _listens(url)
                 raise
             if _identity.HEADER not in headers:
                 raise _refusal(request, status, body)
@@ -138,7 +140,9 @@ class Connection:
                 with reply:
                     return reply.code, _undamaged(reply), reply.headers
         except (OSError, http.client.HTTPException) as error:
-            raise NoReply(f"{request.host} did not answer: {error}") from error
+            # A timeout in connecting comes wrapped in a URLError.
+            dead = not isinstance(error, socket.timeout)
+            raise NoReply(f"{request.host} did not answer: {error}", dead) from error
 
 
 def _listens(url: str) -> bool:

@@ -24,12 +24,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
 import tools.jackson.databind.JsonNode;
 
 /// One round of asking the user's URLs which cluster they lead to.
@@ -140,9 +140,8 @@ final class IdentityVote {
         failure instanceof CompletionException && failure.getCause() != null
             ? failure.getCause()
             : failure;
-    return new Blank(
-        ClusterConnection.noReply(url, cause),
-        !(cause instanceof CancellationException) && !listens(url));
+    boolean inDoubt = cause instanceof HttpTimeoutException || cause instanceof SSLException;
+    return new Blank(ClusterConnection.noReply(url, cause), !(inDoubt && listens(url)));
   }
 
   /// A failed request does not tell: the kernel of a paused node takes the connection, and the TLS

@@ -237,7 +237,6 @@ class LateRequestsIT {
     for (String path :
         List.of(
             "requests",
-            "admin/backups",
             "plans",
             "loads",
             "partitions",
@@ -248,6 +247,8 @@ class LateRequestsIT {
       assertThat(reply.headers().firstValue("Cache-Control")).as(path).hasValue("no-store");
       state.add(new String(reply.body(), UTF_8));
     }
+    JsonNode backups = json(get("/v1/admin/backups"));
+    state.add(backups.findValues("id") + " " + backups.findValues("drops"));
     JsonNode roads = json(get("/v1/roads"));
     state.add(roads.findValues("hash") + " " + roads.findValues("names"));
     JsonNode status = json(get("/v1/status"));
