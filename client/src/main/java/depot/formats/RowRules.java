@@ -7,7 +7,6 @@ import java.util.function.BooleanSupplier;
 /// How rows become drops, in any format.
 ///
 /// @param keepRejects whether a bad row is recorded as a reject, instead of being an error
-
 /// @param planar whether the drops are for a Euclidean cluster or plan, which takes a projected
 ///   geometry in its own units. It is asked only if that matters
 /// @param lastDay a row with a later [day][Days] is bad
