@@ -38,6 +38,9 @@ public final class FakeNetwork implements ClusterMap {
   public final Set<String> dead = ConcurrentHashMap.newKeySet();
   public final Set<String> draining = ConcurrentHashMap.newKeySet();
 
+  /// Addresses that their nodes have left.
+  public final Set<RpcEndpoint> formerEndpoints = ConcurrentHashMap.newKeySet();
+
   /// No longer members, though the map still knows them.
   public final Set<String> removed = ConcurrentHashMap.newKeySet();
 
@@ -120,7 +123,8 @@ public final class FakeNetwork implements ClusterMap {
       public byte[] send(RpcEndpoint to, String method, byte[] request, Duration timeout)
           throws RpcException {
         sent.add(new Sent(node, to.node(), method));
-        boolean lost = cutLinks.contains(Set.copyOf(List.of(node, to.node())));
+        boolean lost =
+            formerEndpoints.contains(to) || cutLinks.contains(Set.copyOf(List.of(node, to.node())));
         byte[] reply = deliver(to.node(), lost, method, request, timeout);
         answered.add(new Sent(node, to.node(), method));
         return reply;

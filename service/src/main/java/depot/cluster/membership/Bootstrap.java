@@ -186,7 +186,7 @@ public final class Bootstrap {
             return cluster;
           }
           case IdentityPoll.DrawIdentity() -> {
-            Optional<String> obstacle = obstacleToFounding();
+            Optional<String> obstacle = whySeedsCannotFound(poll).or(this::obstacleToFounding);
             if (obstacle.isEmpty()) {
               return IdentityPoll.newIdentity(Instant.now());
             }
@@ -214,6 +214,24 @@ public final class Bootstrap {
                   + " node, and then start them all with this version")
               .formatted(level.get(), String.join(", ", outdatedPeers)));
     }
+  }
+
+  /// Such seeds draw no identity either. They may be emptied ones of a cluster that is down, whose
+  /// nodes would then find that their seeds deny them.
+  private Optional<String> whySeedsCannotFound(IdentityPoll poll) {
+    if (config.isEmpty() || !poll.seeds().stream().allMatch(it -> it.charter().equals(config))) {
+      return Optional.of(
+          "to found a cluster, every seed needs the same --space, --partitions and --nodes");
+    }
+    List<Member> founders = poll.seeds().stream().map(BootstrapMessage::member).toList();
+    if (founders.size() < config.get().replicas()
+        || founders.stream().map(Member::machine).distinct().count() < founders.size()
+        || founders.stream().map(Member::id).distinct().count() < founders.size()) {
+      return Optional.of(
+          "to found a cluster, give at least %s seeds, each with its own name and machine"
+              .formatted(config.get().replicas()));
+    }
+    return Optional.empty();
   }
 
   /// Seeds that were all emptied look like new ones. Only the rest of their cluster knows better.
@@ -396,14 +414,9 @@ public final class Bootstrap {
       return "waiting for all the seeds to take the identity %s and found the cluster"
           .formatted(cluster);
     }
-    if (config.isEmpty() || !messages.stream().allMatch(seed -> seed.charter().equals(config))) {
-      return "to found a cluster, every seed needs the same --space, --partitions and --nodes";
-    }
-    if (founders.size() < config.get().replicas()
-        || founders.stream().map(Member::machine).distinct().count() < founders.size()
-        || founders.stream().map(Member::id).distinct().count() < founders.size()) {
-      return "to found a cluster, give at least %s seeds, each with its own name and machine"
-          .formatted(config.get().replicas());
+    Optional<String> unfit = whySeedsCannotFound(poll);
+    if (unfit.isPresent()) {
+      return unfit.get();
     }
     if (replicas.get(GroupAssignment.CATALOG).isEmpty()) {
       Optional<String> obstacle = obstacleToFounding();
@@ -414,7 +427,7 @@ public final class Bootstrap {
           GroupAssignment.CATALOG, founders.stream().map(LocalReplicas::peer).toList(), catalog);
     }
     Replica replica = replicas.get(GroupAssignment.CATALOG).orElseThrow();
-    var found = new MapChange.Found(cluster.toString(), config.get(), founders);
+    var found = new MapChange.Found(cluster.toString(), config.orElseThrow(), founders);
     // Only the leader's submission has an effect. The resulting map ends the wait.
     replica.submit(CatalogState.founding(found), Timeouts.CALL).join();
     return "founding the cluster with the other seeds";

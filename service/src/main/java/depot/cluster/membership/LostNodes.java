@@ -10,6 +10,7 @@ import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRecord;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.NodeState;
+import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.RpcTransport;
 import depot.cluster.rpc.Timeouts;
@@ -120,7 +121,8 @@ final class LostNodes {
                   .toList();
           BoundedFanOut.map(
               told,
-              peer -> transport.tryCall(peer.endpoint(), ACTIVATE, activation, Timeouts.CALL));
+              peer ->
+                  transport.tryCall(reports.endpointOf(peer), ACTIVATE, activation, Timeouts.CALL));
         });
   }
 
@@ -249,12 +251,13 @@ final class LostNodes {
   /// The peer finds the witnesses on its map, which may be an old disk's.
   private boolean tell(Member peer, String lost, List<UnlistedMember> unlisted) {
     Optional<List<UnlistedMember>> ifAny = Optional.of(unlisted).filter(it -> !it.isEmpty());
-    return (peer.id().equals(cache.self().id()) || cache.exchange(peer.endpoint()))
+    RpcEndpoint endpoint = reports.endpointOf(peer);
+    return (peer.id().equals(cache.self().id()) || cache.exchange(endpoint))
         && transport
-            .tryCall(peer.endpoint(), READ_CLOCK, new RpcMethod.Empty(), Timeouts.CALL)
+            .tryCall(endpoint, READ_CLOCK, new RpcMethod.Empty(), Timeouts.CALL)
             .flatMap(clock ->
                 transport.tryCall(
-                    peer.endpoint(), DECLARE, new Declaration(lost, clock, ifAny), Timeouts.CALL))
+                    endpoint, DECLARE, new Declaration(lost, clock, ifAny), Timeouts.CALL))
             .isPresent();
   }
 

@@ -7,6 +7,7 @@ import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRecord;
 import depot.cluster.catalog.NodeRole;
+import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.RpcTransport;
 import depot.cluster.rpc.Timeouts;
@@ -35,6 +36,7 @@ public final class NodeReporter {
 
   private final RpcTransport transport;
   private final MapCache cache;
+  private final AddressAnnouncements announcements;
   private final LocalReplicas replicas;
   private final PartitionLifecycle partitions;
   private final Path directory;
@@ -47,11 +49,13 @@ public final class NodeReporter {
   NodeReporter(
       RpcTransport transport,
       MapCache cache,
+      AddressAnnouncements announcements,
       LocalReplicas replicas,
       PartitionLifecycle partitions,
       Path directory) {
     this.transport = transport;
     this.cache = cache;
+    this.announcements = announcements;
     this.replicas = replicas;
     this.partitions = partitions;
     this.directory = directory;
@@ -191,14 +195,14 @@ public final class NodeReporter {
   /// Asks every member, and counts the copies that they really have.
   public ClusterStatus cluster() {
     CatalogMap map = cache.map();
-    var copies = new ReplicaCopies(map, collector.of(map.members()));
+    var copies = new ReplicaCopies(map, of(map.members()));
     // Under traffic a follower is always a little behind, so it is given a short time to reach the
     // index that its leader had reported.
     for (long millis = FIRST_RECOUNT_MILLIS;
         millis <= LAST_RECOUNT_MILLIS && !copies.behind().isEmpty();
         millis *= 2) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
-      copies.update(collector.of(copies.behind()));
+      copies.update(of(copies.behind()));
     }
     Optional<PlanCopies> plans = planCopies(copies);
     ClusterStatus.Records records =
@@ -228,23 +232,28 @@ public final class NodeReporter {
 
   /// Those of the nodes that do not answer.
   List<Member> silent(List<Member> nodes) {
-    Set<String> answering = collector.of(nodes).keySet();
+    Set<String> answering = of(nodes).keySet();
     return nodes.stream().filter(node -> !answering.contains(node.id())).toList();
   }
 
   /// The reports of those that answer, by name.
   Map<String, NodeReport> of(List<Member> nodes) {
-    return collector.of(nodes);
+    return collector.of(nodes.stream().map(announcements::actual).toList());
   }
 
   Optional<NodeReport> of(Member node) {
-    return collector.of(node);
+    return collector.of(announcements.actual(node));
+  }
+
+  /// Where to reach a node, even while the catalog cannot record its new address.
+  RpcEndpoint endpointOf(Member node) {
+    return announcements.endpoint(node);
   }
 
   /// Empty if the node is silent or does not host the group.
   Optional<ReplicaStatus> of(Member node, int group) {
     return transport
-        .tryCall(node.endpoint(), REPLICA_STATUS, group, Timeouts.CALL)
+        .tryCall(endpointOf(node), REPLICA_STATUS, group, Timeouts.CALL)
         .flatMap(OneReplica::status);
   }
 }

@@ -108,7 +108,8 @@ class WeightsIT {
       run(old, "backup", "--out", backup);
       run(old, "backups", "take");
     }
-    for (List<?> restore : List.of(List.of("restore", backup), List.of("backups", "restore", "--take-over"))) {
+    for (List<?> restore :
+        List.of(List.of("restore", backup), List.of("backups", "restore", "--take-over"))) {
       String[] own = restore.contains(backup) ? new String[] {"--single-copy"} : options;
       try (var fresh =
           TestCluster.up(directory.resolve("after-" + restore.getFirst()), 1, 1, own)) {

@@ -296,7 +296,13 @@ class LeaderReconcilerTest {
     replicas.host(group, peers(members), state);
     var partitions = fake(PartitionLifecycle.class, (_, _, _) -> Optional.empty());
     var reporter =
-        new NodeReporter(network.transportOf("n0"), cache, replicas, partitions, directory);
+        new NodeReporter(
+            network.transportOf("n0"),
+            cache,
+            new AddressAnnouncements(network.transportOf("n0"), cache, replicas, List.of()),
+            replicas,
+            partitions,
+            directory);
     return new LeaderReconciler(cache, catalog, replicas, reporter, REPAIR_DELAY, clock);
   }
 

@@ -50,6 +50,29 @@ class LostNodesTest {
     assertThat(n1.cache.map().epoch()).isEqualTo(current.epoch());
   }
 
+  /// The catalog waits for n2, so it cannot record that n1 has moved.
+  @Test
+  void aPeerIsReachedAtTheAddressThatItHasAnnounced(@TempDir Path directory) {
+    var network = new FakeNetwork(3, 1);
+    List<Member> founders = network.members();
+    CatalogMap map =
+        new MapChange.Found("identity", new ClusterConfig(Space.GEO, 1, 3, 3), founders).firstMap();
+    Member recorded = founders.get(1);
+    var moved = new Member("n1", "moved", 9, 10, recorded.machine(), recorded.roles(), List.of());
+    network.formerEndpoints.add(recorded.endpoint());
+    Replication replication = fake(Replication.class, (_, _, _) -> null);
+    var n0 = new TestNode(network, founders.get(0), map, replication, Optional::empty, directory);
+    var n1 = new TestNode(network, moved, map, replication, Optional::empty, directory);
+    var _ = new LostNodes(n1.transport, n1.cache, n1.catalog, n1.replicas, n1.reports);
+    var seeds = List.of(founders.getFirst().endpoint());
+    new AddressAnnouncements(n1.transport, n1.cache, n1.replicas, seeds).announce();
+
+    new LostNodes(n0.transport, n0.cache, n0.catalog, n0.replicas, n0.reports).announce("n2");
+
+    assertThat(n1.replicas.declaredLost()).containsExactly("n2");
+    assertThat(n0.reports.of(founders)).containsOnlyKeys("n0", "n1");
+  }
+
   /// The catalog has no majority, so the map that comes with the declaration has the node as
   /// active.
   @Test

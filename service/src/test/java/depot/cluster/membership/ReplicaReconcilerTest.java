@@ -214,7 +214,8 @@ class ReplicaReconcilerTest {
             new CatalogClient(peers, cache, Member::endpoint, state, Optional::empty),
             new AddressAnnouncements(rpc, cache, replicas, List.of()));
     var partitions = fake(PartitionLifecycle.class, (_, _, _) -> Optional.empty());
-    var reporter = new NodeReporter(rpc, cache, replicas, partitions, directory);
+    var reporter =
+        new NodeReporter(rpc, cache, parts.announcements(), replicas, partitions, directory);
 
     new ReplicaReconciler(parts, partitions, reporter, Duration.ZERO).removeReleased();
 

@@ -57,7 +57,38 @@ class SeedsTest {
 
   @Test
   void aSeedThatNobodyGreetsDrawsAnIdentity() throws InterruptedException {
-    assertThat(start("n0", Optional.empty(), false).identify()).isNotEqualTo(CLUSTER);
+    assertThat(emptyOnlySeed(1).identify()).isNotEqualTo(CLUSTER);
+  }
+
+  @Test
+  void oneThatCannotFoundAClusterWaitsForItsOwnHoweverLateThatStarts() throws Exception {
+    Bootstrap seed = emptyOnlySeed(3);
+    var identity = new FutureTask<>(seed::identify);
+    Thread thread = Thread.startVirtualThread(identity);
+    try {
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> identity.isDone() || seed.waitingFor().contains("at least 3 seeds"));
+
+      NODES.subList(1, 4).forEach(node -> start(node.id(), Optional.of(MAP), false));
+      greeter(cache("n1", MAP)).greet(SEEDS.getFirst());
+
+      assertThat(identity).succeedsWithin(TestCluster.TIMEOUT).isEqualTo(CLUSTER);
+    } finally {
+      thread.interrupt();
+    }
+  }
+
+  private Bootstrap emptyOnlySeed(int replicas) {
+    var charter = new ClusterConfig(Space.GEO, 1, replicas, replicas);
+    return new Bootstrap(
+        transport("n0"),
+        member("n0"),
+        SEEDS,
+        Optional.of(charter),
+        Optional.empty(),
+        Optional.empty(),
+        false);
   }
 
   @Test

@@ -49,8 +49,8 @@ final class TestNode {
     replicas = new LocalReplicas(replication);
     Peers peers = network.peersOf(self.id());
     catalog = new CatalogClient(peers, cache, Member::endpoint, state, leader);
-    reports = new NodeReporter(transport, cache, replicas, partitions, directory);
     var announcements = new AddressAnnouncements(transport, cache, replicas, List.of());
+    reports = new NodeReporter(transport, cache, announcements, replicas, partitions, directory);
     parts =
         new MembershipTasks.Parts(transport, peers, cache, replicas, state, catalog, announcements);
   }
