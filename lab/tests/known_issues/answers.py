@@ -1,0 +1,47 @@
+"""Wrong or telling answers that take several nodes."""
+import shutil
+import signal
+import time
+
+from cluster import Node, alike, batch, formed, kill, places, start, until
+
+
+def emptied_seeds():
+    """The three seeds are emptied and started again, while the other two nodes are paused."""
+    nodes = formed([Node(number, "--partitions", 1) for number in range(5)], catalog_size=5)
+    seeds = nodes[:3]
+    seeds[0].save(0, "first", places(10))
+    for node in nodes[3:]:
+        node.process.send_signal(signal.SIGSTOP)
+    kill(seeds)
+    for seed in seeds:
+        shutil.rmtree(seed.dir)
+    start(seeds)
+    if not until(lambda: seeds[0].call("PUT", "/v1/partitions/0/batches/second", batch(places(1)))[0] == 200):
+        return "no batch was saved"
+    assert until(lambda: seeds[0].plan(k=1, seconds=0)[0] == 201)
+    plan = seeds[0].call("GET", "/v1/plans/latest")[1]
+    return f"a batch got 200, and a {'complete' if plan['complete'] else 'partial'} plan has {plan['drops']} of 11 drops"
+
+
+def hash_after_a_purge():
+    """A batch of one drop is erased and purged. Sending a guess under its id still tells whether the guess is right."""
+    node = formed(alike(3, 1))[0]
+    node.save(0, "home", [[10.5, 10.5]])
+    node.erase_and_purge(10.5, 10.5)
+    codes = [node.call("PUT", "/v1/partitions/0/batches/home", batch([[10.5, lon]]))[0] for lon in (10.499, 10.5, 10.501)]
+    return "the receipt is still that of the erased drop" if codes == [409, 200, 409] else f"three guesses got {codes}"
+
+
+def open_load_after_a_power_cut():
+    """A load has 10 of its 20 rows. All three nodes are killed, and two come back."""
+    nodes = formed(alike(3, 1))
+    node, load = nodes[0], "/v1/partitions/0/loads/monday"
+    node.insist("PUT", load, {"rows": 20, "batchRows": 10, "sha256": "ab" * 32})
+    node.insist("PUT", f"{load}/batches/0", batch(places(10)))
+    assert until(lambda: node.status().get("openLoads"))
+    kill(nodes)
+    start(nodes[:2])
+    assert until(lambda: [group["state"] for group in node.status().get("partitions", [])] == ["unavailable"])
+    time.sleep(10)
+    return f"the open loads are {until(node.status).get('openLoads')}"

@@ -1,0 +1,150 @@
+"""Ordinary faults after which writes or plans stop for longer than the promised 60 s."""
+import os
+import shutil
+import signal
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+
+import faults
+from cluster import WORK, Node, alike, depot, formed, kill, members, places, road_grid, spawn, start, until, unwritable
+
+
+def slow_disks():
+    """Every sync takes 0.45 s, and one node of three is paused for 3 s."""
+    switch = faults.slow_sync_switch()
+    nodes = formed(alike(3, 10))
+    assert not unwritable(nodes, range(10), "first", 60)
+    time.sleep(62)  # A node lengthens its timeouts for a minute after a stall, and a start on few cores has some.
+    leader = nodes[0].settled()["partitions"][0]["leader"]
+    paused = next(node for node in nodes if node.id == leader)
+    switch.touch()
+    assert not unwritable(nodes, range(10), "second", 20), "slow disks alone must leave the cluster working"
+    paused.process.send_signal(signal.SIGSTOP)
+    time.sleep(3)
+    paused.process.send_signal(signal.SIGCONT)
+    stuck = unwritable(nodes, range(10), "third", 75)
+    leaderless = any("has no leader" in problem for problem in until(nodes[0].status)["problems"])
+    return f"{stuck} partitions took no write; {'some have no' if leaderless else 'all have a'} leader"
+
+
+def power_cut_on_few_cores():
+    """Sixteen nodes on at most four cores restart while 32 writers wait. The 60 s count from when the last one serves."""
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:4])
+    nodes = formed(alike(16, 32, jvm="-XX:MaxRAM=1g"), catalog_size=5)
+    for partition in range(32):
+        nodes[0].save(partition, "first", places(100))
+    kill(nodes)
+    start(nodes)
+    with ThreadPoolExecutor() as pool:
+        serving = pool.submit(until, lambda: all(node.log().count("serves, from epoch") == 2 for node in nodes), 300)
+        while not serving.done():
+            unwritable(nodes, range(32), "second", 3)
+    assert serving.result(), "some nodes never served"
+    return f"{unwritable(nodes, range(32), 'second', 60)} partitions took no write"
+
+
+def uneven_zones():
+    """Five machines are in zones of 3, 1 and 1. After a power cut, one member of the catalog stays down."""
+    nodes = formed([Node(number, "--partitions", 5, "--nodes", 5, "--zone", zone) for number, zone in enumerate("abcaa")])
+    assert not unwritable(nodes, range(5), "first", 60)
+    time.sleep(15)  # The partitions take the catalog as their witness.
+    dead = members(nodes[0].settled()["catalog"])[0]
+    rest = [node for node in nodes if node.id != dead]
+    kill(nodes)
+    start(rest)
+    assert all(until(node.status) for node in rest)
+    return f"{unwritable(rest, range(5), 'second', 100)} partitions took no write"
+
+
+def five_with_cuttable_links(partitions):
+    nodes = formed(faults.with_cuttable_links(alike(5, partitions)), catalog_size=5)
+    assert not unwritable(nodes, range(partitions), "first", 60)
+    assert until(lambda: nodes[0].plan(k=3, seconds=0)[0] == 201)
+    time.sleep(5)
+    return nodes, nodes[0].settled(catalog_size=5)
+
+
+def one_cut_link():
+    """The link is cut between a partition's leader and its follower that leads the catalog."""
+    nodes, status = five_with_cuttable_links(10)
+    by_id = {node.id: node for node in nodes}
+    follower = by_id[status["catalog"]["leader"]]
+    group = next(group for group in status["partitions"] if follower.id in members(group) and group["leader"] != follower.id)
+    leader = by_id[group["leader"]]
+    faults.cut([leader], follower)
+    faults.cut([follower], leader)
+    return f"{unwritable(nodes, [group['partition']], 'second', 100)} partitions took no write"
+
+
+def leader_takes_no_calls():
+    """No node can call the catalog's leader, whose own calls work."""
+    nodes, status = five_with_cuttable_links(5)
+    leader = next(node for node in nodes if node.id == status["catalog"]["leader"])
+    others = [node for node in nodes if node is not leader]
+    faults.cut(others, leader)
+    codes, end = [], time.monotonic() + 75
+    while time.monotonic() < end and 201 not in codes:
+        codes.append(others[len(codes) % 4].plan(k=3, seconds=0, allowPartial=True)[0])
+    return f"plans got {sorted(set(codes))}"
+
+
+def bytes_of_runs(node):
+    """Those of the working files, and those that only checkpoints hold."""
+    working, checkpointed = {}, {}
+    for file in [*node.dir.rglob("*.merged"), *node.dir.rglob("*.flushed")]:
+        about = file.stat()
+        (checkpointed if "groups" in file.parts else working)[about.st_ino] = about.st_size
+    return sum(working.values()), sum(size for inode, size in checkpointed.items() if inode not in working)
+
+
+def retraction_on_tight_disks():
+    """Each disk has room for 1.7 more copies of the partition. After a plan, an old load of 1.5 million rows is retracted."""
+    nodes = formed(faults.on_small_disks(alike(3, 1), 400))
+    first, wrong = nodes[0], WORK / "wrong.csv"
+    np.savetxt(wrong, places(1_500_000, 1), "%.2f", ",", header="lat,lon", comments="")
+    first.save(0, "first", [[10.5, 10.5]])
+    depot("ingest", wrong, "--url", first.url, "--partition", 0)
+    for number in range(50):
+        first.save(0, f"b{number}", places(65_000, number))
+    first.erase_and_purge(10.5, 10.5)  # This leaves one file and no old version, so that the size is known.
+    assert until(lambda: all(bytes_of_runs(node)[1] < 1e6 for node in nodes)), "the merges did not settle"
+    size = max(bytes_of_runs(node)[0] for node in nodes)
+    for node in nodes:
+        disk = shutil.disk_usage(node.dir)
+        with open(node.dir / "other-data", "wb") as other:
+            os.posix_fallocate(other.fileno(), 0, int(disk.free - disk.total / 10 - 1.7 * size))
+    assert until(lambda: first.plan(k=10, seconds=1)[0] == 201)
+    command = ["retract", wrong, "--url", first.url, "--partition", 0]
+    retraction, end = spawn(*command), time.monotonic() + 200
+    while time.monotonic() < end and retraction.poll() != 0:
+        if retraction.returncode:
+            retraction = spawn(*command)
+        time.sleep(5)
+    assert first.status()["drops"] < 4_750_000, "the retraction did not begin"
+    return f"the retraction is {'done' if retraction.poll() == 0 else 'unfinished'}, and a plan got {first.plan(k=10, seconds=1)[0]}"
+
+
+def slow_readers_of_a_map():
+    """The read token asks a node for a block of a road map eight times, and leaves the replies unread."""
+    tokens, options = {kind: f"{kind}-token-{'7' * 20}" for kind in ("secret", "ingest", "read", "plan", "export", "admin")}, []
+    for kind, token in tokens.items():
+        (WORK / kind).touch(0o600)
+        (WORK / kind).write_text(token)
+        options += ["--secret-file" if kind == "secret" else f"--{kind}-token-file", WORK / kind]
+    nodes = alike(3, 1, *options)
+    node = nodes[0]
+    node.token, os.environ["DEPOT_TOKEN"] = tokens["export"], tokens["admin"]
+    formed(nodes)
+    depot("roads", "add", road_grid(60)[0], "--name", "grid", "--url", node.url)
+    path = "/v1/road-blocks/" + node.call("GET", "/v1/roads/grid")[1]["blocks"][0]
+    node.insist("GET", path)
+    readers = [socket.socket() for _ in range(8)]
+    for reader in readers:
+        reader.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8192)
+        reader.connect(("127.0.0.1", node.port))
+        reader.sendall(f"GET {path} HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer {tokens['read']}\r\n\r\n".encode())
+        assert reader.recv(12) == b"HTTP/1.1 200"
+    return f"the export token got {node.call('GET', path)[0]}"
