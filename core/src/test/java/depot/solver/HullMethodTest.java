@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Annealing against hulls, on counted work and one thread. The drops fill a square, and a radius
 /// is compared with that of the thinnest cover of its area, which no cover with a boundary reaches.
@@ -52,6 +53,8 @@ class HullMethodTest {
   private static final Points SQUARE = square(DROPS);
   private static final Points NONE = Points.of(Space.EUCLIDEAN_2);
 
+  private long seed = 1;
+
   private record Result(String method, Solution solution) {}
 
   private static Points square(int drops) {
@@ -62,12 +65,11 @@ class HullMethodTest {
 
   /// @param summarised the drops that the nets and the hulls know of
   /// @param unknown more drops, which only audits find
-  private static Result search(Points summarised, Points unknown, Points fixed, int k) {
+  private Result search(Points summarised, Points unknown, Points fixed, int k) {
     return search(summarised, unknown, fixed, k, WORK_SECONDS);
   }
 
-  private static Result search(
-      Points summarised, Points unknown, Points fixed, int k, double seconds) {
+  private Result search(Points summarised, Points unknown, Points fixed, int k, double seconds) {
     NetSource nets = new NetFetcher(cutOf(summarised));
     Auditor auditor = cutOf(summarised.concat(unknown)).withFixed(fixed);
     var problem = new Problem(summarised.space(), k, Siting.ANYWHERE, fixed);
@@ -83,7 +85,7 @@ class HullMethodTest {
                 false,
                 new WorkingSet(problem.space(), nets),
                 auditor,
-                new Scheduler(1, Deadline.after(seconds, new WorkClock()), 1),
+                new Scheduler(1, Deadline.after(seconds, new WorkClock()), seed),
                 best::add)
             .orElseThrow();
     assertThat(best.getLast().sites().size()).isLessThanOrEqualTo(k);
@@ -153,8 +155,10 @@ class HullMethodTest {
     assertThat(result.solution().radius()).isLessThan(1.03 * MAX_RADIUS);
   }
 
-  @Test
-  void aWarmPlanFreesASiteForANewPlaceWithFewMoves() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void aWarmPlanFreesASiteForANewPlaceWithFewMoves(long anySeed) {
+    seed = anySeed;
     Solution earlier = search(SQUARE, NONE, NONE, SITES).solution();
     Points grown = SQUARE.concat(Points.of(Space.EUCLIDEAN_2, 1e6, 0, 0, -2e6));
 
@@ -173,10 +177,10 @@ class HullMethodTest {
     assertThat(requireNonNull(planFrom(greedy, SQUARE, 30).movement()).moved()).isBetween(1, 30);
   }
 
-  private static Plan planFrom(Points sites, Points drops, int maxMoved) {
+  private Plan planFrom(Points sites, Points drops, int maxMoved) {
     Question question = Question.of(SITES, 2).withThreads(1).withFrom(sites).withMaxMoved(maxMoved);
     var planner =
-        new Planner(Plans.drops(List.of(drops)), PlanPublisher.ALONE, InstantSource.system(), 1);
+        new Planner(Plans.drops(List.of(drops)), PlanPublisher.ALONE, InstantSource.system(), seed);
     PlanOutcome outcome =
         planner.answer(question, Deadline.after(2, new WorkClock()), null, _ -> {});
     return ((PlanOutcome.Issued) outcome).plan();
