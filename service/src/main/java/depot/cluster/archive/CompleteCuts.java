@@ -7,8 +7,8 @@ import java.time.Duration;
 /// How work outside the planner reads all the drops. Whatever deletes something on the strength of
 /// a query asks through such a cut, whose queries answer for every partition or throw.
 public interface CompleteCuts {
-  /// A cut of every partition that the catalog has, none of which has lost changes or is still
-  /// being restored.
+  /// A cut of every partition that the catalog has, none of which is still being restored. One that
+  /// has lost changes counts as it stands, since a purge must not wait for those.
   ///
   /// @param queryTimeout for all the queries on the cut, from when it is returned
   /// @throws IOException if there is no such cut now

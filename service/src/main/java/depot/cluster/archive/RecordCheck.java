@@ -123,14 +123,13 @@ public final class RecordCheck implements CompleteCuts {
   }
 
   private static void requireWhole(Comparison found, DropSource drops) throws IOException {
-    SortedSet<Integer> lacking = new TreeSet<>(drops.partitions());
-    lacking.removeAll(found.sound().partitions());
-    if (!lacking.isEmpty()) {
-      throw new IOException(
-          found.causesAmong(lacking).stream()
-              .map(MissingPartitions::detail)
-              .findFirst()
-              .orElse("partitions %s are unavailable; see 'depot status'".formatted(lacking)));
+    if (!found.restoring().isEmpty()) {
+      throw new IOException(found.causesAmong(found.restoring()).getLast().detail());
+    }
+    SortedSet<Integer> silent = new TreeSet<>(drops.partitions());
+    silent.removeAll(found.compared().partitions());
+    if (!silent.isEmpty()) {
+      throw new IOException("partitions %s are unavailable; see 'depot status'".formatted(silent));
     }
   }
 

@@ -19,8 +19,10 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.plan.Coverage;
+import depot.plan.OpenLoad;
 import depot.query.CoveredResult;
 import depot.query.PartitionSnapshot;
+import depot.store.RestoreId;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
@@ -41,13 +43,14 @@ import org.junit.jupiter.params.provider.EnumSource;
 class RetentionOnAPartTest {
   private static final LocalDate TODAY = LocalDate.of(2027, 1, 9);
   private static final LocalDate LONG_AGO = LocalDate.of(2020, 1, 15);
+  private static final OpenLoad RESTORE = new OpenLoad(1, RestoreId.of("a", "b"), 5_000, 0);
 
   /// What hides the drops of partition 1.
   enum Fault {
     DOWN,
     NO_QUERIES,
     NOT_IN_THE_MAP,
-    LOST_CHANGES
+    BEING_RESTORED
   }
 
   private final FakeNetwork network = new FakeNetwork(1, 1);
@@ -79,7 +82,6 @@ class RetentionOnAPartTest {
     network.growUnnoticedTo(2);
     if (hiding != Fault.NOT_IN_THE_MAP) {
       topology.refreshPartitions();
-      records.recordAll();
     }
 
     fault = Optional.of(hiding);
@@ -130,21 +132,21 @@ class RetentionOnAPartTest {
 
     private Optional<PartitionSnapshot> snapshot(int partition) {
       List<Segment> saved = partition == 0 ? ofFirst : ofSecond;
-      List<Segment> held = has(partition, Fault.LOST_CHANGES) ? List.of() : saved;
+      List<Segment> held = has(partition, Fault.BEING_RESTORED) ? List.of() : saved;
       return Optional.of(PartitionSnapshot.of(partition, held.size(), held))
           .filter(_ -> !has(partition, Fault.DOWN));
     }
 
     @Override
     public Optional<Coverage> pin(int partition, Duration timeout) {
-      return snapshot(partition).map(snapshot -> Coverage.of(snapshot.entry()));
+      List<OpenLoad> open = has(partition, Fault.BEING_RESTORED) ? List.of(RESTORE) : List.of();
+      return snapshot(partition).map(snapshot -> Coverage.of(snapshot.entry()).withOpenLoads(open));
     }
 
     @Override
     public Optional<CoveredResult<Marks>> compare(
         int partition, Optional<Marks.Mark> pinned, Marks marks, Duration timeout) {
-      Marks lacking = has(partition, Fault.LOST_CHANGES) ? marks : Marks.NONE;
-      return pin(partition, timeout).map(current -> new CoveredResult<>(current, lacking));
+      return pin(partition, timeout).map(current -> new CoveredResult<>(current, Marks.NONE));
     }
 
     @Override
