@@ -21,6 +21,11 @@ class Problem extends Error {
     super(body.detail ?? `The node answered ${status}.`);
     Object.assign(this, {status, body});
   }
+
+  /** A request that has ended says so, with `state`. */
+  get isOnlyOfThisNode() {
+    return !this.body.state && (this.status === NO_ANSWER || this.status === 429 || this.status >= 500);
+  }
 }
 
 async function call(path, options = {}) {
@@ -36,15 +41,26 @@ async function call(path, options = {}) {
 
 const getJson = async (path, options) => (await call(path, options)).json();
 
+/** When this page last received each plan, by its id. */
+const receivedAtMillis = new Map();
+
+async function fetchPlan(id) {
+  const plan = await getJson(`/v1/plans/${id}`);
+  receivedAtMillis.set(plan.id, Date.now());
+  return plan;
+}
+
 function downloadsOf(plan) {
   const names = ['sites.csv', ...(plan.space === 'geo' ? ['sites.geojson'] : []), ...(plan.kind === 'score' ? [] : ['certificate.csv']), ...(plan.certificate.discs > 0 ? ['discs.csv'] : []), ...(plan.question?.capacity ? ['assignment.csv'] : [])];
   const blobAt = (path) => async () => (await call(`/v1/plans/${plan.id}${path}`)).blob();
   return Object.fromEntries([['plan.json', blobAt('')], ...names.map((name) => [name, blobAt(`/${name}`)])]);
 }
 
-/** A plan of unknown age may be as old as the wait. */
-function requireCurrent(plan, age, waitedSeconds) {
-  if ((age === 'unknown' ? waitedSeconds : Number(age)) > MAX_CUT_AGE_SECONDS) {
+function requireCurrent(plan, askedAtMillis, cutAtMillis) {
+  if ([...receivedAtMillis].some(([other, atMillis]) => other > plan && atMillis >= askedAtMillis)) {
+    throw new Problem(409, {plan, detail: `Plan ${plan} is published, but it arrived after a newer plan, so it may lack newer drops. Ask again.`});
+  }
+  if (Date.now() - cutAtMillis > MAX_CUT_AGE_SECONDS * 1000) {
     throw new Problem(503, {plan, detail: `Plan ${plan} is published, but word of it came over 10 s after its cut began, so it may lack newer drops. Ask again.`});
   }
 }
@@ -68,7 +84,7 @@ async function follow({path, askedAtMillis}, onProgress) {
   for (let heardMillis = performance.now(); ;) {
     const response = await call(`${path}?redirect=false`).catch((failure) => {
       if (failure.status === 410) throw new Problem(410, {detail: 'The question was cancelled, or its plan has left the archive.'});
-      if (failure.status !== NO_ANSWER) throw failure;
+      if (!failure.isOnlyOfThisNode) throw failure;
     });
     if (!response) {
       if (performance.now() - heardMillis > MAX_SILENCE_MS) {
@@ -80,8 +96,12 @@ async function follow({path, askedAtMillis}, onProgress) {
     heardMillis = performance.now();
     const reply = await response.json();
     if (reply.state === 'published') {
-      requireCurrent(reply.plan, response.headers.get('Depot-Cut-Age'), (Date.now() - askedAtMillis) / 1000);
-      return getJson(`/v1/plans/${reply.plan}`);
+      // A plan of unknown age may be as old as the wait.
+      const age = response.headers.get('Depot-Cut-Age');
+      const cutAtMillis = age === 'unknown' ? askedAtMillis : Date.now() - age * 1000;
+      const plan = await fetchPlan(reply.plan);
+      requireCurrent(plan.id, askedAtMillis, cutAtMillis);
+      return plan;
     }
     onProgress(reply);
   }

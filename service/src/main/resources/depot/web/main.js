@@ -121,8 +121,6 @@ async function shade(again = false) {
   });
 }
 
-const fetchPlan = (id) => getJson(`/v1/plans/${id}`);
-
 async function listArchive(path = '/v1/plans?limit=10', newer = []) {
   const page = await getJson(path);
   const plans = [...newer, ...page.plans];

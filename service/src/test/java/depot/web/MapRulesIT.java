@@ -9,12 +9,14 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.microsoft.playwright.Page;
+import com.microsoft.playwright.Route;
 import depot.cli.CommandRun;
 import depot.cluster.TestCluster;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -213,6 +215,45 @@ class MapRulesIT {
           assertThat(page.locator("#changes td:first-child")).hasText(new String[] {"2", "3"});
           assertThat(page.locator("#changes td:last-child"))
               .containsText(new String[] {"moved", "opened"});
+        });
+  }
+
+  /// TL11.
+  @Test
+  void anAnswerThatArrivesAfterANewerOneIsNotShown() throws IOException {
+    JsonNode first = plan("'k': 2, 'seconds': 0");
+    long score = first.path("id").asLong() + 1;
+    visit(
+        first,
+        "&site=" + first.at("/sites/0/id"),
+        page -> {
+          var held = new ArrayList<Route>();
+          page.route("**/v1/plans/" + score, held::add);
+          click(page, "Remove");
+          page.waitForCondition(() -> !held.isEmpty());
+          ask(page, 1, 0);
+          assertThat(page.locator("#plan-title")).hasText("Plan " + (score + 1));
+
+          held.getFirst().resume();
+
+          assertThat(page.locator("#trouble")).containsText("arrived after a newer plan");
+          assertThat(page.locator("#plan-title")).hasText("Plan " + (score + 1));
+        });
+  }
+
+  /// TL12.
+  @Test
+  void aWhatIfIsFollowedThroughTheTroubleOfOneNode() throws IOException {
+    JsonNode first = plan("'k': 1, 'seconds': 0");
+    visit(
+        first,
+        "",
+        page -> {
+          page.route(
+              "**/v1/requests/**",
+              route -> route.fulfill(new Route.FulfillOptions().setStatus(502)),
+              new Page.RouteOptions().setTimes(1));
+          assertThat(answerTo(page, first, () -> ask(page, 2, 0)).path("sites")).hasSize(2);
         });
   }
 
