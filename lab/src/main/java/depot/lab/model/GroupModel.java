@@ -138,7 +138,15 @@ final class GroupModel implements Model {
           case READ_CACHED_RECORD -> x.running() && now(() -> learn(x, cached(number)));
           case REBUILD -> rebuild(x);
           case BEGIN_PIN -> x.running() && now(() -> pin = pinAnswer(x));
-          case DELAY_VOTE_REPLY, DELAY_APPEND_REPLY, LOSE_FILES, COPY_PART, SYNC, SWITCH_RULE ->
+          case DELAY_VOTE_REPLY,
+              DELAY_APPEND_REPLY,
+              LOSE_FILES,
+              COPY_PART,
+              REPORT_MEMBERS,
+              DELETE_REPLICA,
+              GIVE_UP,
+              SYNC,
+              SWITCH_RULE ->
               false;
           case ASK_WITNESS, DELAY_WITNESS, DELAY_WITNESS_REPLY, MARK_TAIL, OMIT -> false;
         };

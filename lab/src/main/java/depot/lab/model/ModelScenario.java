@@ -24,6 +24,15 @@ enum ModelScenario {
 
   // The QuorumModel. Until its switch, a group follows the rules of format level 4.
   BEFORE_THE_SWITCH(3, 4, ""),
+  UNFOUNDED(3, 4, ""),
+
+  /// D has replaced B, and C has seen none of that. Every backup is from before.
+  MOVED_WITHOUT_C(3, 4, ModelScenario.D_REPLACES_B),
+  WITNESSED_MOVED_WITHOUT_C(3, 4, ModelScenario.ADOPTED + ModelScenario.D_REPLACES_B),
+
+  /// Release 0.2.0 could leave a list of two.
+  LIST_OF_TWO(2, 3, ""),
+  WITNESSED_LIST_OF_TWO(2, 3, ModelScenario.ADOPTED),
   WITNESSED_THREE(3, 3, ModelScenario.ADOPTED),
   WITNESSED_SPARES(3, 5, ModelScenario.ADOPTED),
 
@@ -39,6 +48,13 @@ enum ModelScenario {
   private static final String SWITCHED =
       "SWITCH_RULE A, APPEND A B, APPEND A C, APPEND A D, APPEND A E, COMMIT A";
   private static final String ADOPTED = SWITCHED + ", ASK_WITNESS A";
+  private static final String COMMIT_WITHOUT_C =
+      ", APPEND A B, APPEND A D, COMMIT A, ASK_WITNESS A";
+  private static final String D_REPLACES_B =
+      ", BACK_UP A, BACK_UP B, ASK_CATALOG D, ASK_PEER D A, ASK_PEER D B, END_WAIT D"
+          + (", ADD_OR_REMOVE A D" + COMMIT_WITHOUT_C + COMMIT_WITHOUT_C)
+          + (", ADD_OR_REMOVE A B" + COMMIT_WITHOUT_C + COMMIT_WITHOUT_C)
+          + (", WRITE A" + COMMIT_WITHOUT_C + ", REPORT_MEMBERS A");
 
   private static final String C_IS_FENCED =
       "PROPOSE_FENCE A C, REQUEST_PROMISE A B, APPEND A B, COMMIT A, DELIVER A";
@@ -93,7 +109,7 @@ enum ModelScenario {
   QuorumModel beginQuorumModel(Weakening weakening) {
     QuorumModel.Kind kind =
         compareTo(CATALOG_OF_THREE) < 0 ? QuorumModel.Kind.PARTITION : QuorumModel.Kind.CATALOG;
-    return prepared(new QuorumModel(weakening, members, nodes, kind));
+    return prepared(new QuorumModel(weakening, members, nodes, kind, this != UNFOUNDED));
   }
 
   private <M extends Model> M prepared(M model) {

@@ -62,6 +62,9 @@ record ModelStep(Action action, NodeName node, NodeName peer) {
     SWITCH_RULE(1),
     LOSE_FILES(0.2),
     COPY_PART(1),
+    REPORT_MEMBERS(3),
+    DELETE_REPLICA(1),
+    GIVE_UP(1),
 
     /// The leader's later marks name the peer as omitted; or nobody, if that is the leader.
     OMIT(1);

@@ -50,10 +50,16 @@ final class Outages {
 
   /// After any schedule the group commits again: a sound partition with no omitted member even if
   /// power fails at that moment, and a member stays away. It then outlives a power cut, unless it
-  /// is a catalog of three. The state of the log picks the victims.
+  /// is a catalog of three or a list of two. The state of the log picks the victims.
   void checkProgress() {
     model.delayed.clear();
-    int faulty = model.names(it -> it.owed != null).size();
+    // A first member that has missed the founding is as good as emptied.
+    int faulty =
+        model
+            .names(it ->
+                it.owed != null
+                    || (it.log.length == 0 && model.acknowledged().voters(0).contains(it.name)))
+            .size();
     if (faulty > 1) {
       // It may wait.
       return;
@@ -69,6 +75,7 @@ final class Outages {
         && record.adopted()
         && record.omitted() == null
         && settled
+        && model.acknowledged().lists(0).stream().allMatch(list -> list.size() > 2)
         && listed.stream().allMatch(it -> it.switched)) {
       QuorumNode gone = listed.get(record.epoch() % listed.size());
       require(
@@ -84,7 +91,7 @@ final class Outages {
     int second = (first + 1 + pick / members.size() % (members.size() - 1)) % members.size();
     Action restart = pick % 2 == 0 ? Action.CRASH_TO_OLD_DISK : Action.CRASH_TO_EMPTY_DISK;
     require(
-        (model.kind == Kind.CATALOG && members.size() == 3)
+        members.size() <= (model.kind == Kind.CATALOG ? 3 : 2)
             || outlives(Outage.POWER_CUT, members.get(first), members.get(second), restart),
         "a power cut stopped the group");
   }

@@ -5,12 +5,16 @@ import static depot.lab.model.ModelViolation.require;
 import depot.lab.model.ModelNode.Role;
 import depot.lab.model.QuorumModel.Kind;
 import depot.lab.model.QuorumNode.Disk;
+import java.util.Collections;
 import java.util.Set;
 
 /// The starts of the [QuorumModel]. A start makes itself known to one other party of every quorum
 /// that it may have been in. That party either has what the start has forgotten, or tells the
 /// leader not to count the forgotten reply.
 final class QuorumGate {
+  /// Far more than a schedule has.
+  private static final int TERMS_AFTER_LOSS = 1000;
+
   private final QuorumModel model;
 
   QuorumGate(QuorumModel model) {
@@ -21,6 +25,7 @@ final class QuorumGate {
   void askCatalog(QuorumNode x) {
     if (hear(x, model.registry.starts())) {
       x.record = model.registry.noteStart(x);
+      x.sawUnfounded = !model.map.isFounded();
       x.answers.clear();
     }
   }
@@ -72,55 +77,89 @@ final class QuorumGate {
 
   boolean endWait(QuorumNode x) {
     QuorumRecord record = x.record;
-    ModelLog best = x.log;
-    boolean switched = x.switched || (record != null && record.term() > 0);
-    for (Disk answer : x.answers.values()) {
-      best = best.precedes(answer.log()) ? answer.log() : best;
-      switched |= answer.switched();
-    }
-    if (record == null) {
-      boolean needsRecord =
-          x.sealRequested
-              || (model.kind == Kind.PARTITION
-                  && switched
-                  && !x.hasRun
-                  && !model.is(Weakening.START_THAT_HEARS_ALL_OMITS_THE_CATALOG));
-      return !needsRecord && heardEnough(x, best) && run(x, best, switched);
-    }
-    ModelLog sealed = record.sealed();
-    if (x.log.precedes(sealed) && x.log.contains(sealed.prefix(sealed.length - 2))) {
-      x.replaceLog(sealed);
-      best = best.precedes(sealed) ? sealed : best;
-    }
-    if (best.precedes(sealed) || !heardEnough(x, best)) {
+    boolean switched =
+        x.switched
+            || (record != null && record.term() > 0)
+            || x.answers.values().stream().anyMatch(Disk::switched);
+    boolean needsRecord =
+        x.sealRequested
+            || (model.kind == Kind.PARTITION
+                && (switched || !model.map.lost().isEmpty())
+                && !x.hasRun
+                && !model.is(Weakening.START_THAT_HEARS_ALL_OMITS_THE_CATALOG));
+    if (record == null && needsRecord) {
       return false;
     }
-    if (!model.is(Weakening.START_IGNORES_THE_WITNESS_TERM)) {
+    ModelLog sealed = record == null ? ModelLog.EMPTY : record.sealed();
+    if (x.log.precedes(sealed) && x.log.contains(sealed.prefix(sealed.length - 2))) {
+      x.replaceLog(sealed);
+    }
+    boolean unfounded = x.sawUnfounded && model.founding.members.contains(x.name);
+    if (unfounded && x.log.length == 0) {
+      x.replaceLog(model.founding);
+    }
+    Disk best = mostAdvanced(x);
+    if (best.log().length == 0
+        || best.log().precedes(sealed)
+        || best.log().precedes(x.leftAt)
+        || !(x.hasRun || unfounded || (heardItsList(x, best) && heardTheMap(x, best)))) {
+      return false;
+    }
+    if (!x.hasRun && isShortOfMark(x, best)) {
+      return best.voters().contains(x.name)
+          && silent(x, model.acknowledged().voters(0)).isEmpty()
+          && model.recordLoss();
+    }
+    if (record != null && !model.is(Weakening.START_IGNORES_THE_WITNESS_TERM)) {
       x.term = Math.max(x.term, record.term());
     }
-    return run(x, best, switched);
+    if (!x.hasRun && (unfounded || !Collections.disjoint(best.voters(), model.map.lost()))) {
+      x.term = Math.max(x.term, TERMS_AFTER_LOSS * (record == null ? 1 : record.epoch() + 1));
+    }
+    return run(x, best.log(), switched);
   }
 
-  private boolean heardEnough(QuorumNode x, ModelLog best) {
-    boolean reachesMark =
-        x.record == null
-            || !best.precedes(x.record.mark())
-            || model.is(Weakening.START_IGNORES_THE_MARK)
-            || (silent(x, best).isEmpty()
-                && (model.is(Weakening.START_THAT_HEARS_ALL_IGNORES_THE_MARK)
-                    || model.is(Weakening.FOLLOWER_TRUSTS_A_NEWCOMER)));
-    return best.length > 0
-        && (x.hasRun || reachesMark)
-        && (x.hasRun
-            || silent(x, best).isEmpty()
-            || (best.voters(0).contains(x.name)
-                ? mayMissOne(x, best)
-                : best.isMajority(x.answers.keySet())));
+  /// Of two equal logs, the one that is trimmed further knows more to be committed.
+  private static Disk mostAdvanced(QuorumNode x) {
+    Disk best = x.disk();
+    for (Disk answer : x.answers.values()) {
+      boolean knowsMore = best.log().equals(answer.log()) && best.trimmed() < answer.trimmed();
+      best = knowsMore || best.log().precedes(answer.log()) ? answer : best;
+    }
+    return best;
   }
 
-  private boolean mayMissOne(QuorumNode x, ModelLog best) {
+  private boolean isShortOfMark(QuorumNode x, Disk best) {
+    boolean trustsItsList =
+        model.is(Weakening.START_THAT_HEARS_ALL_IGNORES_THE_MARK)
+            || (model.is(Weakening.ONE_OF_TWO_COMMITS_WITH_A_NEWCOMER) && best.voters().size() == 2)
+            || model.is(Weakening.FOLLOWER_TRUSTS_A_NEWCOMER);
+    return x.record != null
+        && best.log().precedes(x.record.mark())
+        && !model.is(Weakening.START_IGNORES_THE_MARK)
+        && !(trustsItsList && silent(x, best.voters()).isEmpty());
+  }
+
+  private boolean heardItsList(QuorumNode x, Disk best) {
+    return silent(x, best.voters()).isEmpty()
+        || (best.voters().contains(x.name)
+            ? mayMissOne(x, best)
+            : best.log().isMajority(x.answers.keySet()));
+  }
+
+  /// See `RestartGate.awaitedAmongRecorded`.
+  private boolean heardTheMap(QuorumNode x, Disk best) {
+    Set<NodeName> silent = silent(x, model.map.members());
+    return (x.record != null && x.record.adopted())
+        || !model.map.recordsMoves()
+        || best.voters().containsAll(model.map.members())
+        || silent.size() <= (mayMissOne(x, best) ? 1 : 0)
+        || model.is(Weakening.START_IGNORES_THE_MAP);
+  }
+
+  private boolean mayMissOne(QuorumNode x, Disk best) {
     QuorumRecord record = x.record;
-    Set<NodeName> missed = best.voters(0);
+    Set<NodeName> missed = best.voters();
     missed.removeIf(it ->
         it == x.name
             || (x.answers.containsKey(it)
@@ -128,21 +167,25 @@ final class QuorumGate {
                 && (record == null
                     || record.omitted() != it
                     || model.is(Weakening.START_TRUSTS_THE_OMITTED_PEER))));
+    int shortestList =
+        best.log().lists(best.trimmed()).stream().mapToInt(Set::size).min().orElseThrow();
     boolean threeDisks =
         model.kind == Kind.CATALOG
-            ? best.lists(0).stream().allMatch(list -> list.size() > 3)
-                || model.is(Weakening.CATALOG_OF_THREE_MISSES_ONE)
-            : record != null && record.adopted();
+            ? shortestList > 3 || model.is(Weakening.CATALOG_OF_THREE_MISSES_ONE)
+            : record != null
+                && record.adopted()
+                && (shortestList > 2 || model.is(Weakening.START_MISSES_ONE_OF_TWO));
     return threeDisks
         && missed.size() <= (model.is(Weakening.START_MISSES_TWO) ? 2 : 1)
         && (!x.lostFiles || model.is(Weakening.REPAIR_IN_PROCESS_MISSES_ONE));
   }
 
-  private static Set<NodeName> silent(QuorumNode x, ModelLog log) {
-    Set<NodeName> silent = log.voters(0);
-    silent.remove(x.name);
-    silent.removeAll(x.answers.keySet());
-    return silent;
+  private Set<NodeName> silent(QuorumNode x, Set<NodeName> asked) {
+    return model.names(it ->
+        asked.contains(it.name)
+            && !it.equals(x)
+            && !x.answers.containsKey(it.name)
+            && !model.map.lost().contains(it.name));
   }
 
   private static boolean run(QuorumNode x, ModelLog log, boolean switched) {
@@ -157,6 +200,7 @@ final class QuorumGate {
         x.owed == null || log.contains(x.owed) || !log.members.contains(x.name),
         "a replica with a faulty disk ran before it had caught up");
     x.repaired();
+    x.leftAt = ModelLog.EMPTY;
     x.hasRun = true;
     x.switched = switched;
     x.sealRequested = false;

@@ -14,24 +14,23 @@ import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 
 /// One group under the rules of `journal/decisions/three-disks.md`. This class has the faults and
-/// the invariants. The rules are in [QuorumRaft], [QuorumGate] and [QuorumRegistry].
+/// the invariants. The rules are in [QuorumRaft], [QuorumGate], [QuorumRegistry] and [QuorumMap].
 ///
 /// Requests, replies and commands to the catalog can be late, repeated or lost. To a partition, the
 /// catalog is a linearizable register. One disk at a time may be put back or emptied, and after the
-/// switch any number may be emptied together, since that shows. With a witness, former members'
-/// disks do not count. There is no time: a pause is a node that takes no step.
+/// switch any number may be emptied together, since that shows. Former members' disks do not count,
+/// if the group has a witness or three members on the map. There is no time: a pause is a node that
+/// takes no step.
 final class QuorumModel implements Model {
   enum Kind {
     PARTITION,
     CATALOG
   }
 
-  /// Checkpoints, declared losses, promises and cached records are only in the [GroupModel].
+  /// Copied checkpoints, activations, promises and cached records are only in the [GroupModel].
   static final Set<Action> OMITTED =
       Set.of(
-          Action.CHECKPOINT,
           Action.COPY_CHECKPOINT,
-          Action.DECLARE_LOST,
           Action.ACTIVATE,
           Action.ROLL_BACK_CATALOG,
           Action.DELAY_PROMISE,
@@ -44,6 +43,8 @@ final class QuorumModel implements Model {
 
   final Kind kind;
   final List<QuorumNode> nodes;
+  final ModelLog founding;
+  final QuorumMap map;
   final DelayedMessages delayed = new DelayedMessages();
   final QuorumRegistry registry = new QuorumRegistry(this);
 
@@ -54,18 +55,21 @@ final class QuorumModel implements Model {
   /// All that a client was told is saved, or that a plan has covered.
   private ModelLog acknowledged;
 
-  /// A leads the first `members` of `count` nodes. Their backups date from the founding.
-  QuorumModel(Weakening weakening, int members, int count, Kind kind) {
+  /// A loss has been recorded. Nothing is promised of the group from then on.
+  private boolean missing;
+
+  /// The members are the first of `count` nodes. If the group is founded A leads them, and their
+  /// backups date from the founding.
+  QuorumModel(Weakening weakening, int members, int count, Kind kind, boolean founded) {
     this.weakening = weakening;
     this.kind = kind;
     nodes = Arrays.stream(NodeName.values()).limit(count).map(QuorumNode::new).toList();
-    ModelLog founding =
-        ModelLog.EMPTY.withList(1, names(node -> node.name.ordinal() < members), Set.of());
-    acknowledged = founding.withCommand(1);
-    for (QuorumNode node : nodes.subList(0, members)) {
-      node.backup = new Disk(1, NodeName.A, founding, 1, StartVector.NONE, false);
-      node.load(
-          new Disk(1, NodeName.A, acknowledged, acknowledged.length, StartVector.NONE, false));
+    founding = ModelLog.EMPTY.withList(1, names(node -> node.name.ordinal() < members), Set.of());
+    map = new QuorumMap(this, founding.members, founded);
+    acknowledged = founded ? founding.withCommand(1) : founding;
+    for (QuorumNode node : nodes.subList(0, founded ? members : 0)) {
+      node.backup = Disk.ofFirstTerm(founding);
+      node.load(Disk.ofFirstTerm(acknowledged));
       node.role = node.name == NodeName.A ? Role.LEADER : Role.FOLLOWER;
       node.hasRun = true;
     }
@@ -94,19 +98,35 @@ final class QuorumModel implements Model {
   }
 
   void acknowledge(ModelLog log) {
-    if (!acknowledged.contains(log)) {
+    if (log.commands > 0 && !acknowledged.contains(log)) {
       require(log.contains(acknowledged), "a committed entry was replaced");
       acknowledged = log;
     }
   }
 
+  boolean recordLoss() {
+    require(names(it -> it.owed != null).size() > 1, "one fault was recorded as a loss");
+    missing = true;
+    return true;
+  }
+
+  /// Until its founding is recorded, a group takes no command and keeps its members and its rules.
+  boolean isOpen() {
+    return map.isFounded() || is(Weakening.COMMANDS_PRECEDE_THE_FOUNDING);
+  }
+
   @Override
   public void checkProgress() {
-    new Outages(this).checkProgress();
+    if (!missing && map.lost().isEmpty() && acknowledged.commands > 0) {
+      new Outages(this).checkProgress();
+    }
   }
 
   @Override
   public boolean take(ModelStep step) {
+    if (missing || map.lost().contains(step.node())) {
+      return false;
+    }
     QuorumNode x = node(step.node());
     QuorumNode y = node(step.peer());
     boolean leads = x.role == Role.LEADER && !x.equals(y);
@@ -120,7 +140,7 @@ final class QuorumModel implements Model {
           case DELAY_VOTE -> stands && delayed.add(raft.voteRequest(x, y, Runnable::run));
           case DELAY_VOTE_REPLY -> stands && now(raft.voteRequest(x, y, delayed::add));
           case WIN -> raft.win(x);
-          case WRITE -> x.ready() && now(() -> x.log = x.log.withCommand(x.term));
+          case WRITE -> isOpen() && x.ready() && now(() -> x.log = x.log.withCommand(x.term));
           case APPEND -> leads && now(raft.append(x, y, x.log, Runnable::run));
           case APPEND_ONE -> leads && now(raft.append(x, y, oneMore(x, y), Runnable::run));
           case DELAY_APPEND -> leads && delayed.add(raft.append(x, y, x.log, Runnable::run));
@@ -129,8 +149,8 @@ final class QuorumModel implements Model {
           case SYNC -> x.role == Role.LEADER && now(() -> x.syncedLength = x.log.length);
           case LOSE_FILES -> x.running() && loseFiles(x);
           case COPY_PART -> waits && gate.copyPart(x, y);
-          case ADD_OR_REMOVE -> leads && raft.addOrRemove(x, y);
-          case SWITCH_RULE -> raft.switchRule(x);
+          case ADD_OR_REMOVE -> isOpen() && leads && raft.addOrRemove(x, y);
+          case SWITCH_RULE -> isOpen() && raft.switchRule(x);
           case DELIVER -> delayed.deliver(step.peer().ordinal());
           case DELIVER_AND_REPEAT -> delayed.deliverAndRepeat(step.peer().ordinal());
           case CRASH -> x.up() && crash(x, x.disk());
@@ -155,13 +175,19 @@ final class QuorumModel implements Model {
           case MARK_TAIL -> witnessed && registry.markTail(x);
           case BEGIN_PIN -> registry.applyMark(x);
           case PROPOSE_FENCE, LIFT_FENCE -> false;
-          case CHECKPOINT, COPY_CHECKPOINT, DECLARE_LOST, ACTIVATE, ROLL_BACK_CATALOG -> false;
+          case CHECKPOINT -> x.running() && now(() -> x.trimmed = x.commit);
+          case REPORT_MEMBERS -> map.report(x);
+          case DELETE_REPLICA -> map.deleteReplica(x, y);
+          case DECLARE_LOST -> map.declareLost(x);
+          case GIVE_UP -> registry.giveUp(x);
+          case COPY_CHECKPOINT, ACTIVATE, ROLL_BACK_CATALOG -> false;
           case DELAY_PROMISE, REQUEST_PROMISE, READ_RECORD, READ_CACHED_RECORD, BEGIN_CHANGE ->
               false;
         };
     for (QuorumNode node : nodes) {
       require(
           !taken
+              || missing
               || !registry.vouches(node)
               || node.log.precedes(registry.record().mark())
               || lengthToPin(node) >= acknowledged.length,
@@ -209,7 +235,9 @@ final class QuorumModel implements Model {
   }
 
   private boolean crashTo(QuorumNode x, Disk disk) {
-    if (registry.record().adopted() && hasLeft(x)) {
+    boolean offTheMap = map.recordsMoves() && acknowledged.voters(0).equals(map.members());
+    // Disks from before the switch do not know that there is a witness to ask.
+    if (((registry.record().adopted() && disk.switched()) || offTheMap) && hasLeft(x)) {
       return crash(x, disk);
     }
     boolean empty = disk.log().length == 0;
@@ -224,7 +252,7 @@ final class QuorumModel implements Model {
   }
 
   /// Whether it is a voter in no log that may yet be committed.
-  private boolean hasLeft(QuorumNode x) {
+  boolean hasLeft(QuorumNode x) {
     return !acknowledged.voters(0).contains(x.name)
         && nodes.stream()
             .noneMatch(it -> !it.log.precedes(acknowledged) && it.log.voters(0).contains(x.name));

@@ -5,19 +5,33 @@ import static depot.lab.model.ModelViolation.require;
 import depot.lab.model.ModelNode.Role;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// One replica, or the witness, in the [QuorumModel].
 final class QuorumNode {
   /// @param commit the length of the log that it has applied
+  /// @param trimmed the length of the log that its checkpoint has replaced
+  /// @param leftAt what the group had committed when this node deleted its replica
   record Disk(
       int term,
       @Nullable NodeName vote,
       ModelLog log,
       int commit,
       StartVector starts,
-      boolean switched) {
-    static final Disk EMPTY = new Disk(0, null, ModelLog.EMPTY, 0, StartVector.NONE, false);
+      boolean switched,
+      int trimmed,
+      ModelLog leftAt) {
+    static final Disk EMPTY = ofFirstTerm(ModelLog.EMPTY);
+
+    static Disk ofFirstTerm(ModelLog log) {
+      return new Disk(
+          log.term, NodeName.A, log, log.length, StartVector.NONE, false, 0, ModelLog.EMPTY);
+    }
+
+    Set<NodeName> voters() {
+      return log.voters(trimmed);
+    }
   }
 
   /// A vote, or the acknowledgment of a log of this length.
@@ -34,6 +48,8 @@ final class QuorumNode {
   @Nullable NodeName vote;
   ModelLog log = ModelLog.EMPTY;
   int commit;
+  int trimmed;
+  ModelLog leftAt = ModelLog.EMPTY;
   StartVector starts = StartVector.NONE;
   Disk backup = Disk.EMPTY;
 
@@ -81,6 +97,9 @@ final class QuorumNode {
   final Map<NodeName, Disk> answers = new EnumMap<>(NodeName.class);
   @Nullable QuorumRecord record;
 
+  /// The group had not been founded when it read that record.
+  boolean sawUnfounded;
+
   /// For the checks alone: what had been acknowledged when its disk was put back or emptied.
   @Nullable ModelLog owed;
 
@@ -89,7 +108,7 @@ final class QuorumNode {
   }
 
   Disk disk() {
-    return new Disk(term, vote, log, commit, starts, switched);
+    return new Disk(term, vote, log, commit, starts, switched, trimmed, leftAt);
   }
 
   void load(Disk disk) {
@@ -99,6 +118,8 @@ final class QuorumNode {
     commit = disk.commit();
     starts = disk.starts();
     switched = disk.switched();
+    trimmed = disk.trimmed();
+    leftAt = disk.leftAt();
   }
 
   boolean running() {
@@ -122,7 +143,12 @@ final class QuorumNode {
     return log.prefix(commit);
   }
 
+  /// One that has applied no command gives way to another founding.
   void replaceLog(ModelLog other) {
+    if (committed().commands == 0) {
+      commit = Math.min(commit, log.sharedWith(other).length);
+      trimmed = Math.min(trimmed, commit);
+    }
     require(other.contains(committed()), "an applied entry was replaced");
     log = other;
   }
@@ -132,6 +158,7 @@ final class QuorumNode {
     replies.clear();
     answers.clear();
     record = null;
+    sawUnfounded = false;
     permit = null;
     wantsToOmit = null;
     hasWitnessVote = false;

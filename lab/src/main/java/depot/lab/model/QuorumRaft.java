@@ -137,6 +137,9 @@ final class QuorumRaft {
   private boolean isMajority(QuorumNode x, Set<NodeName> holders) {
     Set<NodeName> former = x.log.formerList(x.commit);
     return x.log.isMajority(holders)
+        && (former.size() != 2
+            || holders.containsAll(former)
+            || model.is(Weakening.ONE_OF_TWO_COMMITS_WITH_A_NEWCOMER))
         && (model.kind == Kind.PARTITION
             || !x.switched
             || former.size() < 4

@@ -143,6 +143,23 @@ final class QuorumRegistry {
         && (record.omitted() != x.name || model.is(Weakening.OMITTED_MEMBER_VOUCHES));
   }
 
+  /// The last member that is not lost was left behind, and its log is taken for the group's.
+  boolean giveUp(QuorumNode x) {
+    Set<NodeName> left = model.acknowledged().voters(0);
+    left.addAll(x.log.voters(0));
+    left.removeAll(model.map.lost());
+    if (!x.running()
+        || !left.equals(Set.of(x.name))
+        || !(record.omitted() == x.name || x.log.precedes(record.mark()))
+        || model.map.lost().size() < 2) {
+      return false;
+    }
+    int term = Math.max(record.term(), x.log.term) + 1;
+    record =
+        new QuorumRecord(record.epoch(), record.adopted(), term, 0, x.log, null, record.sealed());
+    return model.is(Weakening.GIVES_UP_IN_SILENCE) || model.recordLoss();
+  }
+
   /// A survivor stops, and has the catalog continue its log in a higher term, with two nodes that
   /// have copied it.
   boolean seal(QuorumNode x) {
