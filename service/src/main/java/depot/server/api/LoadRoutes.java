@@ -91,7 +91,8 @@ public final class LoadRoutes {
           400,
           "ids such as 'restore-' with 32 hexadecimal digits are for restores, and a restore has no other; see 'depot restore'");
     }
-    if (manifest.restore()) {
+    if (manifest.restore()
+        && page(call, partition, new LoadQuery("", manifest.id(), "", "")).isEmpty()) {
       records.skipIds();
     }
     PartitionReply answer =
@@ -173,11 +174,13 @@ public final class LoadRoutes {
   }
 
   private HttpReply restoreReceipts(HttpCall call) throws InterruptedException {
+    call.requireOnlyParameters();
     byte[] body = call.body(MAX_RESTORE_BYTES);
     return restore(call, parse(() -> BackupReceipt.decode(ByteBuffer.wrap(body))), List.of());
   }
 
   private HttpReply restoreLoads(HttpCall call) throws InterruptedException {
+    call.requireOnlyParameters();
     List<Load> loads =
         parse(() -> json(call, MAX_RESTORE_BYTES).valueStream().map(LoadJson::read).toList());
     long batchCount = loads.stream().mapToLong(load -> load.manifest().batches()).sum();
@@ -196,8 +199,6 @@ public final class LoadRoutes {
   private HttpReply restore(HttpCall call, List<BackupReceipt> receipts, List<Load> loads)
       throws InterruptedException {
     int partition = batches.partition(call);
-    call.requireOnlyParameters();
-
     var _ =
         loads(partition, host.restore(partition, id(call), receipts, loads, Timing.CLIENT_COMMIT));
     return HttpReply.json(200, Map.of("partition", partition));

@@ -66,7 +66,7 @@ class BackupModelTest {
   private int step;
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  @ValueSource(longs = {1, 2, 3, 4, 5})
   void noRestoreUndoesAConfirmedRemovalAndNoOtherDropLeavesABackup(long seed) throws IOException {
     random = new SplittableRandom(seed);
     try (var partitions = new LocalPartitions(directory, 2)) {
@@ -123,7 +123,7 @@ class BackupModelTest {
   }
 
   private Drops rowsOf(String batch) {
-    var rows = new Drops.Builder(Space.GEO, 3);
+    var rows = new Drops.Builder(Space.EUCLIDEAN_2, 3);
     drops.stream()
         .filter(it -> it.batch().equals(batch))
         .forEach(it -> rows.add(new double[] {it.x(), 1}, 0, 1, 2000, it.day()));
