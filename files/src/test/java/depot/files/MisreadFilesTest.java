@@ -55,8 +55,8 @@ class MisreadFilesTest {
           X,Y,geom,WKT~8.5,49,POINT (12 52),POINT (12 52)~   @ its geometry says
           x,y,geom~3,4,?~3,4,POINT (1 2)~3,5,POINT (1 3)~    @ also degrees in 'geom'
           geom~SRID=3857;POINT(1e12 0)~                      @ POINT(1e12 0)
-          geom~SRID=4087;POINT(25000000 0)~                  @ POINT(25000000 0)
-          geom~SRID=24878;POINT(500000 4500000)~             @ 'EPSG:24878' is not one
+          geom~SRID=6933;POINT(25000000 0)~                  @ POINT(25000000 0)
+          geom~SRID=24878;POINT(650000 5400000)~             @ 'EPSG:24878' is not one
           {"geometry":{"type":"MultiPoint","coordinates":[[1,2],[3,4]]},"properties":{"n":10}} @ have one count
           {"geometry":{"type":"MultiPoint","coordinates":[[1,2]]},"properties":{"lat":5,"lon":6}} @ its geometry says
           """)
@@ -96,6 +96,9 @@ class MisreadFilesTest {
           lat,lon,kg,a~1,2,3,x~\uFEFFLatitude,Longitude,KG,b~1,2,4,x~ @ 7000
           lat,lon~1,-74.1~1,-74.25~1,-74.5~1,-74.09          @ 4000
           lat,lon,kg~1,2,5.5~1,2,75.0~1,2,120.5~1,2,1.5      @ 202500
+          lat,lon,day~1,2,24/03/2026 1:05:00 p.m.~           @ 1000
+          geom~0104000000010000000101000000000000000000F03F0000000000000040~ @ 1000
+          `\36{"type":"Point","coordinates":[1,2]}~\36{"type":"Point","coordinates":[1,2]}~` @ 2000
           lat,lon,day~1,2,2026-03-09~1,2,2026-03-01          @ 2000
           x,y,kg~555776,5651833,1.250~1,2,"1,250.5"~         @ 1251750
           lat|lon|kg~n.a.|n.a.|1~49,5|8,5|1,250~             @ 1250
