@@ -13,7 +13,7 @@ The limit, the workload and the seeds are unchanged.
 **Cost.** None.
 
 **What this does not explain.** The logs of the failed runs of `FaultsIT` are gone, so we cannot prove that this was their cause. In one run of K66 a partition was really still moving after 65 s,
-and an independent checker has seen a recovery take 63.8 s. One real cause is mended: a node restored the copies of its plans one at a time, each with two commits, and now does so in up to four lanes (`PlanRepair`). That gain was not measured by itself.
+and an independent checker has seen a recovery take 63.8 s. Two real causes are mended. [Small files were copied one at a time](small-files-one-at-a-time.md). And a node restored the copies of its plans one at a time, each with two commits, and now does so in up to four lanes (`PlanRepair`). That gain was not measured by itself.
 
 A failed test now keeps the logs of its processes, and quotes their ends (`FailureLogs`).
 

@@ -74,6 +74,31 @@ class CopyQueueTest {
     }
   }
 
+  @Test
+  void theSmallFilesOfACheckpointAreAskedForSideBySide() throws Exception {
+    try (var group = new TestGroup(root, 2, 2)) {
+      Node source = group.leader();
+      Node restarted = group.followers().getFirst();
+      for (int file = 0; file < 8; file++) {
+        group.write(1);
+        group.assertNothingLost();
+        long before = source.replica().checkpoints().latest();
+        source.requestCheckpoint();
+        eventually(() -> source.replica().checkpoints().latest() > before);
+      }
+      restarted.stop();
+      restarted.wipe();
+      var permits = (Semaphore) Stalls.read(source.replication(), "copyPermits");
+      int served = permits.drainPermits();
+
+      restarted.start();
+      eventually(() -> permits.getQueueLength() == served);
+
+      permits.release(served);
+      group.assertNothingLost();
+    }
+  }
+
   private static void restartEmpty(Node node) throws IOException {
     node.stop();
     node.wipe();

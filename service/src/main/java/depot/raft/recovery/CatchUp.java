@@ -12,6 +12,7 @@ import depot.raft.storage.TermHistory;
 import depot.raft.transport.PeerRefusedException;
 import depot.raft.transport.ReplicationClient;
 import depot.raft.transport.ReplicationMethod;
+import depot.runtime.Threads;
 import depot.runtime.Timing;
 import depot.store.DurableFiles;
 import java.io.IOException;
@@ -23,8 +24,10 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -44,6 +47,9 @@ public final class CatchUp {
 
   private static final int MAX_FLUSH_WAITS = 50;
   private static final int MAX_CHECKPOINT_COPIES = 3;
+
+  /// Twice the calls that one source may have in flight, so that syncs overlap with calls.
+  private static final int SMALL_FILES_AT_ONCE = 6;
 
   /// The peer can't supply what is needed. Any other failure is this replica's own.
   public static final class SourceException extends IOException {
@@ -66,7 +72,7 @@ public final class CatchUp {
   private final Runnable yieldPoint;
 
   /// @param onProgress is run whenever entries or a manifest have arrived
-  /// @param yieldPoint is run before each piece of a checkpoint, and may block
+  /// @param yieldPoint is run before each piece of a large file, and may block
   public CatchUp(
       ReplicationClient peerClient,
       TransferLimit transfers,
@@ -188,18 +194,32 @@ public final class CatchUp {
     }
     var local = new HashMap<String, Path>();
     stored.items().forEach(i -> local.put(i.digest(), stored.checkpoint().orElseThrow().file(i)));
+    downloadSmallFiles(manifest, local.keySet());
     Path files = Checkpoint.begin(stored.replicaDir().directory());
     for (CheckpointManifest.Item item : manifest.items()) {
       Path localCopy = local.get(item.digest());
       Files.createLink(
           files.resolve(item.name()),
-          localCopy != null && item.describes(localCopy) ? localCopy : download(item));
+          localCopy != null && item.describes(localCopy) ? localCopy : download(item, yieldPoint));
     }
     requireKeepsVersion(files, manifest.position());
     Checkpoint.addTerms(
         stored.replicaDir().directory(),
         TermHistory.encode(sourceTerms(), manifest.group(), manifest.position()));
     stored.install(manifest);
+  }
+
+  /// A file of one piece costs a round trip and a sync, and little work. So these are fetched side
+  /// by side, and do not give way to other work.
+  private void downloadSmallFiles(CheckpointManifest manifest, Set<String> heldDigests)
+      throws IOException, InterruptedException {
+    var byDigest = new LinkedHashMap<String, Callable<Path>>();
+    for (CheckpointManifest.Item item : manifest.items()) {
+      if (item.bytes() <= CatchUpSource.PIECE_BYTES && !heldDigests.contains(item.digest())) {
+        byDigest.put(item.digest(), () -> download(item, () -> {}));
+      }
+    }
+    Threads.runAll("copy-" + group, SMALL_FILES_AT_ONCE, IOException.class, byDigest.values());
   }
 
   /// The copy itself is read, so this needs no answer from a source that does not run.
@@ -240,7 +260,8 @@ public final class CatchUp {
   /// The file is `DIGEST.partial` while it grows, and an interrupted attempt is resumed. It is
   /// `DIGEST.syncing` during its one sync, and never taken up again from there, since a second sync
   /// would hide a failure of the first. Only a synced and verified file is named `DIGEST`.
-  private Path download(CheckpointManifest.Item item) throws IOException, InterruptedException {
+  private Path download(CheckpointManifest.Item item, Runnable beforePiece)
+      throws IOException, InterruptedException {
     Path file = stored.replicaDir().incoming().resolve(item.digest());
     if (item.describes(file)) {
       return file;
@@ -251,7 +272,7 @@ public final class CatchUp {
     try (var out =
         FileChannel.open(partial, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
       while (out.size() < item.bytes()) {
-        yieldPoint.run();
+        beforePiece.run();
         appendPiece(new ReplicationMethod.FileRange(group, item.digest(), out.size()), out);
       }
       Files.move(partial, syncing, StandardCopyOption.ATOMIC_MOVE);

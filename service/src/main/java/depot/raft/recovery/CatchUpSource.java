@@ -33,7 +33,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 /// Recovery rule 2: whatever is served is checked as it is read, and a failure is reported as
 /// damage.
 public final class CatchUpSource {
-  private static final int PIECE_BYTES = 1 << 20;
+  static final int PIECE_BYTES = 1 << 20;
 
   private record Offer(CheckpointManifest.Item item, Path file) {}
 

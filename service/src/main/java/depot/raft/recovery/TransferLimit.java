@@ -22,7 +22,7 @@ public final class TransferLimit {
     void release();
   }
 
-  /// This group never waits. It copies one piece at a time, as every group does.
+  /// This group never waits. It has no more pieces in flight than one [CatchUp] asks for.
   public void exempt(String group) {
     exempt.add(group);
   }
