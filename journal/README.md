@@ -50,6 +50,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [A miscompilation by the JIT](decisions/jit-miscompilation.md) | Why every JVM runs with one optimisation off |
 | [Large and uneven partitions](decisions/large-partitions.md) |  |
 | [The last step](decisions/last-step.md) | The final cut is pinned while the search ends, and searches end by the measured time of publication |
+| [Revisions against late requests](decisions/late-requests.md) |  |
 | [What `latest` means, and how to find the nightly plan](decisions/latest-plan.md) | Recorded ids, a reserved name, marked replays, and verification against the archive |
 | [The library, the modules and JSON binding](decisions/library.md) | What core exports and why; the client without Parquet; what binding cost |
 | [Starting from given sites, and limiting moves](decisions/limits-on-moves.md) | The local phase of a warm start takes the limit, and the final audit checks it |
@@ -135,15 +136,20 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 |---|---|
 | [A first founding's member was set aside, and other stalls around a founding](bugs/after-a-second-founding.md) | KL24, in part |
 | [The allowed area gave false answers about saved batches](bugs/allowed-area-answers.md) | ST11 |
+| [Ambiguous weights and counts were guessed](bugs/ambiguous-quantities.md) | FI12, FI14 |
 | [A refusal outlived its time, in the catalog and in browsers (RQ13)](bugs/asked-again.md) | RQ13 |
 | [`assign` replaced the link that `--out` named](bugs/assign-to-a-link.md) |  |
+| [`assign`, run file by file, overfilled depots in silence](bugs/assigned-file-by-file.md) | AN10 |
+| [The output of `assign` was read as more drops](bugs/assignment-with-codes-read-as-drops.md) | FI3 |
 | [An audit was too long for a message](bugs/audit-too-long-for-a-message.md) | TR3 |
 | [A backup from before format levels was refused as damaged](bugs/backup-before-levels.md) | ST17 |
 | [A backup's directory was unsynced and open to all](bugs/backup-directory.md) | ST16, SE13 |
 | [One flipped bit in a backup's manifest lost drops](bugs/backup-manifest-unchecked.md) | ST1 |
 | [Batches for an unavailable partition kept out the others](bugs/batches-for-a-leaderless-partition.md) | TR4 |
 | [A blocked stderr stopped a node's answers (KL17)](bugs/blocked-stderr.md) | KL17 |
+| [`verify` passed an assignment whose boxes share drops](bugs/boxes-that-share-drops.md) | AN5 |
 | [The cache of results filled the heap](bugs/cache-held-segments.md) | TR2 |
+| [Behind a cache, a backup lacked batches](bugs/cached-replies.md) | CL6 |
 | [A repair that was called off late could leave two copies for good (no id)](bugs/called-off-too-late.md) | KL20, in part |
 | [Calls that outlived their run of a replica (no id)](bugs/calls-that-outlive-their-run.md) | no id |
 | [A cancelled request ran on, and filled the disks (RQ3)](bugs/cancelled-request-runs-on.md) | RQ3 |
@@ -157,6 +163,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A comb held a planner's slot](bugs/comb-polygons.md) | KL18 |
 | [A node with a comma in its path never served (OP11)](bugs/comma-in-a-path.md) | OP11 |
 | [Two builds, or two calls of `up`, failed each other (OP6)](bugs/commands-at-once.md) | OP6 |
+| [`compare --url` left out added partitions](bugs/compare-without-added-partitions.md) | LE1 |
 | [A node kept 4,096 connections, whatever its heap](bugs/connections-and-the-heap.md) | KL27 |
 | [A copy of a local cluster acted on the original (IN3)](bugs/copied-cluster-directory.md) | IN3 |
 | [`assign` and `sites.csv` changed what they copied (IN21)](bugs/copied-columns.md) | IN21 |
@@ -164,14 +171,18 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A reproducible plan took ninety times its seconds](bugs/counted-work-at-a-pole.md) | PL9 |
 | [Several values of k were late or refused after a removal](bugs/curve-budgets.md) | RQ11, PC3, DI1 |
 | [CSV that was cut within its last row (KL5, IN11)](bugs/cut-csv.md) | KL5, IN11 |
+| [CSV that was cut inside its last value was saved](bugs/cut-in-the-last-value.md) | KL5c |
 | [A planner that cannot reach the data blamed the partitions](bugs/cut-off-planner.md) | N5 |
 | [Replicas that were cut off counted as ready and healthy](bugs/cut-off-replicas.md) | TR5, KL11 in part |
 | [A damaged AOT cache ran unchecked (OP8)](bugs/damaged-aot-cache.md) | OP8 |
+| [One wrong clock decided dates](bugs/dates-by-one-clock.md) | TB2, TB2b, TB5, TB6, TB7 |
 | [Misread dates, and parts that counted twice](bugs/dates-misread-and-parts.md) |  |
 | [A death just after the first placement stopped its partitions](bugs/death-before-founding.md) | KL24, in part |
 | [Numbers were a thousand times too small (IN12, KN8)](bugs/decimal-marks.md) | IN12, KN8 |
+| [Degrees were taken for a plane, and single rows turned guesses](bugs/degrees-taken-for-a-plane.md) | FI11, FI24 |
 | [A deleted plan was made again (KL15)](bugs/deleted-plan-made-again.md) | KL15 |
 | [The density gave drops away, and left partitions out](bugs/density-gave-drops-away.md) | KN3, RQ13 |
+| [Depots' ids, codes and capacities were misread](bugs/depots-columns-misread.md) | FI7, FI8, FI9 |
 | [Replicas that differ in a committed entry (the aftermath of RA1 and RB2)](bugs/differing-replicas.md) | after RA1 and RB2 |
 | [Parts of a directory were left out, or read twice (IN6, IN7, KN7)](bugs/directories.md) | IN6, IN7, KN7 |
 | [A true disc was rejected far from the origin](bugs/discs-far-from-the-origin.md) | KL10 |
@@ -184,20 +195,25 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A planner's log named drops](bugs/drops-in-logs.md) | TO2 |
 | [The library trusted an earlier plan of other drops](bugs/earlier-plan-of-other-drops.md) | PL1 |
 | [Directories of early development builds were opened, and then failed](bugs/early-builds.md) | KL29 |
+| [An edge at longitude 180 missed the drops at -180](bugs/edge-at-longitude-180.md) | K28 |
 | [A few connections with no token silenced a node](bugs/endless-input.md) | KL27 |
 | [The ingest token could fill the heap with loads](bugs/endless-loads.md) | SE8, ST14 |
 | [A purge did not end while plans and removals went on](bugs/endless-purge.md) | PC7 |
 | [A node that had deleted its replica could still run with an older log (no id)](bugs/entry-at-leaving.md) | no id |
 | [The polygons of erasures filled the heap](bugs/erased-polygons.md) | ST2 |
+| [An erasure that was sent again took later drops from added partitions](bugs/erasure-after-added-partitions.md) | AD1, RE1 |
 | [No restored load could be retracted after an erasure](bugs/erasures-in-backups.md) | ST7 |
 | [Nodes that came back with each other's addresses never recovered](bugs/exchanged-addresses.md) | TO7 |
+| [An export waited twice for a stuck replica](bugs/export-waited-twice.md) | A read that had used up its time went on to a pin |
 | [A failed backup's drops were read as if they were all](bugs/failed-backup.md) |  |
 | [A failed handover that stopped all writes (RB5)](bugs/failed-handover.md) | RB5 |
 | [Acknowledgments after a failed truncation (RA5, RB4)](bugs/failed-truncation.md) | RA5, RB4 |
 | [The map showed and did false things](bugs/false-things-on-the-map.md) | Nine faults, found by using the page as a new user would |
+| [A mistyped year was in every window, and never expired](bugs/far-future-dates.md) | K20 |
 | [A plan exceeded its `--radius` near an antipode](bugs/farthest-drop-at-an-antipode.md) |  |
 | [The fault suite's two clocks (KN10)](bugs/fault-suite-clocks.md) | KN10 |
 | [A GeoJSON feature with a member `features` was skipped](bugs/feature-with-features.md) |  |
+| [The fewest sites were refused, or assigned too far, under a capacity or a cover](bugs/fewest-sites-under-rules.md) | AN6, AN7, AN8 |
 | [Fields in a row were as slow as a spiral](bugs/fields-in-a-row.md) | KL18 |
 | [Numbered files were renumbered (IN5)](bugs/file-numbers.md) | IN5 |
 | [A user's file was taken for a plan's (IN6, IN8)](bugs/files-named-like-a-plans.md) | IN6, IN8 |
@@ -215,7 +231,9 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A forgotten change of members (RB1)](bugs/forgotten-members.md) | RB1 |
 | [Nobody asked a newcomer that the map had forgotten (no id)](bugs/forgotten-newcomer.md) | no id |
 | [A replica that forgot that it was outvoted (no id)](bugs/forgotten-verdict.md) | no id |
+| [A former list of members ran again](bugs/former-list-runs-again.md) | K1, K2, K2b |
 | [A former member that revived an old list of members (no id)](bugs/former-member.md) | no id |
+| [Customers' text became a formula in the files that commands write](bugs/formulas-in-written-files.md) | FI15 |
 | [The served `sites.csv` carried formulas (SE12)](bugs/formulas.md) | SE12 |
 | [A buffer that was freed under a log's writer (no id)](bugs/freed-log-buffer.md) | no id |
 | [A fresh plan was refused as stale after a change of the catalog's leader (RQ12)](bugs/fresh-plan-refused.md) | RQ12 |
@@ -224,6 +242,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Gaps left open](bugs/gaps-left-open.md) | A repair for late drops spent all its time on queries, so a searched plan ended near the greedy radius |
 | [A given site at a removed drop got a question refused](bugs/given-site-at-a-removed-drop.md) |  |
 | [Given sites lost their ids, or were swapped](bugs/given-sites-misread.md) | TC8 |
+| [A group gave up entries, and nothing said so](bugs/given-up-in-silence.md) | K12 |
 | [A half-retracted load could not be closed, and a restore forgot it](bugs/half-retracted-load.md) | ST8, PC4 |
 | [Handshakes after a failure](bugs/handshakes-after-a-failure.md) | Short calls that timed out closed their half-made connections, so a partition stayed out of reach for seconds after its election |
 | [Strangers' handshakes took the threads of the API](bugs/handshakes-at-the-api.md) | KL27 |
@@ -236,6 +255,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The id of a closed site was used again](bugs/id-of-a-closed-site.md) | KL18 |
 | [Idle connections took a node's file descriptors](bugs/idle-replication-connections.md) | SE6, KL27 |
 | [The ids of a withdrawn plan's sites were used again (TL2)](bugs/ids-of-a-withdrawn-plan.md) | TL2, in part |
+| [Parts of a request were ignored](bugs/ignored-parts-of-requests.md) | CL12, CL15, LE9, LE10, TL10 |
 | [Ctrl-C during a build broke `./depot` for good (OP5)](bugs/interrupted-build.md) | OP5 |
 | [An interrupted demo left its nodes running (OP12)](bugs/interrupted-demo.md) | OP12 |
 | [A call of the library could not be stopped](bugs/interrupting-the-library.md) | KL26 |
@@ -245,28 +265,38 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Large TLS hellos stayed in the heap](bugs/large-hellos.md) | KL27 |
 | [A question could end all three planners (SE3)](bugs/last-planner.md) | SE3 |
 | [Open: a plan whose entry commits late (KL15)](bugs/late-commit.md) | KL15 |
+| [A node that woke carried out an old request](bugs/late-copies-of-changes.md) | CL2, RO2, LE4, CL9, LE8, L8, CL5 |
 | [A late follower closed a request that was asked again (IC6)](bugs/late-follower.md) | IC6 |
 | [Why plans are late under faults (KL17)](bugs/late-plans.md) | KL17 |
 | [A lost node could return with later terms than its group had skipped (no id)](bugs/later-terms-of-a-lost-node.md) | no id |
+| [The read token's `latest` left drops out](bugs/latest-for-the-read-token.md) | TL2 |
 | [A planner got a data node's heap (OP14)](bugs/launcher-roles.md) | OP14 |
 | [The Java client followed a leader's address into another cluster (TC1)](bugs/leader-of-another-cluster.md) | TC1 |
 | [An upgraded node took every older node for unreachable](bugs/level-one-reports.md) | ST5, OL1 |
 | [Limits that were written down in place of a fix](bugs/limits-after-failures.md) |  |
+| [A drain that was called off left two members](bugs/list-of-two.md) | SU1 |
 | [Lists and answers were built without limit](bugs/lists-and-answers-built-without-limit.md) | SE4, SE9 |
 | [`up` failed under a locale with its own digits (OP15)](bugs/locale-digits.md) | OP15 |
 | [A log was reported without its latest members (no id)](bugs/log-without-its-members.md) | no id |
 | [A log's writer that outlived its run (no id)](bugs/log-writer-outlives-its-run.md) | no id |
 | [A long append to a hung disk (no id)](bugs/long-append-to-a-hung-disk.md) | no id |
+| [The configuration file could not have `drop-retention-months`](bugs/long-option-in-config.md) | AD2 |
 | [Clipped trees kept their old boxes](bugs/loose-boxes-of-clipped-trees.md) |  |
 | [A node that was declared lost ran again and voted](bugs/lost-node-votes.md) | KL4 |
 | [A lost ping made a healthy partition missing (KL17)](bugs/lost-ping.md) | KL17 |
+| [A test of warm plans had one seed](bugs/lucky-seed.md) | K75 |
 | [Thousands of strangers, each within its slice, delayed everybody](bugs/many-small-requests.md) | KL27 |
 | [The verifier was very slow when many sites tied](bugs/many-tied-sites.md) | PL10 |
+| [The map showed a late answer, and gave up on a running question](bugs/map-and-late-replies.md) | TL11, TL12 |
+| [The map and Python asked again under other rules](bugs/map-forgot-the-rules.md) | MP1, MP2, RV4, TL7, TL9 |
+| [The map misread uploaded depots and drawn areas](bugs/map-misread-its-input.md) | TL3, TL4, TL10 |
+| [The map said what was true only of plain plans](bugs/map-under-rules.md) | MP3, MP4, MP5, MP6, MP7, MP8, MP9, MP10, MP11, MP12, MP13 |
 | [The maps that former members go by (no id)](bugs/maps-of-former-members.md) | no id |
 | [A follower committed what only a newcomer shared](bugs/mark-under-a-newcomer.md) | A pin could cover a batch that two old disks in turn then lost. A follower now marks its tail only under a leader that is in every list |
 | [A removal that waited for disk space stopped all merges](bugs/merges-behind-a-removal.md) |  |
 | [A misspelt dry run erased for good](bugs/misspelt-dry-run.md) | ST12 |
 | [`up` kept a mistaken option (OP20)](bugs/mistaken-option-kept.md) | OP20 |
+| [Ordinary files were refused, or for the wrong cause](bugs/more-ordinary-files-refused.md) | FI16, FI17, FI18, FI19, FI20, FI21, FI22, FI23, FI25 |
 | [A kept replica that blocked a move back (no id)](bugs/move-back-to-a-differing-replica.md) | no id |
 | [A partition that moved before its founding was recorded could run twice (no id)](bugs/move-before-founding.md) | no id |
 | [More sites moved than were allowed](bugs/moves-at-nanometres.md) | PL8 |
@@ -293,10 +323,12 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A backup that an erasure overtook could not be retracted from](bugs/overtaken-backup.md) | ST7 |
 | [One far drop made a plan fetch nearly all the drops](bugs/packing-for-a-far-drop.md) | LR1 |
 | [A backup through a proxy had only each partition's first page](bugs/page-without-headers.md) |  |
+| [Python ignored a frame's index](bugs/pandas-index-ignored.md) | CL4, CL14 |
 | [Valid Parquet names were called damage (IN20)](bugs/parquet-names.md) | IN20 |
 | [A small Parquet file filled the heap (KL26)](bugs/parquet-page-sizes.md) | KL26 |
 | [A part of a batch was saved as the whole (TC11)](bugs/part-of-a-batch.md) | TC11 |
 | [A partial plan kept a site on an erased drop](bugs/partial-plans-and-removed-drops.md) | TK1 |
+| [Under TLS a paused node counted as dead](bugs/paused-under-tls.md) | TL1 |
 | [An error ended a periodic task for good (suspected beside OP4)](bugs/periodic-task-errors.md) | suspected beside OP4 |
 | [One pin under a wrong clock kept all later ones from expiring](bugs/pins-and-clocks.md) | TR6 |
 | [Unavailable partitions kept healthy ones from being pinned](bugs/pins-behind-unavailable-partitions.md) | TR1 |
@@ -309,6 +341,8 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A polygon's reference system was ignored](bugs/polygons-in-another-system.md) | TC5 |
 | [The library took any polygon](bugs/polygons-in-the-library.md) | PL6, KL9 |
 | [`depot up` chose a port that browsers refuse](bugs/port-that-browsers-refuse.md) |  |
+| [Some positions were converted far from their place](bugs/positions-converted-wrongly.md) | FI10, FI26 |
+| [With slow syncs, the planners' probes used up the disks](bugs/probes-on-slow-disks.md) | SL2 |
 | [A purge passed over a plan from before a declared loss (TL1)](bugs/purge-after-a-loss.md) | TL1 |
 | [A purge passed over the sites that a question gave](bugs/purge-and-given-sites.md) | TO4, in part |
 | [A purge misjudged which sites show a removed drop](bugs/purge-and-sites.md) | ST3, ST10 |
@@ -317,8 +351,11 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A purge exited 0 and left removed drops on disks](bugs/purge-passed-over.md) | ST9, KL12 |
 | [Each later removal gave a purge one more round (IC11)](bugs/purge-rounds.md) | IC11 |
 | [A reader could keep every purge from ending (ST4)](bugs/purge-stalled-by-a-reader.md) | ST4 |
+| [Overlapping purges ended a partition for good](bugs/purges-out-of-order.md) | SR1 |
 | [The Python client gave a new site the id of a closed one](bugs/python-closed-site.md) | TC3 |
 | [The Python client swapped the axes of columns given as a dict](bugs/python-columns-in-no-order.md) | XF4 |
+| [Python saved a frame in part, or twice](bugs/python-lacked-the-commands-checks.md) | CL1, CL3 |
+| [Python printed the token](bugs/python-printed-the-token.md) | TL5 |
 | [Python lost ids, and saved masked rows (IN18)](bugs/python-sites-and-rows.md) | IN18 |
 | [The Python client did not check that its load was complete](bugs/python-unfinished-load.md) |  |
 | [Open: a frozen planner's query runs on (TP1)](bugs/query-of-a-frozen-planner.md) | TP1, IC14 |
@@ -328,6 +365,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A node was ready without a plan that it had just been sent](bugs/ready-without-a-plan.md) | KL11 |
 | [A rebuild broke the running nodes (OP4)](bugs/rebuild-under-nodes.md) | OP4 |
 | [The ingest token could read small batches back](bugs/receipts-permission.md) | ST15, SE7 |
+| [The fault suite failed clusters that had recovered](bugs/recovery-check-counted-entries-in-flight.md) | K65, K66 |
 | [Five or six nodes on four cores took over 60 s to recover](bugs/recovery-on-few-cores.md) | KN1, KL25, IC2 to IC5 |
 | [A redirect passed for an acknowledgment (IN2)](bugs/redirect-as-acknowledgment.md) | IN2 |
 | [Declared reference systems were ignored (IN14)](bugs/reference-systems.md) | IN14 |
@@ -338,6 +376,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [`up` from another directory read other files (TL5)](bugs/relative-node-options.md) | TL5 |
 | [Removals that the backups lacked](bugs/removals-that-backups-lacked.md) |  |
 | [A repair went on though its node had returned](bugs/repair-of-returned-node.md) | KN1 |
+| [A repeated expiry got another answer](bugs/repeated-expiry-answer.md) | SR3, RE4 |
 | [The verifier did not end on repeated rows](bugs/repeated-rows.md) | IN16 |
 | [A plan listed one place as several depots](bugs/repeated-sites.md) | PL4 |
 | [A replaced replica with a higher term was never deleted](bugs/replaced-replica-with-higher-term.md) | RA9 |
@@ -348,16 +387,23 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A restart beside a dead member stops a group of four](bugs/restart-among-four.md) | KL20, fixed on five machines or more |
 | [`restore --resume` began a restore beside other drops (TL3)](bugs/resume-beside-other-drops.md) | TL3 |
 | [One wrong clock deleted named plans (RQ1)](bugs/retention-clock.md) | RQ1 |
+| [The retention's guard counted only the partitions that answered](bugs/retention-on-a-part.md) | RV1 |
 | [Retention stopped while the first planner was dead](bugs/retention-without-first-planner.md) | TO1 |
 | [A file with no good row passed for its load (TC9)](bugs/retracting-an-empty-file.md) | TC9 |
 | [A node that returned to its former machine ran beside a peer](bugs/return-to-a-machine.md) | TO9 |
 | [A version was used again, and the status was healthy](bugs/reused-versions.md) | KL4 |
 | [A partition was called missing while a removal was rewritten](bugs/rewrite-taken-for-a-hang.md) | TK2 |
 | [The library took a ring that was open by a hair](bugs/ring-open-by-a-hair.md) |  |
+| [Tables of arcs and vertices were misread](bugs/road-tables-misread.md) | RO5 |
 | [Plans by road that ignored a gap](bugs/roads-that-were-not-there.md) |  |
+| [`assign` and `compare` read rows by other rules than the plan](bugs/rows-read-by-other-rules.md) | AN3, AN4, AN9, FI4, FI5, RV3 |
 | [Quick requests pushed out the note of one that was still running (KL19)](bugs/running-request-forgotten.md) | KL19 |
+| [The same rows counted twice under another hash](bugs/same-rows-under-another-hash.md) | FI1, CL13, K16 |
+| [A saved batch with weights or dates lost its answer](bugs/saved-batch-outside-a-later-area.md) | CL8 |
+| [A former member still ran its nightly schedule](bugs/schedule-of-a-former-member.md) | SU3 |
 | [Damage that the page cache hid (KL6)](bugs/scrub-reads-the-disk.md) | KL6 |
 | [A second faulty disk that shows no damage (KL1)](bugs/second-faulty-disk.md) | KL1 |
+| [A second header still swapped the rows below it](bugs/second-header-in-disguise.md) | FI2 |
 | [A stranger on a stopped node's port was sent the secret](bugs/secret-to-a-stranger.md) | KL27 |
 | [A merge took places that were out of order](bugs/segment-out-of-order.md) | KL9 |
 | [A stranger's bytes began another caller's request](bugs/shared-buffers.md) | no id |
@@ -371,15 +417,18 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Strangers filled the heap with small headers](bugs/small-headers.md) | KL27 |
 | [A large question was lost with its node and its planner (KL19)](bugs/spare-question.md) | KL19 |
 | [A spiral held a planner's slot](bugs/spiral-polygons.md) | KL18 |
+| [Stale columns were not compared with the geometry](bugs/stale-columns-not-compared.md) | FI13, TL6 |
 | [A former leader announced commits that were not its own (no id)](bugs/stale-commit-index.md) | no id |
 | [A node never asked its seeds for a newer map](bugs/stale-map.md) | RA6 |
 | [A waiting client got a plan whose cut was half a minute old (RQ12)](bugs/stale-plan-handed-over.md) | RQ12 |
 | [Our own clients were still handed a stale plan (RQ12)](bugs/stale-plan-polled.md) | RQ12 |
+| [Clients checked a plan's age and order too early](bugs/stale-plans-in-clients.md) | CL10, CL11 |
 | [A leader of a term that it had not won (RB2)](bugs/stalled-election.md) | RB2 |
 | [Those who answer in place of a lost node were too few (no id)](bugs/stand-ins.md) | no id |
 | [A question with several values of k had no standby](bugs/standby-for-a-curve.md) | KL18 |
 | [A replica that started and failed in turn was never replaced](bugs/starts-and-fails-in-turn.md) | KL22 |
 | [A starved cluster refused a curve (IC4)](bugs/starved-curve.md) | IC4 |
+| [On a busy machine, the demo's plan was refused](bugs/starved-first-plan.md) | SL3, K67 |
 | [`depot status` took any JSON for a status (OP21)](bugs/status-of-a-stranger.md) | OP21 |
 | [`verify --url` rejected an earlier client's true plan (TL6)](bugs/steps-of-an-earlier-client.md) | TL6 |
 | [What is still open in the store](bugs/store-still-open.md) | ST7, ST3, KN2 |
@@ -410,6 +459,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A drain that was called off hid a catalog of one copy](bugs/unlisted-catalog-leader.md) | TO8 |
 | [The library and the bare jar ran with the compiler's fault](bugs/unsafe-jvm.md) | OP1 |
 | [An unset variable in the configuration founded an empty cluster](bugs/unset-variable.md) | TO5, XF1 |
+| [Two silent URLs stopped a client of a working cluster](bugs/untried-urls.md) | CL7, TL8 |
 | [Exit code 0 for a result that was not written (IN19)](bugs/unwritten-result.md) | IN19 |
 | [`up` ignored new options, a secret among them (OP9)](bugs/up-ignored-options.md) | OP9 |
 | [`up` killed a cluster that was serving (OP7)](bugs/up-killed-a-serving-cluster.md) | OP7 |
@@ -417,8 +467,12 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The verifier passed over some statements](bugs/verifying-every-statement.md) | IN10, PL5, KN6 |
 | [A vote between the check of an append and its entries (RA1)](bugs/vote-during-append.md) | RA1 |
 | [A forgotten vote for a newcomer made two leaders in one term (no id)](bugs/vote-for-a-newcomer.md) | no id |
+| [A new town ruined a warm plan under a cover or a capacity](bugs/warm-start-and-a-new-town.md) | MJ1, MJ2 |
 | [A short pause of the catalog renumbered every site (RQ10)](bugs/warm-start-pause.md) | RQ10 |
 | [A plan after one with no new site was not searched for](bugs/warm-start-without-sites.md) |  |
+| [An exact weight was rounded as if it were a float](bugs/weight-taken-for-a-float.md) | CL16 |
+| [Rows that all weighed 1 were weighed by their counts](bugs/weights-of-one.md) | AN1, AN2 |
+| [A file that was bad in every row passed `--rejects`](bugs/wholly-bad-file.md) | FI6 |
 | [Parquet with dictionary indices of 32 bits (IN1)](bugs/wide-dictionary-indices.md) | IN1 |
 | [The witness vouched for a replica that was behind](bugs/witness-vouches-wrongly.md) | A former member lowered the mark of a group that ran on, and a replaced process passed for its successor |
 | [Some questions took time in k²](bugs/work-in-k-squared.md) | PL2, PL3 |
