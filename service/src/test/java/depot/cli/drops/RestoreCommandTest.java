@@ -57,6 +57,15 @@ class RestoreCommandTest {
   }
 
   @Test
+  void aBackupThatMayLackSomethingIsRestoredButIsNoSuccess() throws IOException {
+    new BackupManifest("euclidean:2", List.of(part), null, List.of("it was unchecked"))
+        .write(directory);
+
+    assertThat(run(FormatLevels.RELEASE_0_2).exits(1).err()).contains("it was unchecked");
+    assertThat(recordsSent).hasValue(3);
+  }
+
+  @Test
   void aClusterOfAnEarlierReleaseGetsNothing() throws IOException {
     CommandRun run = run(FormatLevels.FULLER_RECORDS).exits(1);
 

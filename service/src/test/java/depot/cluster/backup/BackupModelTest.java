@@ -27,6 +27,8 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,7 +52,6 @@ class BackupModelTest {
 
   private record Disk(int step, Path checkpoint) {}
 
-  @TempDir private Path directory;
   private final List<Drop> drops = new ArrayList<>();
   private final List<Sent> sent = new ArrayList<>();
   private final List<ConfirmedRemoval> confirmed = new ArrayList<>();
@@ -61,33 +62,41 @@ class BackupModelTest {
   private final SequencedMap<Long, Set<Double>> backups = new LinkedHashMap<>();
   private final Map<Integer, Disk> oldDisks = new HashMap<>();
   private LocalPartitions cluster;
-  private SplittableRandom random;
+  private SplittableRandom random = new SplittableRandom(0);
   private long lastId;
   private int step;
+
+  @BeforeEach
+  void start(@TempDir Path directory) throws IOException {
+    cluster = new LocalPartitions(directory, 2);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    cluster.close();
+  }
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
   void noRestoreUndoesAConfirmedRemovalAndNoOtherDropLeavesABackup(long seed) throws IOException {
     random = new SplittableRandom(seed);
-    try (var partitions = new LocalPartitions(directory, 2)) {
-      cluster = partitions;
-      save();
-      take(KEPT);
-      for (step = 1; step <= 100; step++) {
-        switch (random.nextInt(24)) {
-          case 0, 1, 2 -> erase();
-          case 3 -> retract();
-          case 4 -> expire();
-          case 5, 6, 7, 8 -> take(random.nextInt(8) == 0 ? 1 : KEPT);
-          case 9, 10 -> restore();
-          case 11, 12 -> loseChanges();
-          case 13, 14 -> restart();
-          case 15 -> sendEverythingAgain();
-          case 16 -> cluster.add();
-          default -> save();
-        }
-        checkBackups();
+
+    save();
+    take(KEPT);
+    for (step = 1; step <= 100; step++) {
+      switch (random.nextInt(24)) {
+        case 0, 1, 2 -> erase();
+        case 3 -> retract();
+        case 4 -> expire();
+        case 5, 6, 7, 8 -> take(random.nextInt(8) == 0 ? 1 : KEPT);
+        case 9, 10 -> restore();
+        case 11, 12 -> loseChanges();
+        case 13, 14 -> restart();
+        case 15 -> sendEverythingAgain();
+        case 16 -> cluster.add();
+        default -> save();
       }
+      checkBackups();
     }
   }
 

@@ -2,6 +2,11 @@ package depot.cluster.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.lang.syntax.ArchRuleDefinition;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +14,22 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class BackupScheduleTest {
+  @Test
+  void noBackupIsDatedByOneMachinesClock() {
+    ArchRuleDefinition.noClasses()
+        .should()
+        .dependOnClassesThat()
+        .areAssignableTo(InstantSource.class)
+        .orShould()
+        .callMethod(Instant.class, "now")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .check(
+            new ClassFileImporter()
+                .withImportOption(new ImportOption.DoNotIncludeTests())
+                .importPackagesOf(Backups.class));
+  }
+
   @Test
   void aRemovalIsStoredInItsFirstRoundHoweverLongTheBackupHasFailed() throws InterruptedException {
     BackupJob take = new BackupJob.Take(false);

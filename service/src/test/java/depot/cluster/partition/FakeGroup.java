@@ -1,5 +1,7 @@
 package depot.cluster.partition;
 
+import depot.cluster.catalog.Topology;
+import depot.cluster.rpc.Peers;
 import depot.raft.LogReport;
 import depot.raft.RaftMember;
 import depot.raft.RaftReply;
@@ -12,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,15 +30,15 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /// A group that applies each command to all its machines at once, and whose leader the test picks.
-final class FakeGroup {
+public final class FakeGroup {
   /// Each is given in place of the true reply to the next command, which is applied all the same.
   final Queue<RaftReply> injectedReplies = new ConcurrentLinkedQueue<>();
 
   final Set<String> damaged = ConcurrentHashMap.newKeySet();
-  volatile String leader = "n0";
+  public volatile String leader = "n0";
 
   /// Replicas that go on running, and apply nothing more.
-  final Set<String> frozen = ConcurrentHashMap.newKeySet();
+  public final Set<String> frozen = ConcurrentHashMap.newKeySet();
 
   /// Committed just after the next command, as if by other senders.
   final Queue<byte[]> interleaved = new ConcurrentLinkedQueue<>();
@@ -47,6 +50,21 @@ final class FakeGroup {
 
   final List<PartitionCommand> applied = new CopyOnWriteArrayList<>();
   private final Map<String, StateMachine> machines = new TreeMap<>();
+
+  /// A node with ample disk, which holds partition 0 in this group.
+  public PartitionHost host(Topology topology, Peers peers, Path root) throws IOException {
+    String node = topology.self().id();
+    Path empty = Files.createDirectories(root.resolve("empty"));
+    var host =
+        new PartitionHost(
+            topology,
+            peers,
+            root.resolve(node),
+            InstantSource.system(),
+            new DiskSpaceGuard(() -> Long.MAX_VALUE, 0));
+    host.host(0, machine -> join(node, machine, empty));
+    return host;
+  }
 
   Replica join(String node, StateMachine machine, Path emptyDirectory) {
     try {
@@ -70,7 +88,7 @@ final class FakeGroup {
   }
 
   private synchronized RaftReply commit(byte[] command) {
-    byte[] value = apply(command);
+    byte[] value = command.length == 0 ? command : apply(command);
     while (!interleaved.isEmpty()) {
       apply(interleaved.remove());
     }
@@ -130,7 +148,8 @@ final class FakeGroup {
     public ReplicaStatus status() {
       Phase role = node.equals(leader) ? Phase.LEADING : Phase.FOLLOWING;
       Phase phase = damaged.contains(node) ? Phase.COPYING : role;
-      return new ReplicaStatus(phase, "", leaderPeer(), List.of(), 1, 0, List.of());
+      return new ReplicaStatus(
+          phase, "", leaderPeer(), List.of(), 1, frozen.contains(node) ? -1 : 0, List.of());
     }
 
     @Override
