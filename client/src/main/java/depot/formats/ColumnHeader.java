@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,11 @@ public record ColumnHeader(
   /// In the weight's slot: the row has none, so each of its drops weighs 1.
   public static final double NO_WEIGHT = -Double.MIN_VALUE;
 
+  private static final Pattern PUNCTUATION = Pattern.compile("[\\s_()°-]");
+  private static final Pattern UNIT =
+      Pattern.compile("^decimal|(coord|coordinate|dd|deg|degrees)$");
+  private static final Pattern SPELLED_ANGLE =
+      Pattern.compile("(?i)[NSEW] ?\\d.*|-?\\d[\\d.,: ]*+([NSEW]|[°º].*)");
   private static final int MAX_PARTITION = 999_999;
   private static final int MAX_COUNT = 1_000_000_000;
 
@@ -119,14 +125,13 @@ public record ColumnHeader(
   }
 
   /// @param rows the first of the file, which may show how its dates are written
-  ColumnHeader with(CsvLayout other, List<List<String>> rows, RowRules rules) {
+  ColumnHeader with(CsvLayout other, List<List<String>> rows) {
     int column = Arrays.stream(slotByColumn).boxed().toList().indexOf(dateSlot);
     DateSource seen =
         dateSlot < 0
             ? dates
             : dates.seeing(
-                rows.stream().filter(row -> column < row.size()).map(row -> row.get(column)),
-                rules.current());
+                rows.stream().filter(row -> column < row.size()).map(row -> row.get(column)));
     return new ColumnHeader(
         source,
         space,
@@ -282,6 +287,12 @@ public record ColumnHeader(
               slot == partitionSlot ? "partition" : "count", quote(text), maxWholeNumber(slot));
     }
     String name = space.axisNames().get(slot);
+    if (space == Space.GEO
+        && Double.isNaN(value)
+        && SPELLED_ANGLE.matcher(text.strip()).matches()) {
+      return "%s %s has a hemisphere's letter or a sign for degrees; write plain decimal degrees, with a minus for south and west"
+          .formatted(name, quote(text));
+    }
     return space
         .describeError(slot, value)
         .orElseThrow()
@@ -309,9 +320,8 @@ public record ColumnHeader(
 
   public static String canonicalName(String name) {
     String bare =
-        name.toLowerCase(Locale.ROOT)
-            .replaceAll("[\\s_()°-]", "")
-            .replaceAll("^decimal|(coord|coordinate|dd|deg|degrees)$", "");
+        UNIT.matcher(PUNCTUATION.matcher(name.toLowerCase(Locale.ROOT)).replaceAll(""))
+            .replaceAll("");
     return switch (bare) {
       case "latitude" -> "lat";
       case "longitude", "long", "lng" -> "lon";

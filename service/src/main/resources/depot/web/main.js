@@ -92,7 +92,7 @@ function showMarks() {
   $('drawn').hidden = area.length < 3;
   if (shown) chart?.drawPins(pins);
   const corners = tool === 'draw' ? area : [...area, ...area.slice(0, 1)];
-  if (chart?.projection) chart.draw('sketch', area.length ? [feature('LineString', [corners[0], ...corners].map(chart.projection.toMap))] : []);
+  if (chart?.projection) chart.draw('sketch', area.length ? [outline([corners[0], ...corners], chart.projection)] : []);
   remember({});
 }
 
@@ -120,8 +120,6 @@ async function shade(again = false) {
     if (points) densityLayer = new DensityLayer(chart, whole, isServed && ((box) => getJson(`/v1/density?box=${encodeURIComponent(box)}`)));
   });
 }
-
-const fetchPlan = (id) => getJson(`/v1/plans/${id}`);
 
 async function listArchive(path = '/v1/plans?limit=10', newer = []) {
   const page = await getJson(path);

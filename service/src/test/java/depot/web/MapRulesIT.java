@@ -3,16 +3,23 @@ package depot.web;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static depot.web.MapIT.ask;
 import static depot.web.MapIT.click;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.microsoft.playwright.Page;
+import com.microsoft.playwright.Route;
 import depot.cli.CommandRun;
 import depot.cluster.TestCluster;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -136,6 +143,61 @@ class MapRulesIT {
         });
   }
 
+  /// TL3 and TL10.
+  @Test
+  void aDoubtfulFileOfDepotsIsRefusedByItsCause(@TempDir Path directory) throws IOException {
+    Map<String, String> causeByFile =
+        Map.of(
+            "lat;lon;capacity\n42,5;1,5;1.200\n", "may be in thousands",
+            "lat,lon,code\n42.5,1.5,MÜN\n", "is not UTF-8",
+            "lat,lon,WKT\n42.5,1.5,POINT (-100.5 40.5)\n", "may not be the point",
+            "lat,lon,name\n42,1,\"Dock\n43,2,Bay 12\"\n", "stray quote",
+            "lat,lon,Latitude\n42,1,43\n", "each once");
+    visit(
+        plan("'k': 1, 'seconds': 0"),
+        "",
+        page -> {
+          for (var file : new TreeMap<>(causeByFile).entrySet()) {
+            page.locator("[name=fixed]")
+                .setInputFiles(
+                    Files.writeString(
+                        Files.createTempFile(directory, "", ".csv"), file.getKey(), ISO_8859_1));
+            ask(page, 1, 0);
+            assertThat(page.locator("#trouble")).containsText(file.getValue());
+          }
+        });
+  }
+
+  /// TL4 and TL9.
+  @Test
+  void aDrawnAreaIsShownAsItIsAskedAndJoinsThatOfAFile(@TempDir Path directory) throws IOException {
+    Path south =
+        Files.writeString(
+            directory.resolve("south.json"),
+            "{\"type\": \"Polygon\", \"coordinates\": [[[1, 42], [2, 42], [2, 42.52], [1, 42.52], [1, 42]]]}");
+    JsonNode first = plan("'k': 1, 'seconds': 0");
+    visit(
+        first,
+        "&area=25,1.52,49,1.52,25,-40",
+        page -> {
+          page.locator("[name=exclude]").setInputFiles(south);
+          page.locator("[name=drawn]").selectOption("exclude");
+          assertThat(answerTo(page, first, () -> ask(page, 1, 0)).path("drops").asInt()).isOne();
+
+          String shapes =
+              new String(
+                  requireNonNull(MapPage.class.getResourceAsStream("shapes.js")).readAllBytes(),
+                  UTF_8);
+          assertThat(
+                  page.evaluate(
+                      "() => {"
+                          + shapes
+                          + "return String(outline([[25, -120], [49, -75]], sphere).geometry.coordinates.map(at => `(${at})`))}"))
+              .asString()
+              .contains("(-97.5,37)");
+        });
+  }
+
   /// MP6.
   @Test
   void aDraggedDepotIsPairedByItsIdWithoutItsPin() throws IOException {
@@ -153,6 +215,45 @@ class MapRulesIT {
           assertThat(page.locator("#changes td:first-child")).hasText(new String[] {"2", "3"});
           assertThat(page.locator("#changes td:last-child"))
               .containsText(new String[] {"moved", "opened"});
+        });
+  }
+
+  /// TL11.
+  @Test
+  void anAnswerThatArrivesAfterANewerOneIsNotShown() throws IOException {
+    JsonNode first = plan("'k': 2, 'seconds': 0");
+    long score = first.path("id").asLong() + 1;
+    visit(
+        first,
+        "&site=" + first.at("/sites/0/id"),
+        page -> {
+          var held = new ArrayList<Route>();
+          page.route("**/v1/plans/" + score, held::add);
+          click(page, "Remove");
+          page.waitForCondition(() -> !held.isEmpty());
+          ask(page, 1, 0);
+          assertThat(page.locator("#plan-title")).hasText("Plan " + (score + 1));
+
+          held.getFirst().resume();
+
+          assertThat(page.locator("#trouble")).containsText("arrived after a newer plan");
+          assertThat(page.locator("#plan-title")).hasText("Plan " + (score + 1));
+        });
+  }
+
+  /// TL12.
+  @Test
+  void aWhatIfIsFollowedThroughTheTroubleOfOneNode() throws IOException {
+    JsonNode first = plan("'k': 1, 'seconds': 0");
+    visit(
+        first,
+        "",
+        page -> {
+          page.route(
+              "**/v1/requests/**",
+              route -> route.fulfill(new Route.FulfillOptions().setStatus(502)),
+              new Page.RouteOptions().setTimes(1));
+          assertThat(answerTo(page, first, () -> ask(page, 2, 0)).path("sites")).hasSize(2);
         });
   }
 
