@@ -130,7 +130,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 
 ## Bugs
 
-How each showed, its cause, the fix, what that cost, and its test. Tests and [the known issues](../docs/known-issues.md) use the same ids.
+How each showed, its cause, the fix, what that cost, and its test. Tests and [the known issues](../README.md#known-issues) use the same ids.
 
 | Entry | Ids |
 |---|---|
