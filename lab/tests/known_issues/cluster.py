@@ -14,7 +14,8 @@ from pathlib import Path
 
 import numpy as np
 
-DEPOT = os.environ.get("DEPOT", Path(__file__).resolve().parents[3] / "depot")
+ROOT = Path(__file__).resolve().parents[3]
+DEPOT = os.environ.get("DEPOT", ROOT / "depot")
 PORT = int(os.environ.get("PORT", 11400))
 WORK = Path(os.environ["WORK"])
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))

@@ -1,9 +1,10 @@
-"""Legal questions that end nodes with an OutOfMemoryError."""
+"""Legal questions and files that end in an OutOfMemoryError."""
+import os
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from cluster import Node, batch, depot, formed, places, road_grid, until
+from cluster import ROOT, WORK, Node, batch, depot, formed, places, road_grid, spawn, until
 
 SMALL_MACHINE = "-XX:MaxRAM=512m"
 
@@ -76,3 +77,12 @@ def many_sites():
         data[0].save(partition, "drops", places(500000, partition).round(6))
     require_a_plain_plan(data[0])
     return ask(data, planners, k=100000, seconds=120, factor=2, capacity="2x")
+
+
+def huge_parquet_pages():
+    """A file of a few hundred bytes has four pages. Each is within the limit, but not all together."""
+    file = ROOT / "service/src/test/resources/parquet/huge-page.parquet"
+    options = {**os.environ, "DEPOT_JAVA_OPTIONS": "-Xmx1300m -XX:+ExitOnOutOfMemoryError"}
+    spawn("plan", file, "-k", 1, "--out", WORK / "plan", env=options).wait()
+    said = (WORK / "commands.log").read_text()
+    return "the command ran out of heap" if "OutOfMemoryError" in said else said

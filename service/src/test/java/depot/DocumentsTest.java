@@ -32,6 +32,7 @@ class DocumentsTest {
           "Location",
           "NullPointerException",
           "Origin",
+          "OutOfMemoryError",
           "RejectedExecutionException",
           "StrictMath");
 
@@ -42,6 +43,19 @@ class DocumentsTest {
     assertThat(promises.subList(1, promises.size()))
         .isNotEmpty()
         .allMatch(row -> row.matches(".*`\\w+(Test|IT)\\.\\w+`.*"));
+  }
+
+  @Test
+  void everyKnownIssueThatWasReproducedNamesATest() throws IOException {
+    Path readme = ROOT.resolve("README.md");
+    String issues = matches(readme, "(?s)## Known issues(.*)### Seen, but never").getFirst();
+
+    assertThat(issues.lines().filter(row -> row.matches("\\| (?!What happens).*")))
+        .isNotEmpty()
+        .allMatch(row -> row.matches(".*(`\\w+(Test|IT)\\.|lab: `)\\w+` \\|"));
+    assertThat(matches(readme, "lab: `(\\w+)`"))
+        .hasSameElementsAs(
+            matches(ROOT.resolve("lab/tests/known_issues/run"), "(?m)^ +\"(\\w+)\": \\("));
   }
 
   @Test

@@ -2,7 +2,7 @@ package depot;
 
 import org.junit.jupiter.api.function.Executable;
 
-/// Marks a check as expected to fail, because it shows a bug in docs/known-issues.md.
+/// Marks a check as expected to fail, because it shows one of the README's known issues.
 ///
 /// The check states the right behaviour. The build fails once it passes, or if it fails for another
 /// reason, so that neither a fix nor a broken set-up goes unnoticed.
@@ -11,7 +11,7 @@ public final class KnownBug {
 
   /// Requires that the check fails with a message that contains the symptom.
   ///
-  /// @param id the bug's id on that page
+  /// @param id the bug's id there
   /// @param symptom what the message of the failure, or of a cause, says was observed. Runs of
   ///   white space count as one space. An assertion's label does not count, since every failure has
   ///   it

@@ -113,6 +113,16 @@ class ClusterIdentityTest {
     assertThat(saved).isEmpty();
   }
 
+  /// An expected failure, K5 of the README's known issues. Nothing tells these from the right URLs.
+  @ParameterizedTest
+  @ValueSource(strings = {"stale", "stale dead"})
+  void aStaleUrlAloneSavesNothing(String kinds) throws IOException {
+    try (var connection = connect(PATIENCE, urls(kinds))) {
+      new PartitionClient(connection).save(0, "a", DROP);
+    }
+    assertThat(saved).as("K5: once this is empty, the bug is mended").containsOnly(OTHER);
+  }
+
   @Test
   void theFirstToAnswerDoesNotDecide() throws Exception {
     try (var connection = connect(PATIENCE, urls("stale starting starting"))) {

@@ -11,6 +11,7 @@ import depot.raft.TestGroup.Node;
 import depot.raft.storage.LogFile;
 import depot.raft.storage.ReplicasOnDisk;
 import depot.store.DurableFiles;
+import depot.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -287,6 +288,22 @@ class DifferingReplicaTest {
       c.start();
 
       awaitSetAside(c, "other ");
+    }
+  }
+
+  @Test
+  void otherContentInTheCatalogIsFoundThoughNoPeerHasItsDigest() throws Exception {
+    try (var group = withoutVersions(3)) {
+      Node c = group.node("c");
+      var _ = runWithOtherContent(group);
+      assertThat(c.machine.lines()).contains("other");
+      c.stop();
+      copyCheckpointsInTurn(group, group.node("a"), group.node("b"), c);
+      group.link(c, group.node("b")).cut(false);
+      c.start();
+      eventually(() -> Files.exists(c.replicaDir().differing()) || c.phase().running());
+
+      KnownBug.expectFailure("K24", "to exist", () -> assertThat(c.replicaDir().differing()).exists());
     }
   }
 

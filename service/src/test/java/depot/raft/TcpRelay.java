@@ -2,6 +2,7 @@ package depot.raft;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.util.function.Consumer;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,6 +31,9 @@ public final class TcpRelay implements AutoCloseable {
 
   /// Each way.
   volatile Duration latency = Duration.ZERO;
+
+  /// Gets each piece that passes either way, as text.
+  volatile @Nullable Consumer<String> tap;
 
   public TcpRelay(Supplier<InetSocketAddress> destination) throws IOException {
     Thread.startVirtualThread(() -> {
@@ -72,6 +76,9 @@ public final class TcpRelay implements AutoCloseable {
         var buffer = new byte[16 << 10];
         for (int length; (length = from.getInputStream().read(buffer)) >= 0; ) {
           damage(buffer, length);
+          if (tap instanceof Consumer<String> reader) {
+            reader.accept(new String(buffer, 0, length, ISO_8859_1));
+          }
           if (latency.isZero()) {
             to.getOutputStream().write(buffer, 0, length);
           } else {

@@ -29,6 +29,7 @@ import depot.plan.Scope;
 import depot.query.PartitionSnapshot;
 import depot.runtime.PeriodicTask;
 import depot.runtime.Threads;
+import depot.KnownBug;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -148,6 +149,9 @@ class CutOffPlannerTest {
 
     assertThat(refusal.missing().isEmpty()).as(refusal.reason()).isEqualTo(heard);
     assertThat(refusal.reason().startsWith("planner n0 cannot reach")).isEqualTo(heard);
+    if (!heard) {
+      KnownBug.expectFailure("K21", "but was: [", () -> assertThat(refusal.missing()).isEmpty());
+    }
   }
 
   /// A limit on moves makes it wait for the earlier plan before it pins anything.

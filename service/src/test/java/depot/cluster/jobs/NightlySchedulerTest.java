@@ -7,6 +7,7 @@ import depot.cluster.archive.PlanHeader;
 import depot.cluster.archive.PlanListing;
 import depot.formats.QuestionJson;
 import depot.plan.Question;
+import depot.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -59,6 +60,20 @@ class NightlySchedulerTest {
     assertThat(asked).hasSize(3).last().asString().startsWith("nightly-2027-01-04 at");
     assertThat(chain).containsOnlyKeys("nightly-2027-01-04");
     assertThat(node.overdueSeconds()).isZero();
+  }
+
+  @Test
+  void aShortJumpOfEveryClockUsesUpNoNight() throws InterruptedException {
+    NightlyScheduler node = node("00:00 UTC");
+    run(Duration.ofMinutes(5), node);
+    now = now.plus(Duration.ofDays(1));
+    run(Duration.ofMinutes(1), node);
+    now = now.minus(Duration.ofDays(1));
+    asked.clear();
+
+    run(Duration.ofDays(1), node);
+
+    KnownBug.expectFailure("TB10", "but was: 0", () -> assertThat(asked).hasSize(1));
   }
 
   @Test
