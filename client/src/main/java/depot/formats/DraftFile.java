@@ -2,8 +2,10 @@ package depot.formats;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -43,6 +45,14 @@ public record DraftFile(Path path) implements AutoCloseable {
       OPENED.add(path);
       return new OutputFile(path);
     }
+  }
+
+  /// Call it before the move, or a power cut may leave the new name with no content.
+  public Path synced() throws IOException {
+    try (var channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
+      channel.force(false);
+    }
+    return path;
   }
 
   @Override

@@ -2,7 +2,6 @@ package depot.formats;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import depot.geometry.Space;
 import depot.plan.Capacity;
@@ -10,7 +9,6 @@ import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Siting;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -185,9 +183,7 @@ public final class PlanFiles {
         try (OutputFile out = draft.open()) {
           out.write(file.getValue());
         }
-        try (FileChannel channel = FileChannel.open(draft.path(), WRITE)) {
-          channel.force(false);
-        }
+        var _ = draft.synced();
       }
       var earlier = new ArrayList<>(List.of(directory.resolve(PLAN)));
       for (String name : OPTIONAL_NAMES) {

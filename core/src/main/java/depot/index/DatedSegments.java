@@ -70,6 +70,13 @@ public final class DatedSegments {
         : monthsOf(List.of(segment)).stream().filter(part -> kept.test(part.month())).toList();
   }
 
+  /// Views that together have the dated drops before a month.
+  public static List<Segment> monthsBefore(List<Segment> segments, int first) {
+    return monthsOf(segments).stream()
+        .filter(part -> part.month() != Days.NONE && part.month() < first)
+        .toList();
+  }
+
   /// How many drops each month has, if it has any.
   public static SortedMap<Integer, Long> dropsByMonth(List<Segment> segments) {
     var drops = new TreeMap<Integer, Long>();

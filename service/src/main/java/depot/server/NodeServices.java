@@ -129,7 +129,8 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             planning,
             catalogReplica,
             directory.resolve(NodeDirectory.GROUPS),
-            directory.resolve(NodeDirectory.FOREIGN));
+            directory.resolve(NodeDirectory.FOREIGN),
+            List.of(directory.resolve("partitions"), directory.resolve("plans")));
     removalRoutes = new RemovalRoutes(topology, partitions, partitionRoutes, purge);
     expiryRoutes = new ExpiryRoutes(partitions, partitionRoutes, planning::agreedTime);
     growthRoutes = new GrowthRoutes(catalog);

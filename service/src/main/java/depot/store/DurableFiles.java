@@ -23,6 +23,20 @@ public final class DurableFiles {
     }
   }
 
+  /// Makes every deletion in and below a directory durable. Others may be deleting meanwhile.
+  public static void syncDirectories(Path root) throws IOException {
+    if (Files.isDirectory(root)) {
+      for (Path entry : list(root)) {
+        syncDirectories(entry);
+      }
+      try {
+        sync(root);
+      } catch (NoSuchFileException _) {
+        // Its parent is synced later.
+      }
+    }
+  }
+
   public static void createDirectories(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
       createDirectories(parent(directory));

@@ -163,9 +163,14 @@ public final class PartitionStore implements AutoCloseable {
   /// Removes the dated drops before a [month][Days#monthOf], and refuses any such from now on.
   ///
   /// @throws RefusedException if a restore is under way
-  public synchronized RemovalResult expire(int before, boolean dryRun) throws IOException {
+  public synchronized RemovalResult expire(int before, boolean dryRun, EntryRules rules)
+      throws IOException {
     requireOpen();
-    return noted(remover.expire(before, dryRun));
+    return noted(remover.expire(before, dryRun, rules));
+  }
+
+  public RemovalResult expire(int before, boolean dryRun) throws IOException {
+    return expire(before, dryRun, EntryRules.STRICT);
   }
 
   /// The month of the latest expiry, or [Days#NONE].

@@ -326,6 +326,18 @@ final class RemovalTable {
         live);
   }
 
+  /// The places of the drops that [#expiryOf] takes, whichever removals are still pending.
+  Points placesBefore(Space space, int before, List<SortedRun> live) {
+    List<List<Segment>> left = clipped(live, new Area(space, List.of(), List.of()));
+    var added = new ArrayList<Segment>();
+    var retracted = new ArrayList<Segment>();
+    for (int run = 0; run < live.size(); run++) {
+      (signOf(live.get(run)) > 0 ? added : retracted)
+          .addAll(DatedSegments.monthsBefore(left.get(run), before));
+    }
+    return Segment.difference(space, added, retracted).toDrops().places();
+  }
+
   /// @param taken how many it takes of some drops in the area
   private Optional<Removal> removalOf(
       Area area, ToLongFunction<Segment> taken, List<SortedRun> live) {

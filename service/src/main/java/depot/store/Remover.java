@@ -30,6 +30,9 @@ final class Remover {
   /// Backups keep only receipts that have drops. A removal's true count is in its [Removal].
   private static final int NOMINAL_DROPS = 1;
 
+  /// They are read inside the log. With many more, a [PlaceFilter] would often err in any case.
+  private static final int MAX_RECORDED_EXPIRED_DROPS = 1_000_000;
+
   private final PartitionContents contents;
   private final Space space;
   private final ErasureHistory history;
@@ -90,7 +93,9 @@ final class Remover {
   }
 
   /// Takes the dated drops before a month, and refuses any such from now on.
-  RemovalResult expire(int before, boolean dryRun) throws IOException {
+  ///
+  /// @param rules only the strict ones record its places
+  RemovalResult expire(int before, boolean dryRun, EntryRules rules) throws IOException {
     contents.loads.requireNoRestore();
     BatchKey key = Expiry.key(before);
     if (before <= contents.expiredBefore) {
@@ -107,6 +112,14 @@ final class Remover {
       return new RemovalResult.Removed(contents.version(), dropsOf(expiry), false);
     }
     beginRecording();
+    if (rules == EntryRules.STRICT && expiry.isPresent()) {
+      PlaceFilter expired =
+          dropsOf(expiry) > MAX_RECORDED_EXPIRED_DROPS
+              ? PlaceFilter.EVERYTHING
+              : PlaceFilter.EMPTY.with(
+                  contents.removals.placesBefore(space, before, contents.runs.live()));
+      record(places -> places.withRetracted(expired));
+    }
     contents.expiredBefore = before;
     return append(key, NOMINAL_DROPS, expiry, List.of());
   }

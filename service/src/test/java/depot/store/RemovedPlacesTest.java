@@ -2,12 +2,15 @@ package depot.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.geometry.Days;
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.time.LocalDate;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +59,24 @@ class RemovedPlacesTest {
     assertThat(places().erased()).containsOnlyKeys(taking);
     assertThat(places().retracted().mayContain(HOME, 0)).isFalse();
     assertThat(places().retracted().mayContain(OTHER, 0)).as("after the seal").isTrue();
+  }
+
+  @Test
+  void anExpiryRecordsItsOwnPlacesUntilTheirPurge() throws IOException {
+    var day = LocalDate.of(2024, 1, 31);
+    for (Drops drops : List.of(Drops.of(HOME).on(day), Drops.of(OTHER).on(day.plusDays(1)))) {
+      var id = new Digest(1, drops.day(0));
+      fixture.store.save(new BatchPart(new BatchKey(id, id), 0, 1), Optional.empty(), drops);
+    }
+
+    fixture.store.expire(Days.monthOf(Days.of(day)) + 1, false);
+    fixture.compactFully();
+    fixture.restore(fixture.checkpoint());
+
+    assertThat(places().retracted().mayContain(HOME, 0)).isTrue();
+    assertThat(places().retracted().mayContain(OTHER, 0)).isFalse();
+    fixture.store.forgetRemovedPlaces(fixture.store.sealRemovedPlaces());
+    assertThat(places().retracted().isEmpty()).isTrue();
   }
 
   @Test

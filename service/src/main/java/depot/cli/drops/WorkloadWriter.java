@@ -51,7 +51,7 @@ public record WorkloadWriter(
           partition -> {
             try (var draft = new DraftFile(directory.resolve(".%s.draft".formatted(partition)))) {
               write(partition, draft, generators, meter);
-              Files.move(draft.path(), directory.resolve(partition + ".csv"), ATOMIC_MOVE);
+              Files.move(draft.synced(), directory.resolve(partition + ".csv"), ATOMIC_MOVE);
             }
           });
     }

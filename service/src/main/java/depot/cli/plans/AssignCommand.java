@@ -103,7 +103,7 @@ public final class AssignCommand implements Callable<Integer> {
             reading.readAgain(files, readers, rows.writingTo(csv));
           }
         }
-        Files.move(draft.path(), out, REPLACE_EXISTING);
+        Files.move(draft.synced(), out, REPLACE_EXISTING);
       }
       terminal.result("%s. They are in %s".formatted(rows.summary(), out));
       return ExitCode.DONE;

@@ -77,7 +77,7 @@ public record ShareFile(Path path, Label label) {
             new Label(Release.VERSION, fingerprint(plan), share.number(), share.count(), reading);
         zip.write(JsonMapper.shared().writeValueAsBytes(label));
       }
-      return Files.move(draft.path(), file, ATOMIC_MOVE);
+      return Files.move(draft.synced(), file, ATOMIC_MOVE);
     }
   }
 

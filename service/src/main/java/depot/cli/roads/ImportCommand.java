@@ -92,7 +92,7 @@ final class ImportCommand implements Callable<Integer> {
         map = builder.build(share -> terminal.progress("Indexing %.0f%%".formatted(100 * share)));
         RoadMaps.write(map, file);
       }
-      Files.move(draft.path(), out, ATOMIC_MOVE);
+      Files.move(draft.synced(), out, ATOMIC_MOVE);
       RoadGraph graph = map.graph();
       terminal.result(
           "%,d vertices, of which %,d are stops, and %,d arcs"

@@ -195,6 +195,9 @@ public final class PlanArchive {
   /// Takes the questions out of the notes on all requests but these.
   public void forgetQuestions(List<String> running) throws ArchiveUnavailableException {
     chain.submit(new PlanChainCommand.ForgetQuestions(running), Timing.CLIENT_COMMIT);
+    if (topology.map().formatLevel() >= FormatLevels.RELEASE_0_3) {
+      chain.submit(new PlanChainCommand.ForgetPositions(), Timing.CLIENT_COMMIT);
+    }
   }
 
   /// The newest plan first.

@@ -198,6 +198,10 @@ public final class PlanChain implements CatalogTable {
         notes.forgetQuestions(Set.copyOf(running));
         yield found(Stream.empty());
       }
+      case PlanChainCommand.ForgetPositions() -> {
+        notes.forgetPositions();
+        yield found(Stream.empty());
+      }
       case PlanChainCommand.Move move -> found(move(move).stream());
       case PlanChainCommand.Trace trace -> trace(trace);
       case PlanChainCommand.Close close -> close(close);

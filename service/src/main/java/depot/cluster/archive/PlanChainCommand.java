@@ -262,6 +262,15 @@ sealed interface PlanChainCommand {
     }
   }
 
+  /// For a purge: takes out of all notes the [Positions] that release 0.2.0 left in some refusals.
+  @JsonTypeName("forget-positions")
+  record ForgetPositions() implements PlanChainCommand {
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_3;
+    }
+  }
+
   /// Changes a plan's holders, unless they have changed since it was seen. Finds the plan if it has
   /// the new ones.
   ///

@@ -90,6 +90,10 @@ final class RequestNotes {
             : withoutDrop(QUESTION.matcher(text).replaceAll("\"json\":\"\"")));
   }
 
+  void forgetPositions() {
+    rewrite((_, text) -> Positions.omittedFrom(text));
+  }
+
   /// @param change from a request and its note
   private void rewrite(BinaryOperator<String> change) {
     open.replaceAll(change);

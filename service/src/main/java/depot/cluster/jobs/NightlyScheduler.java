@@ -2,6 +2,7 @@ package depot.cluster.jobs;
 
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.PlanListing;
+import depot.cluster.archive.Positions;
 import depot.cluster.archive.Requester;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
@@ -151,7 +152,7 @@ public final class NightlyScheduler {
           "{} has no plan yet, and is tried again in {} s: {}",
           request,
           pauseSeconds,
-          RequestState.Unanswerable.withoutDrop(end.toString()));
+          Positions.omittedFrom(end.toString()));
       nextAttempt = calendar.instant().plusSeconds(pauseSeconds);
     }
   }

@@ -5,6 +5,7 @@ import depot.cluster.archive.CheckedDrops;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.PlanHeader;
 import depot.cluster.archive.PlanListing;
+import depot.cluster.archive.Positions;
 import depot.cluster.archive.Requester;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PurgePoint;
@@ -250,8 +251,7 @@ public final class PlanJobRunner implements PlanJobServer.Work {
     } else if (deadline.cancelled().getAsBoolean()) {
       log.info("Stopped work on request {}", request);
     } else {
-      log.warn(
-          "Refused {}: {}", question, RequestState.Unanswerable.withoutDrop(outcome.toString()));
+      log.warn("Refused {}: {}", question, Positions.omittedFrom(outcome.toString()));
     }
     return switch (outcome) {
       case PlanOutcome.Issued _ ->

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.PlanChainReply;
+import depot.cluster.archive.Positions;
 import depot.cluster.catalog.LeaderTime;
 import depot.runtime.Timing;
 import depot.search.Deadline;
@@ -133,7 +134,7 @@ final class RequestNotes {
 
   private static RequestState withoutDrop(RequestState state) {
     return state instanceof RequestState.Unanswerable(String reason)
-        ? new RequestState.Unanswerable(RequestState.Unanswerable.withoutDrop(reason))
+        ? new RequestState.Unanswerable(Positions.omittedFrom(reason))
         : state;
   }
 }

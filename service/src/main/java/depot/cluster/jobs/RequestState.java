@@ -50,15 +50,6 @@ public sealed interface RequestState {
     public Unanswerable {
       Objects.requireNonNull(reason, "reason");
     }
-
-    /// The text without the drop that it may name. No purge reaches the catalog's notes or a node's
-    /// log, so a drop is named only to a client that waits.
-    static String withoutDrop(String text) {
-      return text.replaceFirst(
-              "the drop at \\[.* from the nearest",
-              "a drop is too far from all of them. A question that waits for its answer is told which")
-          .replaceAll("(?:the drop at )?\\[[-0-9.E, ]+] in partition", "a drop in partition");
-    }
   }
 
   /// No planner has capacity for the request now.

@@ -44,7 +44,7 @@ import java.util.stream.Stream;
 /// revised = 'Q' revision:8 strict
 /// purge   = 'U' length:4 padding
 /// strict  = 'X' (open | close | restore | retract | erase | purge)
-/// record  = 'Y' (retract | erase | purge)
+/// record  = 'Y' (retract | erase | expire | purge)
 /// seal    = 'Z'
 /// forget  = 'G' version:8
 /// finish  = 'F' load:text version:8
@@ -432,7 +432,9 @@ sealed interface PartitionCommand {
 
     @Override
     public int formatLevel() {
-      return Math.max(FormatLevels.RELEASE_0_2, entry.formatLevel());
+      return entry instanceof Expire
+          ? FormatLevels.RELEASE_0_3
+          : Math.max(FormatLevels.RELEASE_0_2, entry.formatLevel());
     }
 
     @Override
@@ -598,7 +600,7 @@ sealed interface PartitionCommand {
       case 'M' -> new Expire(partition, readFlag(bytes), bytes.getInt());
       case 'U' -> Purge.read(partition, bytes);
       case 'X' -> new Strict(readWrapped(partition, "OCRTEU", bytes));
-      case 'Y' -> new Recorded(readWrapped(partition, "TEAU", bytes));
+      case 'Y' -> new Recorded(readWrapped(partition, "TEAMU", bytes));
       case 'Z' -> new SealPlaces(partition);
       case 'I' -> StageImage.read(partition, bytes);
       case 'J' -> new InstallImage(partition, LoadFormat.readText(bytes));

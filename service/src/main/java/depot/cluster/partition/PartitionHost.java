@@ -289,8 +289,9 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   /// Has the partition's leader remove the dated drops before a month, from any node.
   public PartitionReply expire(int partition, YearMonth before, boolean dryRun, Duration timeout)
       throws InterruptedException {
+    var expire = new PartitionCommand.Expire(partition, dryRun, Days.monthOf(before));
     return forwarder.submit(
-        new PartitionCommand.Expire(partition, dryRun, Days.monthOf(before)),
+        topology.map().formatLevel() >= FormatLevels.RELEASE_0_3 ? recorded(expire) : expire,
         Timeouts.after(timeout));
   }
 

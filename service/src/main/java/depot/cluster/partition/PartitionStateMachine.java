@@ -322,7 +322,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
           };
       case PartitionCommand.AtRevision change -> atRevision(change);
       case PartitionCommand.Expire(int _, boolean dryRun, int before) ->
-          current -> Optional.of(answer(current.expire(before, dryRun)));
+          current -> Optional.of(answer(current.expire(before, dryRun, rules)));
       case PartitionCommand.Purge _ ->
           current -> {
             forgetPurgedCheckpoints();

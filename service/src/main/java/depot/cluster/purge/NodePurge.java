@@ -79,6 +79,9 @@ public final class NodePurge {
 
     /// The bodies that were here once the plans had been withdrawn, and are not known to be listed.
     Set<String> undecided = Set.of();
+
+    /// Whether its deletions would survive a power cut.
+    boolean synced;
   }
 
   private final Peers peers;
@@ -88,6 +91,7 @@ public final class NodePurge {
   private final PlanPurgeRunner plans;
   private final Path groups;
   private final Path foreign;
+  private final List<Path> otherDirectories;
 
   /// Changes whenever this node forgets a round, as by a restart. A late step would begin that
   /// round anew, and withdraw plans for removals that nobody has asked to purge.
@@ -99,6 +103,7 @@ public final class NodePurge {
   /// @param catalogReplica this node's, while it has one
   /// @param groups where this node keeps its replicas
   /// @param foreign where this node sets the files of other clusters aside
+  /// @param otherDirectories the others from which a purge deletes files
   public NodePurge(
       Topology topology,
       Peers peers,
@@ -106,12 +111,14 @@ public final class NodePurge {
       Planning planning,
       Supplier<Optional<Replica>> catalogReplica,
       Path groups,
-      Path foreign) {
+      Path foreign,
+      List<Path> otherDirectories) {
     this.peers = peers;
     this.partitions = partitions;
     this.planning = planning;
     this.groups = groups;
     this.foreign = foreign;
+    this.otherDirectories = otherDirectories;
     PlanArchive archive = planning.archive();
     catalog = new CatalogPurge(topology, peers, archive, catalogReplica);
     var removals = new PartitionRemovals(topology, peers, partitions);
@@ -172,11 +179,24 @@ public final class NodePurge {
         }
         deleted = deleteBodies(round, outcome, remaining);
       }
+      round.synced &= remaining.isEmpty() && deleted == 0;
+      if (remaining.isEmpty() && !round.synced) {
+        syncDeletions();
+        round.synced = true;
+      }
     } catch (IOException failure) {
       remaining.add("its disk or the catalog has failed: " + failure.getMessage());
     }
     return new Report(
         remaining.stream().limit(MAX_REPORTED).toList(), round.withdrawn, deleted, aside);
+  }
+
+  private void syncDeletions() throws IOException {
+    for (Path directory : otherDirectories) {
+      DurableFiles.syncDirectories(directory);
+    }
+    DurableFiles.syncDirectories(groups);
+    DurableFiles.sync(foreign.toAbsolutePath().resolveSibling(""));
   }
 
   /// Says what the plans wait for. The step in which they are done only prepares the next.

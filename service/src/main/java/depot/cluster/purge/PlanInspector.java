@@ -37,8 +37,9 @@ import org.jspecify.annotations.Nullable;
 ///   it is gone, whatever took it. The sides of a box of the certificate or the assignment show the
 ///   drops that touched them, so a box counts once a side touches none.
 /// - A *given* place: a fixed depot, a candidate, a site to start from, or a vertex of the
-///   question's area. It counts in an erased polygon, and on a retracted row. So does every site of
-///   a plan that started from one which is gone, since that may have been given the site.
+///   question's area. It counts in an erased polygon, and on a retracted or expired row. So does
+///   every site of a plan that started from one which is gone, since that may have been given the
+///   site.
 /// - Any other: a new site, or a disc's centre. The same, but not in a polygon that has drops
 ///   again, if the plan came after its erasure.
 final class PlanInspector {
@@ -79,7 +80,9 @@ final class PlanInspector {
             .flatMap(one -> Stream.ofNullable(one.movement()))
             .anyMatch(moved -> moved.fromPlan() != 0 && !examined.contains(moved.fromPlan()));
     Points sites = Points.of(space);
-    boolean shows = given(plan.question()).anyMatch(it -> anyVacant(it, i -> isRemoved(it, i)));
+    boolean shows =
+        given(plan.question())
+            .anyMatch(it -> anyVacant(it, i -> isRemoved(it, i) || known.mayContain(it, i)));
     boolean mayLackDrops = !cuts.get().descendsFrom(plan.coverage());
     for (Plan one : plan.forEachK()) {
       sites = sites.concat(removedSites(one, known, originUnknown));

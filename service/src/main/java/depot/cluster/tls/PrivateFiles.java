@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,10 +30,12 @@ public enum PrivateFiles {
     } finally {
       Files.delete(temporary);
     }
+    DurableFiles.sync(temporary.resolveSibling(""));
   }
 
   void replace(Path file, String text) throws IOException {
     Files.move(writeTemporary(file, text), file, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.sync(file.toAbsolutePath().resolveSibling(""));
   }
 
   private Path writeTemporary(Path file, String text) throws IOException {

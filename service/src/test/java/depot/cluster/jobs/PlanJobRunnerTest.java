@@ -436,6 +436,28 @@ class PlanJobRunnerTest {
     assertThat(archives.getFirst().latest(null).newestId()).isZero();
   }
 
+  @Test
+  void noNoteGetsAPositionAndAPurgeCleansThoseOfAnEarlierRelease() throws Exception {
+    PlanArchive archive = archives.getFirst();
+    var notes = new RequestNotes(archive, InstantSource.system());
+    String reason = "of partitions [1, 2], the candidate site at %s is off the map";
+    String position = "[39.123457, -9.8E-5]";
+    PlanJob job = PlanJob.of(QUICK, USER);
+    var _ =
+        notes.close("new", null, job, new RequestState.Unanswerable(reason.formatted(position)));
+    var _ =
+        archive.close(
+            "old", notes.finalNote(job, new RequestState.Unanswerable(reason)).formatted(position));
+    assertThat(archive.trace("new", null).note())
+        .contains("[1, 2]", "off the map")
+        .doesNotContain("39.12");
+    assertThat(archive.trace("old", null).note()).contains(position);
+
+    archive.forgetQuestions(List.of());
+
+    assertThat(archive.trace("old", null).note()).contains("off the map").doesNotContain("39.12");
+  }
+
   private void failFirstLookUpOfARequest(Runnable meanwhile) {
     var failed = new AtomicBoolean();
     log =

@@ -69,9 +69,12 @@ final class RandomPartitionCommands {
       case 7, 8 -> new PartitionCommand.ForgetPlaces(partition, someVersion);
       case 9 -> underAnyRules(new PartitionCommand.Purge(partition, 3));
       case 10 -> underAnyRules(erasure(random.nextInt(12), dryRun));
-      case 11 ->
-          new PartitionCommand.Expire(
-              partition, dryRun, Days.monthOf(FIRST_DAY) - 2 + (int) (someVersion / 16));
+      case 11 -> {
+        var expire =
+            new PartitionCommand.Expire(
+                partition, dryRun, Days.monthOf(FIRST_DAY) - 2 + (int) (someVersion / 16));
+        yield random.nextBoolean() ? expire : new PartitionCommand.Recorded(expire);
+      }
       case 12, 13 -> underAnyRules(new PartitionCommand.Retract(dryRun, save()));
       case 14, 15 -> perhapsAtRevision(opening(load, BATCHES_PER_LOAD * BATCH_ROWS, false));
       case 16 -> perhapsAtRevision(new PartitionCommand.CloseLoad(partition, load));
