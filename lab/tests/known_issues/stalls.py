@@ -119,12 +119,17 @@ def retraction_on_tight_disks():
     assert until(lambda: first.plan(k=10, seconds=1)[0] == 201)
     command = ["retract", wrong, "--url", first.url, "--partition", 0]
     retraction, end = spawn(*command), time.monotonic() + 200
-    while time.monotonic() < end and retraction.poll() != 0:
-        if retraction.returncode:
-            retraction = spawn(*command)
-        time.sleep(5)
+    until(lambda: retraction.poll() is not None, 75)
     assert first.status()["drops"] < 4_750_000, "the retraction did not begin"
-    return f"the retraction is {'done' if retraction.poll() == 0 else 'unfinished'}, and a plan got {first.plan(k=10, seconds=1)[0]}"
+    while True:
+        exit_code, code = retraction.poll(), first.plan(k=10, seconds=1)[0]
+        if (exit_code, code) == (0, 201):
+            return "the retraction ended, and plans went on"
+        if time.monotonic() > end:
+            return f"after 200 s a plan got {code}"
+        if exit_code:
+            retraction = spawn(*command)
+        time.sleep(20)
 
 
 def slow_readers_of_a_map():

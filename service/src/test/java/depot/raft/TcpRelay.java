@@ -32,7 +32,7 @@ public final class TcpRelay implements AutoCloseable {
   /// Each way.
   volatile Duration latency = Duration.ZERO;
 
-  /// Gets each piece that passes either way, as text.
+  /// Gets each piece that a caller sends, as text.
   volatile @Nullable Consumer<String> tap;
 
   public TcpRelay(Supplier<InetSocketAddress> destination) throws IOException {
@@ -76,7 +76,7 @@ public final class TcpRelay implements AutoCloseable {
         var buffer = new byte[16 << 10];
         for (int length; (length = from.getInputStream().read(buffer)) >= 0; ) {
           damage(buffer, length);
-          if (tap instanceof Consumer<String> reader) {
+          if (from.getLocalPort() == port() && tap instanceof Consumer<String> reader) {
             reader.accept(new String(buffer, 0, length, ISO_8859_1));
           }
           if (latency.isZero()) {

@@ -151,7 +151,7 @@ class KnownIssuesIT {
   }
 
   private static JsonNode plan(String members) {
-    String question = "{\"k\": 3, \"seconds\": 0, \"partitions\": [0], %s}".formatted(members);
+    String question = "{\"k\": 3, \"seconds\": 0, \"only\": [0], %s}".formatted(members);
     HttpResponse<String> reply = send("plan", "POST", "/v1/plans", question);
     assertThat(reply.statusCode()).as(reply.body()).isEqualTo(201);
     return json(reply);

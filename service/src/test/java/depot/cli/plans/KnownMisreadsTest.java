@@ -35,9 +35,9 @@ class KnownMisreadsTest {
     Path depots = write("depots.csv", "x,y\n-1,0\n1,0\n");
     depot("score", depots, drops, "--weight-column=kg", "--out", out()).exits(0);
     ObjectNode plan = readPlan();
-    double nearest = plan.findValues("nearestDrop").stream().mapToDouble(JsonNode::asDouble).min().orElseThrow();
+    plan.putObject("demand").put("least", 2).put("median", 2).put("greatest", 2);
     for (JsonNode site : plan.path("sites")) {
-      ((ObjectNode) site).put("drops", 2).put("weight", 16).put("nearestDrop", nearest);
+      ((ObjectNode) site).put("drops", 2).put("weight", 16).put("nearestDrop", Math.sqrt(2));
     }
 
     expectToPass(plan, drops);

@@ -25,6 +25,7 @@ import depot.raft.storage.AppliedVersion;
 import depot.raft.storage.LogPosition;
 import depot.search.Deadline;
 import depot.store.VersionDigest;
+import depot.KnownBug;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -330,6 +331,20 @@ class SiteIdsTest {
       assertThat(last.id()).isGreaterThan(before.id());
       assertThat(ids(last)).allMatch(id -> id >= before.nextSiteId() && id < 1e15);
     }
+  }
+
+  @Test
+  void aSecondRestoreUnderAClockThatIsBehindRepeatsNoId() throws IOException {
+    found(Duration.ofDays(1));
+    new PlanChainClient(catalog).skipIdsOfLostClusters();
+    long given = plan(only(0)).id();
+
+    found(Duration.ZERO);
+    new PlanChainClient(catalog).skipIdsOfLostClusters();
+
+    long next = plan(only(0)).id();
+    KnownBug.expectFailure(
+        "K25", "to be greater than: " + given, () -> assertThat(next).isGreaterThan(given));
   }
 
   @Test

@@ -37,6 +37,7 @@ import depot.search.Deadline;
 import depot.server.api.PlanRoutes;
 import depot.server.api.RequestRoutes;
 import depot.server.api.RouteFixture;
+import depot.planner.PlanPublisher;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -196,6 +197,19 @@ class PlanJobRunnerTest {
     loseFirstPlan();
 
     assertThat(planOf(answer("a", QUICK)).movement()).isNull();
+  }
+
+  /// The living nodes' copies are gone, and nobody can tell whether the dead one's is.
+  @Test
+  void aSeriesGoesOnThoughItsLastPlanIsOnlyOnADeadNode() throws Exception {
+    loseFirstPlan();
+    network.dead.add("n2");
+
+    var lookup = new EarlierPlanLookup(archives.getFirst(), QUICK, PlanPublisher.ALONE);
+    var _ = lookup.find(Deadline.after(0, System::nanoTime));
+
+    KnownBug.expectFailure(
+        "K38", "whose ids the sites keep, cannot be read", () -> assertThat(lookup.failure()).isEmpty());
   }
 
   /// Calls to a machine that is switched off end only at their timeout.
