@@ -1,9 +1,23 @@
 """Wrong or telling answers that take several nodes."""
+import json
+import os
 import shutil
 import signal
 import time
 
-from cluster import Node, alike, batch, formed, kill, places, start, until
+from cluster import WORK, Node, alike, batch, depot, formed, kill, places, road_grid, square, start, until
+
+
+def wipe(nodes):
+    kill(nodes)
+    for node in nodes:
+        shutil.rmtree(node.dir)
+
+
+def planned(node):
+    assert until(lambda: node.plan(k=1, seconds=0)[0] == 201)
+    plan = node.call("GET", "/v1/plans/latest")[1]
+    return f"a {'complete' if plan['complete'] else 'partial'} plan has {plan['drops']}"
 
 
 def emptied_seeds():
@@ -13,15 +27,11 @@ def emptied_seeds():
     seeds[0].save(0, "first", places(10))
     for node in nodes[3:]:
         node.process.send_signal(signal.SIGSTOP)
-    kill(seeds)
-    for seed in seeds:
-        shutil.rmtree(seed.dir)
+    wipe(seeds)
     start(seeds)
     if not until(lambda: seeds[0].call("PUT", "/v1/partitions/0/batches/second", batch(places(1)))[0] == 200):
         return "no batch was saved"
-    assert until(lambda: seeds[0].plan(k=1, seconds=0)[0] == 201)
-    plan = seeds[0].call("GET", "/v1/plans/latest")[1]
-    return f"a batch got 200, and a {'complete' if plan['complete'] else 'partial'} plan has {plan['drops']} of 11 drops"
+    return f"a batch got 200, and {planned(seeds[0])} of 11 drops"
 
 
 def hash_after_a_purge():
@@ -45,3 +55,42 @@ def open_load_after_a_power_cut():
     assert until(lambda: [group["state"] for group in node.status().get("partitions", [])] == ["unavailable"])
     time.sleep(10)
     return f"the open loads are {until(node.status).get('openLoads')}"
+
+
+def abandoned_restore():
+    """A restore stops after 10 of a partition's 20 drops, and the operator abandons it."""
+    node, load = formed(alike(3, 1))[0], "/v1/partitions/0/loads/restore-" + "ab" * 16
+    node.insist("POST", "/v1/admin/restore/begin", {"partitions": [0]})
+    node.insist("PUT", load, {"rows": 20, "batchRows": 10, "sha256": "ab" * 32, "restore": True})
+    node.insist("PUT", f"{load}/batches/0", batch(places(10)))
+    depot("admin", "abandon-restore", "--accept-risk", "--url", node.url)
+    return f"{planned(node)} of 20 drops"
+
+
+def old_erasure_in_a_wider_cluster():
+    """0.2.0 erases an area in its one partition. That is restored into two, the second gets a drop there, and the erasure is sent again."""
+    old = formed(alike(3, 1, launcher=os.environ["OLD"]))
+    old[0].save(0, "first", [[10.5, 10.5], [40, -100]])
+    (WORK / "area.geojson").write_text(json.dumps(square(10.5, 10.5)))
+    erasure = ["erase", "--within", WORK / "area.geojson", "--id", "e", "--url", old[0].url]
+    depot(*erasure, launcher=os.environ["OLD"])
+    depot("backup", "--url", old[0].url, "--out", WORK / "backup", launcher=os.environ["OLD"])
+    wipe(old)
+    node = formed(alike(3, 2))[0]
+    depot("restore", WORK / "backup", "--url", node.url)
+    node.save(1, "later", [[10.5, 10.5]])
+    depot(*erasure)
+    return f"{planned(node)} of 2 drops"
+
+
+def old_backup_without_its_maps():
+    """A backup of 0.2.0 loses its folder of road maps, and is restored."""
+    old = formed(alike(3, 1, launcher=os.environ["OLD"]))
+    old[0].save(0, "first", places(10))
+    depot("roads", "add", road_grid(3)[0], "--name", "grid", "--url", old[0].url)
+    depot("backup", "--url", old[0].url, "--out", WORK / "backup", launcher=os.environ["OLD"])
+    wipe(old)
+    shutil.rmtree(WORK / "backup/roads")
+    node = formed(alike(3, 1))[0]
+    depot("restore", WORK / "backup", "--url", node.url)
+    return f"the restore exited with 0, and its map gets {node.call('GET', '/v1/roads/grid')[0]}"

@@ -32,33 +32,39 @@ def places(count, seed=0):
     return np.random.default_rng(seed).uniform([35, -105], [42, -90], (count, 2))
 
 
+def square(lat, lon):
+    corners = [[lon + x / 100, lat + y / 100] for x, y in [(-1, -1), (1, -1), (1, 1), (-1, 1), (-1, -1)]]
+    return {"type": "Polygon", "coordinates": [corners]}
+
+
 def batch(rows, days=None):
     body = b"DRP" + bytes([1 if days is None else 2, 2, 8]) + struct.pack("<I", len(rows)) + np.asarray(rows, "<f8").tobytes()
     return body if days is None else body + b"D\2" + np.asarray(days, "<u2").tobytes()
 
 
-def spawn(*arguments, log="commands", **options):
+def spawn(*arguments, log="commands", launcher=DEPOT, **options):
     with open(WORK / f"{log}.log", "a") as out:
-        process = subprocess.Popen([DEPOT, *map(str, arguments)], stdout=out, stderr=out, **options)
+        process = subprocess.Popen([launcher, *map(str, arguments)], stdout=out, stderr=out, **options)
     atexit.register(process.wait)
     atexit.register(process.kill)
     return process
 
 
-def depot(*arguments):
-    assert spawn(*arguments).wait(900) == 0, arguments
+def depot(*arguments, **options):
+    assert spawn(*arguments, **options).wait(900) == 0, arguments
 
 
 class Node:
-    def __init__(self, number, *options, jvm="-XX:MaxRAM=2g"):
-        self.id, self.port, self.jvm = f"n{number}", PORT + 2 * number, jvm
+    def __init__(self, number, *options, jvm="-XX:MaxRAM=2g", launcher=DEPOT):
+        self.id, self.port, self.jvm, self.launcher = f"n{number}", PORT + 2 * number, jvm, launcher
         self.url, self.dir = f"http://127.0.0.1:{self.port}", WORK / self.id
         self.group = self.token = self.process = None
         seeds = ",".join(f"127.0.0.1:{PORT + 2 * seed}" for seed in range(3))
         self.options = ["--dir", self.dir, "--id", self.id, "--machine", self.id, "--port", self.port, "--seeds", seeds, *options]
 
     def start(self):
-        self.process = spawn("node", *self.options, log=self.id, group=self.group, env={**os.environ, "DEPOT_JAVA_OPTIONS": self.jvm})
+        environment = {**os.environ, "DEPOT_JAVA_OPTIONS": self.jvm}
+        self.process = spawn("node", *self.options, log=self.id, launcher=self.launcher, group=self.group, env=environment)
 
     def log(self):
         return (WORK / f"{self.id}.log").read_text(errors="replace")
@@ -85,8 +91,7 @@ class Node:
         self.insist("PUT", f"/v1/partitions/{partition}/batches/{name}", batch(rows, days))
 
     def erase_and_purge(self, lat, lon):
-        corners = [[lon + x / 100, lat + y / 100] for x, y in [(-1, -1), (1, -1), (1, 1), (-1, 1), (-1, -1)]]
-        self.insist("PUT", "/v1/partitions/0/erasures/e", {"type": "Polygon", "coordinates": [corners]})
+        self.insist("PUT", "/v1/partitions/0/erasures/e", square(lat, lon))
         depot("purge", "--url", self.url)
 
     def plan(self, **question):

@@ -44,8 +44,8 @@ def part_of_a_month():
 
 
 def small_retractions():
-    """Heaps of 128 MiB hold 24 partitions of 2.5 million drops. A batch of 16,000 is retracted from each."""
-    data, planners = split_cluster(24, "-Xmx128m")
+    """Heaps of 128 MiB hold 32 partitions of 2.5 million drops. A batch of 16,000 is retracted from each."""
+    data, planners = split_cluster(32, "-Xmx128m")
 
     def rows(partition, number):
         return places(62500 if number else 16000, [partition, number]).round(5)
@@ -54,9 +54,9 @@ def small_retractions():
         for number in range(41):
             data[partition % 3].save(partition, f"b{number}", rows(partition, number))
     with ThreadPoolExecutor(3) as pool:
-        list(pool.map(fill, range(24)))
+        list(pool.map(fill, range(32)))
     require_a_plain_plan(planners[0])
-    for partition in range(24):
+    for partition in range(32):
         data[partition % 3].insist("POST", f"/v1/partitions/{partition}/batches/b0/retract", batch(rows(partition, 0)))
     return ask(data, planners, k=10, seconds=60, factor=2.1)
 

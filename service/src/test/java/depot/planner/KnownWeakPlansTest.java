@@ -86,14 +86,17 @@ class KnownWeakPlansTest {
     expectRatioAbove("K48", 4, clock.getAsLong() / 1e4);
   }
 
-  /// A tenth of the second place's weight can go to the first, which gives a radius of 10.
+  /// The third depot can take the thousandth that each of its neighbours cannot: a radius of 10.
   @Test
   void tightUnequalCapacitiesGetAPlan() {
-    Points places = Points.of(Space.EUCLIDEAN_2, 0, 0, 10, 0);
-    var drops = new Drops(places, null, new long[] {5_000, 10_000});
-    var capacity = new Capacity(Capacity.Unit.WEIGHT, 1_000, List.of(), List.of(6_000L, 9_000L));
+    Points places = Points.of(Space.EUCLIDEAN_2, 0, 0, 10, 0, 20, 0, 30, 0);
+    Points candidates = places.concat(Points.of(Space.EUCLIDEAN_2, 40, 0));
+    var drops = new Drops(places, null, new long[] {7_000, 2_000, 5_000, 1_000});
+    var capacity =
+        new Capacity(
+            Capacity.Unit.WEIGHT, 1_000, List.of(), List.of(7_000L, 1_999L, 5_002L, 999L, 11_000L));
     Question question =
-        Question.of(2, 0.01).withCandidates(places).withRules(ServiceRules.DEFAULT.with(capacity));
+        Question.of(5, 0).withCandidates(candidates).withRules(ServiceRules.DEFAULT.with(capacity));
 
     expectFailure(
         "K53",

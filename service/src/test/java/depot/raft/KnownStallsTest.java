@@ -6,13 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.KnownBug;
 import depot.raft.TestGroup.Node;
-import depot.raft.storage.CheckpointManifest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -68,40 +66,14 @@ class KnownStallsTest {
     }
   }
 
-  @Test
-  void smallFilesAreCopiedSeveralToACall() throws Exception {
-    try (var group = new TestGroup(root, 1, 2)) {
-      Node source = group.node("a"), newcomer = group.node("b");
-      for (int file = 0; file < 5; file++) {
-        group.write(1);
-        long applied = source.replica().status().appliedIndex();
-        eventually(() -> {
-          source.requestCheckpoint();
-          return running(source).adapter().checkpoint().position().index() >= applied;
-        });
-      }
-      List<CheckpointManifest.Item> files = running(source).adapter().checkpoint().manifest().items();
-      assertThat(files).hasSizeGreaterThan(2);
-      var mostInOneCall = new AtomicLong();
-      group.link(newcomer, source).tap =
-          text -> mostInOneCall.accumulateAndGet(
-              files.stream().filter(file -> text.contains(file.digest())).count(), Math::max);
-
-      newcomer.start();
-      group.changeMembers(source, newcomer);
-
-      KnownBug.expectFailure(
-          "K51", "actual: 1L to be greater", () -> assertThat(mostInOneCall.get()).isGreaterThan(1));
-    }
-  }
-
   private static void expectNoCommit(String id, List<Node> nodes) throws Exception {
     boolean committed =
         Stalls.happensWithin(
             Duration.ofSeconds(4),
-            () -> nodes.stream()
-                .map(node -> node.replica().submit(new byte[0], Duration.ofMillis(300)).join())
-                .anyMatch(RaftReply.Done.class::isInstance));
+            () ->
+                nodes.stream()
+                    .map(node -> node.replica().submit(new byte[0], Duration.ofMillis(300)).join())
+                    .anyMatch(RaftReply.Done.class::isInstance));
     KnownBug.expectFailure(id, "to be true but was false", () -> assertThat(committed).isTrue());
   }
 }

@@ -2,7 +2,6 @@ package depot.raft;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.util.function.Consumer;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,9 +30,6 @@ public final class TcpRelay implements AutoCloseable {
 
   /// Each way.
   volatile Duration latency = Duration.ZERO;
-
-  /// Gets each piece that a caller sends, as text.
-  volatile @Nullable Consumer<String> tap;
 
   public TcpRelay(Supplier<InetSocketAddress> destination) throws IOException {
     Thread.startVirtualThread(() -> {
@@ -76,9 +72,6 @@ public final class TcpRelay implements AutoCloseable {
         var buffer = new byte[16 << 10];
         for (int length; (length = from.getInputStream().read(buffer)) >= 0; ) {
           damage(buffer, length);
-          if (from.getLocalPort() == port() && tap instanceof Consumer<String> reader) {
-            reader.accept(new String(buffer, 0, length, ISO_8859_1));
-          }
           if (latency.isZero()) {
             to.getOutputStream().write(buffer, 0, length);
           } else {

@@ -6,8 +6,10 @@ import static org.awaitility.Awaitility.await;
 
 import depot.cli.CommandRun;
 import depot.cluster.TestCluster;
+import depot.cli.local.FreePorts;
+import java.util.Random;
+import java.util.Set;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -16,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -42,22 +45,24 @@ class KnownIssuesIT {
   static void start(@TempDir Path temporary) throws IOException {
     directory = temporary;
     String options =
-        "node --dir state --partitions 6 --single-copy --readable-name weekly --port %1$s --seeds 127.0.0.1:%1$s --raft-port %2$s";
+        "node --dir state --partitions 7 --single-copy --readable-name weekly --port %1$s --seeds 127.0.0.1:%1$s";
     var command = new ProcessBuilder().directory(directory.toFile()).redirectErrorStream(true);
-    try (var http = new ServerSocket(0);
-        var raft = new ServerSocket(0)) {
-      url = "http://127.0.0.1:" + http.getLocalPort();
-      command.command(
-          TestCluster.command(options.formatted(http.getLocalPort(), raft.getLocalPort()).split(" ", -1)));
-    }
+    int port = FreePorts.freeRun(0, 2, Set.of(), new Random());
+    url = "http://127.0.0.1:" + port;
+    command.command(TestCluster.command(options.formatted(port).split(" ", -1)));
     command.environment().put("DEPOT_SECRET", token("secret"));
     for (String holder : List.of("ingest", "read", "plan", "admin")) {
-      command.environment().put("DEPOT_" + holder.toUpperCase(Locale.ROOT) + "_TOKEN", token(holder));
+      command
+          .environment()
+          .put("DEPOT_" + holder.toUpperCase(Locale.ROOT) + "_TOKEN", token(holder));
     }
     Files.writeString(directory.resolve("token"), token("ingest"));
     node = command.redirectOutput(directory.resolve("log").toFile()).start();
-    await().atMost(TestCluster.TIMEOUT).ignoreExceptions()
-        .until(() -> get("read", "/readyz").statusCode() == 200);
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .ignoreExceptions()
+        .until(() -> !node.isAlive() || get("read", "/readyz").statusCode() == 200);
+    assertThat(node.isAlive()).as(Files.readString(directory.resolve("log"))).isTrue();
     ingest(0, "lat,lon\n" + String.join("\n", DROPS)).exits(0);
   }
 
@@ -84,7 +89,20 @@ class KnownIssuesIT {
     CommandRun second = ingest(2, "lat,lon\n1,1\n2,2").exits(0);
 
     expectFailure(
-        "K7", "No row was new", () -> assertThat(second.out() + second.err()).contains("Saved 2 new rows"));
+        "K7",
+        "No row was new",
+        () -> assertThat(second.out() + second.err()).contains("Saved 2 new rows"));
+  }
+
+  /// The first load has the id that 0.2.0 gave it and, like all of that release's, no fingerprints.
+  @Test
+  void aFileThatAnEarlierReleaseSavedWithCountsIsKnownWithoutThem() throws Exception {
+    String table = "lat,lon,n\n1,2,2";
+    ingest(6, table, "--count-column=n", "--load=" + hashOf(1, 2, 1, 2).substring(0, 32)).exits(0);
+
+    String said = ingest(6, table).out();
+
+    expectFailure("OR1", "Saved 1 new row", () -> assertThat(said).doesNotContain("Saved 1"));
   }
 
   /// A body with no digest is taken only on loopback.
@@ -101,21 +119,23 @@ class KnownIssuesIT {
   void aLoadThatCanNeverFinishDoesNotStayOpen() throws IOException {
     ingest(3, "lat,lon,kg\n1,1,399999999999", "--weight-column=kg").exits(0);
     String load = "/v1/partitions/3/loads/heavy";
-    String manifest = "{\"rows\": 2, \"batchRows\": 1, \"sha256\": \"%s\"}".formatted("ab".repeat(32));
+    String manifest =
+        "{\"rows\": 2, \"batchRows\": 1, \"sha256\": \"%s\"}".formatted("ab".repeat(32));
     assertThat(send("ingest", "PUT", load, manifest).statusCode()).isEqualTo(200);
     assertThat(send("ingest", "PUT", load + "/batches/0", "[[2,2]]").statusCode()).isEqualTo(200);
     assertThat(send("ingest", "PUT", load + "/batches/1", "[[3,3]]").body()).contains("weigh");
 
-    String state = json(get("ingest", "/v1/loads?partition=3")).findValuesAsString("state").toString();
+    String state =
+        json(get("ingest", "/v1/loads?partition=3")).findValuesAsString("state").toString();
 
-    expectFailure("K43", "not to contain: \"open\"", () -> assertThat(state).doesNotContain("open"));
+    expectFailure(
+        "K43", "not to contain: \"open\"", () -> assertThat(state).doesNotContain("open"));
   }
 
   @Test
   void theReadTokenCannotConfirmAGuessAtALoad() throws Exception {
     ingest(4, "lat,lon\n40.5,-74.25").exits(0);
-    byte[] guess = ByteBuffer.allocate(16).putDouble(40.5).putDouble(-74.25).array();
-    String hash = HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(guess));
+    String hash = hashOf(40.5, -74.25);
 
     String loads = get("read", "/v1/loads?partition=4").body();
 
@@ -145,7 +165,8 @@ class KnownIssuesIT {
     assertThat(get("read", "/v1/plans/" + plan.path("id")).statusCode()).isEqualTo(403);
 
     String radius = " " + plan.path("radius").asDouble();
-    List<String> shown = get("read", "/metrics").body().lines().filter(it -> it.endsWith(radius)).toList();
+    List<String> shown =
+        get("read", "/metrics").body().lines().filter(it -> it.endsWith(radius)).toList();
 
     expectFailure("K34", radius, () -> assertThat(shown).isEmpty());
   }
@@ -157,11 +178,26 @@ class KnownIssuesIT {
     return json(reply);
   }
 
-  private static CommandRun ingest(int partition, String table, String... options) throws IOException {
+  private static CommandRun ingest(int partition, String table, String... options)
+      throws IOException {
     Path file = Files.writeString(Files.createTempFile(directory, "day", ".csv"), table + "\n");
     Stream<Object> usual =
-        Stream.of("ingest", file, "--partition", partition, "--url", url, "--token-file", directory.resolve("token"));
+        Stream.of(
+            "ingest",
+            file,
+            "--partition",
+            partition,
+            "--url",
+            url,
+            "--token-file",
+            directory.resolve("token"));
     return CommandRun.depot(Stream.concat(usual, Stream.of(options)).toArray());
+  }
+
+  private static String hashOf(double... coordinates) throws NoSuchAlgorithmException {
+    ByteBuffer bytes = ByteBuffer.allocate(Double.BYTES * coordinates.length);
+    bytes.asDoubleBuffer().put(coordinates);
+    return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes.array()));
   }
 
   private static JsonNode json(HttpResponse<String> reply) {
