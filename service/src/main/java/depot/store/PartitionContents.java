@@ -277,10 +277,30 @@ final class PartitionContents {
   /// Makes versions that change no drop, up to the one given. Backups leave their receipts out.
   void skipTo(long version) throws IOException {
     while (version() < version) {
-      byte[] number = Long.toString(version() + 1).getBytes(US_ASCII);
-      Digest id = Digest.of(List.of(SKIPPED_ID_PREFIX, number));
-      appendEmpty(new BatchReceipt(new BatchKey(id, id), version() + 1, 0));
+      skipAs(skippedId(Long.toString(version() + 1)));
     }
+  }
+
+  void disown(long version) throws IOException {
+    if (!isDisowned(version)) {
+      skipAs(disowningId(version));
+    }
+  }
+
+  boolean isDisowned(long version) {
+    return find(disowningId(version)).isPresent();
+  }
+
+  private void skipAs(Digest id) throws IOException {
+    appendEmpty(new BatchReceipt(new BatchKey(id, id), version() + 1, 0));
+  }
+
+  private static Digest disowningId(long version) {
+    return skippedId("lost " + version);
+  }
+
+  private static Digest skippedId(String name) {
+    return Digest.of(List.of(SKIPPED_ID_PREFIX, name.getBytes(US_ASCII)));
   }
 
   void checkpoint(Path checkpoint) throws IOException {

@@ -530,6 +530,18 @@ public final class PartitionStore implements AutoCloseable {
     contents.skipTo(version);
   }
 
+  /// Notes, in an empty version, that a lost history has used an earlier version's number too.
+  public synchronized void disown(long version) throws IOException {
+    requireOpen();
+    notifyAll();
+    contents.disown(version);
+  }
+
+  /// Empty if the store is closed.
+  public synchronized Optional<Boolean> isDisowned(long version) {
+    return closed ? Optional.empty() : Optional.of(contents.isDisowned(version));
+  }
+
   /// The digest of a version, however old. Empty if it has not been reached, or the store is
   /// closed.
   public Optional<Long> digestAt(long version) {

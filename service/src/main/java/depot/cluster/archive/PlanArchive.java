@@ -419,7 +419,7 @@ public final class PlanArchive {
 
   /// The catalog's records of the partitions, which are compared with them through a tree.
   public RecordCheck records(AggregationTree tree) {
-    return new RecordCheck(topology, chain, tree);
+    return new RecordCheck(topology, this, chain, tree);
   }
 
   /// Why this node is not ready, if it is not. It is ready once it has a sound copy of each plan

@@ -18,6 +18,8 @@ import depot.search.Deadline;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -36,11 +38,13 @@ public final class RecordCheck implements CompleteCuts {
   private static final Logger log = LoggerFactory.getLogger(RecordCheck.class);
 
   private final Topology topology;
+  private final PlanArchive archive;
   private final PlanChainClient chain;
   private final AggregationTree tree;
 
-  RecordCheck(Topology topology, PlanChainClient chain, AggregationTree tree) {
+  RecordCheck(Topology topology, PlanArchive archive, PlanChainClient chain, AggregationTree tree) {
     this.topology = topology;
+    this.archive = archive;
     this.chain = chain;
     this.tree = tree;
   }
@@ -153,11 +157,64 @@ public final class RecordCheck implements CompleteCuts {
     try {
       if (!submit(new RecordCommand.Read(partition), Timeouts.CALL).marks().list().contains(loss)) {
         log.warn("Partition {} goes on without its latest entries", partition);
-        var _ = submit(RecordCommand.AcceptLoss.adding(loss), Timeouts.CALL);
+        var _ = submit(RecordCommand.AcceptLoss.adding(new Marks(List.of(loss))), Timeouts.CALL);
       }
       return true;
     } catch (ArchiveUnavailableException _) {
       return false;
+    }
+  }
+
+  /// Records the loss of versions that are known from outside the cluster, and beyond the catalog's
+  /// records, as when its disks have gone back with the partitions'.
+  ///
+  /// @return whether all could be compared
+  public boolean recordLossesAmong(Marks known) throws ArchiveUnavailableException {
+    var newest = new HashMap<Integer, Long>();
+    read(Timing.CLIENT_READ).marks().list().forEach(it -> newest.put(it.partition(), it.version()));
+    var beyond =
+        new Marks(
+            known.list().stream()
+                .filter(it -> it.version() > newest.getOrDefault(it.partition(), 0L))
+                .toList());
+    CoveredResult<Marks> lacking =
+        tree.compareLeaders(beyond.partitions(), beyond, Timeouts.after(Timing.CLIENT_READ));
+    if (!lacking.result().list().isEmpty()) {
+      var _ = submit(RecordCommand.AcceptLoss.adding(lacking.result()), Timing.CLIENT_COMMIT);
+    }
+    return lacking.coverage().partitions().equals(beyond.partitions());
+  }
+
+  /// The versions of some partitions that listed plans cover, and that were lost. None below format
+  /// level 6. A plan that cannot be read in time is passed over.
+  Marks lostVersionsOfPlans(Set<Integer> partitions) throws ArchiveUnavailableException {
+    if (topology.map().formatLevel() < FormatLevels.RELEASE_0_3) {
+      return Marks.NONE;
+    }
+    var lost = new HashSet<Mark>();
+    var doubted = new TreeSet<>(partitions);
+    Deadline deadline = Timeouts.after(Timing.CLIENT_READ);
+    for (PlanListing plan : archive.listAll(Timing.CLIENT_READ)) {
+      if (doubted.isEmpty() || deadline.passed()) {
+        break;
+      }
+      Marks covered = versionsOf(plan).restrictedTo(doubted);
+      CoveredResult<Marks> lacking = tree.compareLeaders(covered.partitions(), covered, deadline);
+      lost.addAll(lacking.result().list());
+      // One that descends from a plan's version descends from those of all earlier plans.
+      doubted.removeAll(lacking.coverage().partitions());
+      doubted.addAll(lacking.result().partitions());
+    }
+    return new Marks(List.copyOf(lost));
+  }
+
+  private Marks versionsOf(PlanListing plan) {
+    try {
+      return Marks.of(archive.readWithoutRows(plan, Timeouts.CALL).coverage());
+    } catch (ArchiveUnavailableException e) {
+      log.warn(
+          "Plan {} may cover lost versions, but cannot be read: {}", plan.id(), e.getMessage());
+      return Marks.NONE;
     }
   }
 

@@ -34,8 +34,8 @@ sealed interface RecordCommand {
 
     /// One that has seen no mark accepts nothing. It adds its own, and voids every comparison that
     /// was made without it, so that no plan which is under way passes for complete.
-    static AcceptLoss adding(Marks.Mark loss) {
-      return new AcceptLoss(0, new Marks(List.of(loss)));
+    static AcceptLoss adding(Marks lost) {
+      return new AcceptLoss(0, lost);
     }
   }
 

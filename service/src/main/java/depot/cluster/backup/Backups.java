@@ -112,7 +112,10 @@ public final class Backups implements AutoCloseable {
       var jobs = new BackupCoordinator(cluster, given);
       var own =
           new BackupSchedule(
-              List.of(new UnstoredRemovals(cluster), () -> cluster.dueBackup(given.interval())),
+              List.of(
+                  new RollbackCheck(cluster),
+                  new UnstoredRemovals(cluster),
+                  () -> cluster.dueBackup(given.interval())),
               jobs::runToEnd);
       coordinator = Optional.of(jobs);
       schedule = Optional.of(own);

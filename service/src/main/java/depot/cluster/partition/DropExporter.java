@@ -69,7 +69,7 @@ public final class DropExporter {
   public sealed interface Outcome {
     record Page(Segment places) implements Outcome {}
 
-    /// Every replica has passed the version and compacted it away.
+    /// Every replica has passed the version and compacted it away, or has disowned it.
     record Gone() implements Outcome {}
 
     record Unavailable() implements Outcome {}
@@ -275,6 +275,11 @@ public final class DropExporter {
   }
 
   private HeaderAndPayload<ReadStatus> servePage(PageRequest request) {
+    if (host.find(request.partition())
+        .filter(it -> it.hasDisowned(request.version()))
+        .isPresent()) {
+      return noPage(ReadStatus.COMPACTED);
+    }
     Space space = topology.map().space();
     Optional<double[]> after = Optional.of(request.after()).filter(place -> place.length > 0);
     Optional<Segment> page =

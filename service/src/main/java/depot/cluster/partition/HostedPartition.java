@@ -284,6 +284,10 @@ record HostedPartition(
     return use(0, store -> store.digestAt(version));
   }
 
+  boolean hasDisowned(long version) {
+    return use(0, store -> store.isDisowned(version)).orElse(false);
+  }
+
   Optional<List<BackupReceipt>> erasures(long version, Optional<Digest> after) {
     return use(version, store -> store.erasures(version, after));
   }

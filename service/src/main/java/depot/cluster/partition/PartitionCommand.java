@@ -508,6 +508,20 @@ sealed interface PartitionCommand {
     }
   }
 
+  /// Says that a plan means other drops by this version, since the ones that it covered were lost.
+  /// The first such command for a version makes an empty one.
+  record Disown(int partition, long version) implements PartitionCommand {
+    @Override
+    public byte[] encode() {
+      return header(partition, 'D', Long.BYTES).putLong(version).array();
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_3;
+    }
+  }
+
   /// Brings a chunk of a backup's files. Its answer's `drops` is how many bytes of that file are
   /// here.
   record StageImage(int partition, String restoreId, ImageChunk chunk) implements PartitionCommand {
@@ -583,6 +597,7 @@ sealed interface PartitionCommand {
       case 'P' -> new Pin(partition);
       case 'K' -> new Retain(partition, bytes.getLong());
       case 'V' -> new Skip(partition, bytes.getLong());
+      case 'D' -> new Disown(partition, bytes.getLong());
       case 'S' -> Save.read(partition, bytes);
       case 'T' -> new Retract(readFlag(bytes), Save.read(partition, bytes));
       case 'E' ->

@@ -536,6 +536,12 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     return reached.kind() == Kind.DONE;
   }
 
+  /// Ends the exports of a version. Returns whether that is known to be done.
+  public boolean disown(int partition, long version, Duration timeout) throws InterruptedException {
+    var command = new PartitionCommand.Disown(partition, version);
+    return submitDespiteBusy(command, Timeouts.after(timeout)).kind() == Kind.DONE;
+  }
+
   @Override
   public Optional<CoveredResult<Marks>> compare(
       int partition, Optional<Marks.Mark> pinned, Marks marks, Duration timeout) {

@@ -305,6 +305,11 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
                 Math.min(version, current.version() + PartitionCommand.Skip.MAX_VERSIONS));
             return Optional.of(new PartitionReply(Kind.DONE, current.version(), 0, 0, ""));
           };
+      case PartitionCommand.Disown(int _, long version) ->
+          current -> {
+            current.disown(version);
+            return Optional.of(new PartitionReply(Kind.DONE, current.version(), 0, 0, ""));
+          };
       case PartitionCommand.Save save -> {
         Drops drops = dropsOf(save);
         yield current -> Optional.of(save(current, save, drops));

@@ -422,7 +422,7 @@ public final class PartitionRoutes {
       case DropExporter.Outcome.Gone() ->
           throw new ProblemException(
               410,
-              "partition %s has merged version %s into later ones; only recent plans can be checked"
+              "partition %s has merged version %s into later ones, or lost it; only recent plans can be checked"
                   .formatted(partition, version));
       case DropExporter.Outcome.Silent() ->
           throw new ProblemException(

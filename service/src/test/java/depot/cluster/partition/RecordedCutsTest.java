@@ -255,6 +255,52 @@ class RecordedCutsTest {
   }
 
   @Test
+  void noLostVersionOfAPlanIsExportedOnceTheLossIsAccepted() throws Exception {
+    List<DropExporter> exporters = new ArrayList<>();
+    for (Member member : network.members()) {
+      exporters.add(
+          new DropExporter(
+              network.topologyOf(member.id()),
+              network.peersOf(member.id()),
+              hosts.get(exporters.size())));
+    }
+    Path old = saveFirstBatches();
+    plan(UNSEARCHED);
+    for (int drops = 3; drops <= 4; drops++) {
+      save(0, drops);
+      plan(UNSEARCHED);
+    }
+    groups.getFirst().putBack(old);
+    // Version 2 is used again, and 3 is skipped.
+    save(0, 5);
+
+    administration().acceptLosses(Set.of(0), ExpectedRevision.ANY);
+
+    assertThat(List.of(1L, 2L, 3L, plan(UNSEARCHED).coverage().versionOf(0)))
+        .map(version ->
+            exporters.getFirst().page(0, version, new double[0]).getClass().getSimpleName())
+        .containsExactly("Page", "Gone", "Gone", "Page");
+  }
+
+  @Test
+  void aLossThatOnlyABackupShowsIsMissingUntilItIsAccepted() throws Exception {
+    Path old = saveFirstBatches();
+    records().recordAll();
+    save(0, 3);
+    Marks backedUp = Marks.of(pin(0));
+    assertThat(records().recordLossesAmong(backedUp)).isTrue();
+    assertThat(missing()).isEmpty();
+    groups.getFirst().putBack(old);
+
+    assertThat(records().recordLossesAmong(backedUp)).isTrue();
+
+    assertRefused(UNSEARCHED, "version 2 of partition 0 is gone", 0);
+    administration().acceptLosses(Set.of(0), ExpectedRevision.ANY);
+    assertThat(records().recordLossesAmong(backedUp)).isTrue();
+    assertThat(missing()).isEmpty();
+  }
+
+  @Test
   void theSameBatchesSentAgainMendALoss() throws Exception {
     Path old = saveFirstBatches();
     save(0, 3);
