@@ -7,7 +7,7 @@
 **Cause.** The age was checked when word of the plan came, before the plan, its files and the map's density were fetched. The order was checked only by the node, against what the client had seen when it asked.
 
 **Fix.** The Java and Python clients check both as they return. The age includes the time since the word came. `latest` asks again if the client has seen a newer plan meanwhile, and gives 409 after 20 such replies.
-The command stops waiting for the density when the cut is 8 s old, and then writes its map without drops.
+The command stops waiting for the density when the cut is 5 s old, and then writes its map without drops. We first chose 8 s, but an overloaded machine took 3 s more to write the files.
 
 **Cost.** A plan that takes too long to fetch is now a 503 that names it, where it used to be returned.
 

@@ -58,8 +58,9 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
     }
   }
 
-  /// The wait for the density ends this long before the plan would be too old to hand over.
-  private static final Duration DENSITY_MARGIN = Duration.ofSeconds(2);
+  /// The wait for the density ends this long before the plan would be too old to hand over, which
+  /// leaves a busy machine time to write the files.
+  private static final Duration DENSITY_MARGIN = Duration.ofSeconds(5);
 
   /// An interrupted command withdraws its question, which frees the planner for others.
   @Override

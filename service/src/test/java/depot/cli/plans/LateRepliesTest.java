@@ -87,7 +87,7 @@ class LateRepliesTest {
 
   @Test
   void theCommandDoesNotLetItsPlanAgeForTheSakeOfTheMap(@TempDir Path out) {
-    cutAge = "7.0";
+    cutAge = "4.0";
     var ended = new CompletableFuture<Boolean>();
     delays.put("/v1/density", ended::get);
     try {
