@@ -38,7 +38,7 @@ class Frame(pandas.DataFrame):
     geometry = None
 
 
-def frame(x, y, code, **columns):
+def frame(x, y, code, /, **columns):
     if geopandas:
         return geopandas.GeoDataFrame(columns, geometry=geopandas.points_from_xy(x, y), crs=code)
     result = Frame(columns)
