@@ -2,9 +2,13 @@ package depot.osm;
 
 import com.graphhopper.GraphHopper;
 import com.graphhopper.config.Profile;
+import com.graphhopper.routing.ev.DefaultImportRegistry;
 import com.graphhopper.routing.ev.EnumEncodedValue;
+import com.graphhopper.routing.ev.ImportRegistry;
+import com.graphhopper.routing.ev.ImportUnit;
 import com.graphhopper.routing.ev.RoadClass;
 import com.graphhopper.routing.ev.RoadEnvironment;
+import com.graphhopper.routing.ev.VehicleAccess;
 import com.graphhopper.routing.util.AllEdgesIterator;
 import com.graphhopper.routing.weighting.Weighting;
 import com.graphhopper.storage.BaseGraph;
@@ -21,8 +25,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 
-/// The roads that a car may use, with the speeds, one-way streets and ferries of GraphHopper's
-/// profile for cars. Motorways, bridges, tunnels and ferries have no stops along them.
+/// The roads that a car may use, by [VanAccessParser], with the speeds of GraphHopper's profile for
+/// cars. Motorways, bridges, tunnels and ferries have no stops along them.
 public final class OsmRoads {
   public static final String CREDIT = "© OpenStreetMap contributors (ODbL)";
 
@@ -32,10 +36,12 @@ public final class OsmRoads {
   private final RoadMaps.Builder map;
   private final BaseGraph graph;
   private final Weighting weighting;
+  private final FerryTimes ferries;
   private final EnumEncodedValue<RoadClass> classes;
   private final EnumEncodedValue<RoadEnvironment> environments;
 
-  private OsmRoads(GraphHopper hopper, Profile car, RoadMaps.Builder map) {
+  private OsmRoads(GraphHopper hopper, Profile car, FerryTimes ferries, RoadMaps.Builder map) {
+    this.ferries = ferries;
     this.map = map;
     graph = hopper.getBaseGraph();
     weighting = hopper.createWeighting(car, new PMap());
@@ -53,9 +59,11 @@ public final class OsmRoads {
     // GraphHopper wants a directory, though it is told to store nothing.
     Path unused = Files.createTempDirectory("depot-roads");
     var hopper = new GraphHopper();
+    var ferries = new FerryTimes();
     try {
       hopper
           .setStoreOnFlush(false)
+          .setImportRegistry(parsers(ferries))
           .setOSMFile(file.toString())
           .setGraphHopperLocation(unused.toString())
           .setEncodedValuesString(
@@ -63,11 +71,29 @@ public final class OsmRoads {
           .setProfiles(car)
           .setMinNetworkSize(0);
       load(hopper, file);
-      new OsmRoads(hopper, car, map.credit(CREDIT)).addAll();
+      MissingWaysCheck.requireAllWays(file);
+      new OsmRoads(hopper, car, ferries, map.credit(CREDIT)).addAll();
     } finally {
       hopper.close();
       Files.deleteIfExists(unused);
     }
+  }
+
+  private static ImportRegistry parsers(FerryTimes ferries) {
+    var usual = new DefaultImportRegistry();
+    return name ->
+        !name.equals(VehicleAccess.key("car"))
+            ? usual.createImportUnit(name)
+            : ImportUnit.create(
+                name,
+                _ -> VehicleAccess.create("car"),
+                (lookup, properties) -> {
+                  var access = new VanAccessParser(lookup, properties);
+                  return (edge, flags, way, _) -> {
+                    access.handleWayTags(edge, flags, way);
+                    ferries.add(edge, way);
+                  };
+                });
   }
 
   private static void load(GraphHopper hopper, Path file) {
@@ -123,7 +149,9 @@ public final class OsmRoads {
     }
     for (int back = 0; back <= 1; back++) {
       if (isOpen(edge, back == 1)) {
-        long millis = weighting.calcEdgeMillis(edge, back == 1);
+        long millis =
+            Math.max(
+                weighting.calcEdgeMillis(edge, back == 1), ferries.leastMillis(edge.getEdge()));
         for (int piece = 0; piece < pieces; piece++) {
           long share = millis * (piece + 1) / pieces - millis * piece / pieces;
           map.addArc(along[piece + back], along[piece + 1 - back], Math.max(1, share));

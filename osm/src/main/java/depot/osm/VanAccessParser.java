@@ -1,0 +1,102 @@
+package depot.osm;
+
+import com.graphhopper.reader.ReaderNode;
+import com.graphhopper.reader.ReaderWay;
+import com.graphhopper.routing.ev.EdgeIntAccess;
+import com.graphhopper.routing.ev.EncodedValueLookup;
+import com.graphhopper.routing.util.parsers.CarAccessParser;
+import com.graphhopper.util.PMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/// GraphHopper's rules of access for cars, with the tags that they overlook. As OpenStreetMap's
+/// wiki has it, the tag for the narrowest class of vehicle decides, in each direction by itself.
+final class VanAccessParser extends CarAccessParser {
+  /// The classes that a van is in, narrowest first.
+  private static final List<String> CLASSES =
+      List.of("motorcar", "motor_vehicle", "vehicle", "access");
+
+  /// Gates and doors open too. Any other barrier stops a van unless its tags allow one.
+  private static final Set<String> OPEN_BARRIERS =
+      Set.of(
+          "",
+          "no",
+          "entrance",
+          "arch",
+          "coupure",
+          "sally_port",
+          "kerb",
+          "cattle_grid",
+          "spikes",
+          "height_restrictor",
+          "toll_booth",
+          "border_control",
+          "checkpoint",
+          "sliding_beam");
+
+  VanAccessParser(EncodedValueLookup lookup, PMap properties) {
+    super(lookup, properties);
+    // As a value of access, another class means that class alone.
+    restrictedValues.addAll(List.of("psv", "bus", "taxi", "foot", "bicycle"));
+  }
+
+  @Override
+  public void handleWayTags(int edge, EdgeIntAccess flags, ReaderWay way) {
+    accessEnc.setBool(false, edge, flags, isOpen(way, false));
+    accessEnc.setBool(true, edge, flags, isOpen(way, true));
+    if (way.hasTag("gh:barrier_edge")) {
+      List<Map<String, Object>> nodes = way.getTag("node_tags", List.of());
+      handleBarrierEdge(edge, flags, nodes.getFirst());
+    }
+  }
+
+  @Override
+  public boolean isBarrier(ReaderNode node) {
+    String kind = node.getTag("barrier", "");
+    boolean opens = OPEN_BARRIERS.contains(kind) || kind.matches("(?!wicket).*(gate|door)");
+    return super.isBarrier(node)
+        || (!opens && !allowedValues.contains(node.getFirstValue(restrictionKeys)));
+  }
+
+  private boolean isOpen(ReaderWay way, boolean backwards) {
+    String direction = backwards ? ":backward" : ":forward";
+    var oneSide = new ReaderWay(way.getId());
+    oneSide.setTags(way.getTags());
+    for (String vehicles : CLASSES) {
+      if (way.hasTag(vehicles + direction)) {
+        oneSide.setTag(vehicles, way.getTag(vehicles + direction));
+      }
+    }
+    return !way.hasTag("smoothness", "impassable")
+        && !getAccess(oneSide).canSkip()
+        && !isAgainstOneWay(way, direction, backwards);
+  }
+
+  private boolean isAgainstOneWay(ReaderWay way, String direction, boolean backwards) {
+    for (String vehicles : CLASSES) {
+      boolean isForAll = vehicles.equals("access");
+      if (!isForAll && way.hasTag(vehicles + direction, allowedValues)) {
+        return false;
+      }
+      switch (way.getTag(isForAll ? "oneway" : "oneway:" + vehicles, "")) {
+        case "yes", "true", "1" -> {
+          return backwards;
+        }
+        case "-1", "reverse" -> {
+          return !backwards;
+        }
+        case "no", "false", "0", "alternating" -> {
+          return false;
+        }
+        // It keeps one direction for hours, so a van can count on neither.
+        case "reversible" -> {
+          return true;
+        }
+        default -> {}
+      }
+    }
+    return backwards
+        && (way.hasTag("highway", "motorway") || way.hasTag("junction", "roundabout", "circular"));
+  }
+}
