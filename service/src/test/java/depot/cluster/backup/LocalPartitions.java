@@ -18,8 +18,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -35,6 +37,7 @@ final class LocalPartitions implements AutoCloseable {
   final MemoryStore objects = new MemoryStore();
   final List<PartitionStore> partitions = new ArrayList<>();
   int formatLevel = FormatLevels.RELEASE_0_3;
+  private final Map<StoredPartition, List<Double>> dropsByImage = new HashMap<>();
   private final Path directory;
   private String identity = "first";
 
@@ -63,7 +66,7 @@ final class LocalPartitions implements AutoCloseable {
             List.of(),
             new ArchiveBackup.Ids(0, 0, Map.of()),
             List.of());
-    BackupSummary taken = backups.add(contents, Instant.EPOCH, "geo", kept);
+    BackupSummary taken = backups.add(contents, Instant.EPOCH, "euclidean:2", kept);
     backups.commit(identity, Optional.empty());
     return taken;
   }
@@ -106,9 +109,16 @@ final class LocalPartitions implements AutoCloseable {
     var drops = new TreeSet<Double>();
     List<StoredPartition> images = entry(id).read(objects).partitions();
     for (int partition = 0; partition < images.size(); partition++) {
-      try (PartitionStore restored = open(partition, images.get(partition))) {
-        drops.addAll(dropsOf(restored));
+      StoredPartition image = images.get(partition);
+      for (StoredFile file : image.filesByName().values()) {
+        var _ = file.read(objects);
       }
+      if (!dropsByImage.containsKey(image)) {
+        try (PartitionStore restored = open(partition, image)) {
+          dropsByImage.put(image, dropsOf(restored));
+        }
+      }
+      drops.addAll(Objects.requireNonNull(dropsByImage.get(image)));
     }
     return drops;
   }
@@ -163,7 +173,7 @@ final class LocalPartitions implements AutoCloseable {
   PartitionStore open(int partition, Path checkpoint) throws IOException {
     return new PartitionStore(
         partition,
-        Space.GEO,
+        Space.EUCLIDEAN_2,
         checkpoint,
         directory.resolve("scratch"),
         TINY,
