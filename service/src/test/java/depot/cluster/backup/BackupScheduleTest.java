@@ -19,7 +19,7 @@ class BackupScheduleTest {
     ArchRuleDefinition.noClasses()
         .should()
         .dependOnClassesThat()
-        .areAssignableTo(InstantSource.class)
+        .belongToAnyOf(InstantSource.class, Clock.class)
         .orShould()
         .callMethod(Instant.class, "now")
         .orShould()
