@@ -8,7 +8,7 @@
 
 **Cause.** The standard library quotes a header that it refuses.
 
-**Fix.** The token is stripped, and one that is not printable ASCII is refused without being quoted.
+**Fix.** The token is stripped, and one that is not printable ASCII is refused without being quoted. `ca_file=` beside an `http://` URL, which sent the token unencrypted, is refused as the command refuses it.
 
 **Cost.** None.
 

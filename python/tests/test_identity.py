@@ -92,6 +92,10 @@ class IdentityTest(unittest.TestCase):
             Connection(urls, "hidden\nword", None, 0, OWN)
         self.assertNotIn("hidden", str(refused.exception))
 
+    def test_a_ca_file_is_refused_beside_a_url_without_tls(self):
+        with self.assertRaisesRegex(ValueError, "needs https://"):
+            depot.Cluster(self.urls("own"), "token", "ca.pem")
+
     def test_a_stale_url_that_turns_up_late_gets_nothing(self):
         connection = Connection(self.urls("own dead own"), None, None, 60, None)
         self.save(connection)

@@ -54,8 +54,12 @@ class Cluster:
     """
 
     def __init__(self, urls, token=None, ca_file=None, retry_seconds=120.0, identity=None):
+        urls = urls.split(",") if isinstance(urls, str) else list(urls)
+        # Refused before the token is sent unencrypted.
+        if ca_file and not all(url.startswith("https://") for url in urls):
+            raise ValueError(f"ca_file needs https:// in each of {urls}")
         self._connection = Connection(
-            urls.split(",") if isinstance(urls, str) else urls,
+            urls,
             token or os.environ.get("DEPOT_TOKEN"),
             ca_file or os.environ.get("DEPOT_CA_FILE"),
             retry_seconds,
