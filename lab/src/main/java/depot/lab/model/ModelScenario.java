@@ -33,6 +33,14 @@ enum ModelScenario {
   /// Release 0.2.0 could leave a list of two.
   LIST_OF_TWO(2, 3, ""),
   WITNESSED_LIST_OF_TWO(2, 3, ModelScenario.ADOPTED),
+
+  /// A has begun to add C, and stands again. B has not seen that entry.
+  TWO_GAINING_A_THIRD(
+      2,
+      3,
+      ModelScenario.ADOPTED
+          + ", BACK_UP A, ASK_CATALOG C, ASK_PEER C A, ASK_PEER C B, END_WAIT C,"
+          + " ADD_OR_REMOVE A C, APPEND A C, RESTART_IN_PROCESS A, END_WAIT A, CAMPAIGN A, REQUEST_VOTE A B"),
   WITNESSED_THREE(3, 3, ModelScenario.ADOPTED),
   WITNESSED_SPARES(3, 5, ModelScenario.ADOPTED),
 
