@@ -31,7 +31,7 @@ request and no reply from another. It checks a reply as it leaves, after the wor
 
 - **Earlier releases** state no start, and check none. They must be accepted, or no node could be upgraded or rolled back. `TwoProcessesTest.anEarlierProcessOfAnEarlierReleaseIsRefused`.
 - **A restored memory** has the same number and id, and sends what the process itself would have sent. `TwoProcessesTest.twoProcessesWithTheSameStartDoNotBothCommit`.
-- **A node that was declared lost,** and so is outside the fault model already, accepts the first process until it hears of the second. So do two peers whose disks both failed to save the table, if both then restart.
+- **A node that was declared lost,** and so is outside the fault model already, accepts the first process until it hears of the second.
 - **After several changes of disk,** the first process may be [no longer listed](five-starts.md#what-remains). That is safe, but the wrong process may end.
 
 [Other windows](unheard-of-starts.md) are closed.

@@ -310,6 +310,28 @@ class TwoProcessesTest {
   }
 
   @Test
+  void aStartWaitsUntilOneOfItsPeersHasSavedIt() throws Exception {
+    TestGroup group = open(new TestGroup(root, 3, 3));
+    group.stopAll();
+    Path obstacle = root;
+    for (String peer : List.of("b", "c")) {
+      Path file = group.node(peer).directory.resolve("starts.json");
+      Files.delete(file);
+      obstacle = Files.createDirectories(file.resolve("obstacle"));
+      group.node(peer).start();
+    }
+    Node a = group.node("a");
+    a.start();
+    group.write(1);
+    TestGroup.holdsThroughout(() -> !a.phase().running());
+
+    Files.delete(obstacle);
+    Files.delete(obstacle.getParent());
+
+    group.assertNothingLost();
+  }
+
+  @Test
   void theEarlierProcessEndsHoweverOftenTheLaterHasRestarted() throws Exception {
     TestGroup group = open(new TestGroup(root, 3, 3));
     group.isolate(group.node("a"), true);

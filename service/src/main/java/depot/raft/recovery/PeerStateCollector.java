@@ -97,6 +97,7 @@ public final class PeerStateCollector {
         };
     askAll.accept(known);
     askFurther.run();
+    boolean startIsSaved = false;
     var arrived = new HashSet<>(Set.of(self));
     while (arrived.size() < asked.size()) {
       Arrival next =
@@ -112,10 +113,15 @@ public final class PeerStateCollector {
       PeerState answer = next.reply.byGroup().get(group);
       if (answer != null) {
         answers.put(next.id, answer);
+        startIsSaved |= next.reply.unsynced().isEmpty();
         next.reply.starts().map(it -> it.get(next.id)).ifPresent(it -> answeredAs.put(next.id, it));
         askAll.accept(answer.referrals());
         askFurther.run();
       }
+    }
+    if (answers.size() > 1 && !startIsSaved) {
+      // If they all restarted, none could tell another to refuse this node's earlier process.
+      return Map.of();
     }
     // One peer may have revealed that another's answer came from a process that has been replaced.
     answers

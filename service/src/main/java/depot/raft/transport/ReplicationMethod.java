@@ -51,9 +51,16 @@ public record ReplicationMethod<Q, R>(MethodDescriptor<Q, R> method) {
   ///
   /// @param starts the latest of this node and of the peers that the states name. Earlier versions
   ///   do not send them
+  /// @param unsynced present if the caller's start may not be on this node's disk
   @JsonInclude(JsonInclude.Include.NON_ABSENT)
   public record PeerStates(
-      Map<String, PeerState> byGroup, Optional<Map<String, ProcessStart>> starts) {}
+      Map<String, PeerState> byGroup,
+      Optional<Map<String, ProcessStart>> starts,
+      Optional<Boolean> unsynced) {
+    public PeerStates(Map<String, PeerState> byGroup, Optional<Map<String, ProcessStart>> starts) {
+      this(byGroup, starts, Optional.empty());
+    }
+  }
 
   public record LeaderNotice(String group, String leader) {}
 
