@@ -8,7 +8,7 @@
 
 **Cause.** A comparison took exactly one geometry in the first row, and in Python the space `geo`.
 
-**Fix.** Every column of a usual name is compared, and so are `x,y` beside a projected geometry.
+**Fix.** Every column of a usual name is compared, and so are `x,y` beside a projected geometry. For Euclidean drops, Parquet's `x,y,z` are read before a geometry, which would lose `z`.
 
 **Cost.** Each further geometry is parsed.
 

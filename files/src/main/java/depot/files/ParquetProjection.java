@@ -57,10 +57,17 @@ record ParquetProjection(
             .filter(field -> rules.current() || !isUnmarkedBytes(field))
             .toList();
     List<String> names = all.stream().map(ParquetField::name).toList();
-    boolean columnsKnown =
-        asked.space().isPresent() || ColumnHeader.inferSpace(names).equals(Optional.of(Space.GEO));
     Optional<GeoParquet> primary =
         asked.space().isPresent() ? Optional.empty() : GeoParquet.primary(file);
+    Optional<Space> ofColumns = ColumnHeader.inferSpace(names);
+    // For Euclidean drops, to read the geometry would lose a further axis.
+    boolean columnsKnown =
+        asked.space().isPresent()
+            || ofColumns.equals(Optional.of(Space.GEO))
+            || (rules.current()
+                && ofColumns.filter(space -> space.axes() > 2).isPresent()
+                && primary.filter(it -> !it.angular()).isPresent()
+                && rules.planar().getAsBoolean());
     ColumnMapping columns =
         columnsKnown || primary.isEmpty()
             ? asked

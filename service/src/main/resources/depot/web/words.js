@@ -114,7 +114,7 @@ function warnings(plan) {
   if (plan.openLoads?.length) {
     const unsaved = plan.openLoads.reduce((sum, load) => sum + load.rows - load.savedRows, 0);
     found.push(['alarm', `UNFINISHED: it covers only a part of ${counted(plan.openLoads.length, 'load')}, ` +
-      `with ${counted(unsaved, 'row')} not yet saved.`]);
+      `with ${counted(unsaved, 'row')} not yet saved, or already retracted.`]);
   }
   for (const {site, likelyAt} of plan.misplaced?.slice(0, MISPLACED_SHOWN) ?? []) {
     const {id, name, at} = plan.sites[site];

@@ -145,10 +145,7 @@ class CountsOnceIT {
     String good =
         "lat,lon,kg,day,p\n1,2,5,2026-12-05,%s\n3,4,5,2026-12-05,%s\n".formatted(partition, other);
     String all = good + "5,6,0,2026-12-05,%1$s\n7,8,5,1900-01-01,%1$s\n".formatted(partition);
-    String id =
-        run("retract", good, "--partition-column=p")
-            .err()
-            .replaceAll("(?s).*no load '(\\w+)'.*", "$1");
+    String id = defaultId(good, "--partition-column=p");
     run(
             "ingest",
             all,
@@ -160,6 +157,23 @@ class CountsOnceIT {
 
     assertThat(run("ingest", all, "--partition-column=p").exits(1).err()).contains("count twice");
     assertThat(held()).isOne();
+  }
+
+  /// A known issue: nothing in such a load shows that its three rows are the file's two.
+  @Test
+  void aLoadWithCountsAndNoFingerprintsCountsAgainWithoutThem() throws IOException {
+    int other = NEXT_PARTITION.getAndIncrement();
+    String text = "lat,lon,n,p\n1,2,2,%s\n3,4,1,%s\n".formatted(partition, other);
+    String[] options = {"--partition-column=p", "--count-column=n"};
+    run("ingest", text, options[0], options[1], "--load=" + defaultId(text, options)).exits(0);
+
+    run("ingest", text, options[0]).exits(0);
+
+    assertThat(held()).isEqualTo(3);
+  }
+
+  private static String defaultId(String text, String... options) throws IOException {
+    return run("retract", text, options).err().replaceAll("(?s).*no load '(\\w+)'.*", "$1");
   }
 
   @Test
