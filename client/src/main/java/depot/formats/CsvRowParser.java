@@ -255,10 +255,11 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
 
   private void applyGeometry() {
     List<Integer> ordinates = header.layout().ordinateByAxis();
-    GeometryValue value =
-        !rules.current() && GeometryText.isWkbMultipoint(geometry)
-            ? GeometryValue.NonPoint.MULTIPOINT
-            : GeometryText.parse(geometry, header.namedByUser());
+    GeometryValue value = GeometryText.parse(geometry, header.namedByUser());
+    if (GeometryText.isWkbMultipoint(geometry)) {
+      parsed.noteInterpreted();
+      value = rules.current() ? value : GeometryValue.NonPoint.MULTIPOINT;
+    }
     if (value instanceof GeometryValue.NonPoint other && !ordinates.isEmpty()) {
       error = other.complaint() + ": " + quote(geometry);
     } else if (value instanceof GeometryValue.Point point && ordinates.isEmpty()) {
@@ -353,6 +354,7 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     if (slot == header.weightSlot()) {
       return WeightText.parse(text, offset, length, header.layout());
     } else if (slot == header.dateSlot()) {
+      parsed.noteDate(text, offset, length);
       return header.parseDay(text, offset, length, line);
     }
     if (slot == header.countSlot() && !rules.literal() && mayHaveGroups(text, offset, length)) {

@@ -14,6 +14,7 @@ import tools.jackson.databind.JsonNode;
 /// kind of WKB in hexadecimal, GeoJSON, or R's `c(10, 60)`.
 final class GeometryText {
   private static final String NUMBER = "([-+]?[\\d.]++(?:[eE][-+]?\\d++)?)";
+  private static final int MIN_MULTIPOINT_HEX_DIGITS = 60;
   private static final String SRID = "(?:SRID=(-?\\d{1,9});\\s*+)?";
 
   /// A multipoint of one point is how a shapefile's points often come out.
@@ -67,7 +68,8 @@ final class GeometryText {
   /// See [Wkb#isMultipoint].
   static boolean isWkbMultipoint(String field) {
     Matcher hex = HEX_WKB.matcher(field.strip());
-    return hex.matches()
+    return field.length() >= MIN_MULTIPOINT_HEX_DIGITS
+        && hex.matches()
         && hex.group(1).length() % 2 == 0
         && Wkb.isMultipoint(HexFormat.of().parseHex(hex.group(1)));
   }

@@ -101,7 +101,15 @@ public final class ParsedRows {
     return Optional.of(plane).filter(system -> !system.isEmpty());
   }
 
-  void noteInterpreted() {
+  /// Before release 0.3, a date with `a.m.` or `p.m.` was a bad row.
+  public void noteDate(char[] text, int offset, int length) {
+    for (int at = offset + 1; at < offset + length; at++) {
+      interpreted |= text[at] == '.' && Character.toLowerCase(text[at - 1]) == 'm';
+    }
+  }
+
+  /// See [#isInterpreted].
+  public void noteInterpreted() {
     interpreted = true;
   }
 

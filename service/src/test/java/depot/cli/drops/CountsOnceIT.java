@@ -201,7 +201,13 @@ class CountsOnceIT {
   void aFileThatIsNowRefusedOrReadOtherwiseKeepsItsLoad() throws IOException {
     String cut = "lat,lon\n1,-74.1\n1,-74.25\n1,-74.5\n1,-74.0";
     Map<String, String> asRead =
-        Map.of(cut, cut + "\n", "geom\nSRID=3857;POINT(25000000 0)\n", "lat,lon\n0,180\n");
+        Map.of(
+            cut,
+            cut + "\n",
+            "geom\nSRID=3857;POINT(25000000 0)\n",
+            "lat,lon\n0,180\n",
+            "geom\nPOINT (3 4)\n0104000000010000000101000000000000000000F03F0000000000000040\n",
+            "lat,lon\n4,3\n");
     for (Map.Entry<String, String> file : asRead.entrySet()) {
       ingest(file.getValue()).exits(0);
 
