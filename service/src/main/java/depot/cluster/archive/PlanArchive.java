@@ -195,6 +195,9 @@ public final class PlanArchive {
   /// Takes the questions out of the notes on all requests but these.
   public void forgetQuestions(List<String> running) throws ArchiveUnavailableException {
     chain.submit(new PlanChainCommand.ForgetQuestions(running), Timing.CLIENT_COMMIT);
+    if (topology.map().formatLevel() >= FormatLevels.RELEASE_0_3) {
+      chain.submit(new PlanChainCommand.ForgetPositions(), Timing.CLIENT_COMMIT);
+    }
   }
 
   /// The newest plan first.
@@ -416,7 +419,7 @@ public final class PlanArchive {
 
   /// The catalog's records of the partitions, which are compared with them through a tree.
   public RecordCheck records(AggregationTree tree) {
-    return new RecordCheck(topology, chain, tree);
+    return new RecordCheck(topology, this, chain, tree);
   }
 
   /// Why this node is not ready, if it is not. It is ready once it has a sound copy of each plan

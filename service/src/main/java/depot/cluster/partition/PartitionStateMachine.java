@@ -305,6 +305,11 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
                 Math.min(version, current.version() + PartitionCommand.Skip.MAX_VERSIONS));
             return Optional.of(new PartitionReply(Kind.DONE, current.version(), 0, 0, ""));
           };
+      case PartitionCommand.Disown(int _, long version) ->
+          current -> {
+            current.disown(version);
+            return Optional.of(new PartitionReply(Kind.DONE, current.version(), 0, 0, ""));
+          };
       case PartitionCommand.Save save -> {
         Drops drops = dropsOf(save);
         yield current -> Optional.of(save(current, save, drops));
@@ -322,7 +327,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
           };
       case PartitionCommand.AtRevision change -> atRevision(change);
       case PartitionCommand.Expire(int _, boolean dryRun, int before) ->
-          current -> Optional.of(answer(current.expire(before, dryRun)));
+          current -> Optional.of(answer(current.expire(before, dryRun, rules)));
       case PartitionCommand.Purge _ ->
           current -> {
             forgetPurgedCheckpoints();
