@@ -13,6 +13,9 @@ public record ErasureScope(int partitions, boolean exact) {
   /// That of an erasure from before format level 6.
   public static final ErasureScope UNKNOWN = new ErasureScope(0, false);
 
+  /// The scope of the erasure that has some id.
+  public record Found(ErasureScope scope, boolean samePolygons) {}
+
   public ErasureScope {
     if (partitions < 0 || partitions >= Integer.MAX_VALUE / 2) {
       throw new IllegalArgumentException("an erasure of %s partitions".formatted(partitions));

@@ -148,10 +148,10 @@ public final class PartitionStore implements AutoCloseable {
     return erase(id, polygons, ErasureScope.UNKNOWN, dryRun, rules);
   }
 
-  /// Empty unless this partition has made the erasure with this [key][ErasureScope#keyOf].
+  /// Empty unless this partition has made an erasure with the id of this [key][ErasureScope#keyOf].
   ///
   /// @throws RefusedException if a restore is under way
-  public synchronized Optional<ErasureScope> scopeOfErasure(BatchKey key) throws IOException {
+  public synchronized Optional<ErasureScope.Found> scopeOfErasure(BatchKey key) throws IOException {
     requireOpen();
     return remover.scopeOfErasure(key);
   }

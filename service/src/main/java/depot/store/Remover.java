@@ -166,13 +166,14 @@ final class Remover {
     return contents.find(key.id()).map(earlier -> repeat(earlier, key, dryRun));
   }
 
-  Optional<ErasureScope> scopeOfErasure(BatchKey key) {
+  Optional<ErasureScope.Found> scopeOfErasure(BatchKey key) {
     contents.loads.requireNoRestore();
     return contents
         .find(key.id())
-        .filter(receipt ->
-            receipt.batch().equals(key) && receipt.drops() != ErasureHistory.RECORD_DROPS)
-        .map(receipt -> ErasureScope.decode(receipt.drops()));
+        .filter(receipt -> receipt.drops() != ErasureHistory.RECORD_DROPS)
+        .map(receipt ->
+            new ErasureScope.Found(
+                ErasureScope.decode(receipt.drops()), receipt.batch().equals(key)));
   }
 
   static BatchKey erasureKey(Digest id, List<Polygon> polygons) {

@@ -207,7 +207,7 @@ sealed interface PartitionCommand {
   }
 
   /// Changes nothing. Its answer's `drops` is an erasure's encoded [ErasureScope], or 0 if the
-  /// partition has not made that erasure.
+  /// partition has not made that erasure. It is a conflict if the id had other polygons.
   record ReadErasureScope(int partition, BatchKey erasure) implements PartitionCommand {
     @Override
     public byte[] encode() {

@@ -10,7 +10,6 @@ import depot.plan.Coverage;
 import depot.raft.StateMachine;
 import depot.store.DurableFiles;
 import depot.store.EntryRules;
-import depot.store.ErasureScope;
 import depot.store.LoadQuery;
 import depot.store.PartitionStore;
 import depot.store.RefusedException;
@@ -321,10 +320,17 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       case PartitionCommand.Erase(int _, boolean dryRun, var id, var polygons, var scope) ->
           current -> Optional.of(answer(current.erase(id, polygons, scope, dryRun, rules)));
       case PartitionCommand.ReadErasureScope(int _, var erasure) ->
-          current -> {
-            int scope = current.scopeOfErasure(erasure).map(ErasureScope::encode).orElse(0);
-            return Optional.of(new PartitionReply(Kind.DONE, 0, scope, 0, ""));
-          };
+          current ->
+              current
+                  .scopeOfErasure(erasure)
+                  .map(found ->
+                      new PartitionReply(
+                          found.samePolygons() ? Kind.DONE : Kind.CONFLICT,
+                          0,
+                          found.scope().encode(),
+                          0,
+                          ""))
+                  .or(() -> Optional.of(PartitionReply.of(List.of())));
       case PartitionCommand.AtRevision change -> atRevision(change);
       case PartitionCommand.Expire(int _, boolean dryRun, int before) ->
           current -> Optional.of(answer(current.expire(before, dryRun, rules)));

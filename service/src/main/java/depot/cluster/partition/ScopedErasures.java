@@ -1,6 +1,5 @@
 package depot.cluster.partition;
 
-import depot.cluster.catalog.PartitionGrowth;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionCommand.Erase;
 import depot.cluster.partition.PartitionCommand.ReadErasureScope;
@@ -23,22 +22,28 @@ record ScopedErasures(Topology topology, LeaderForwarder forwarder) {
     }
     BatchKey key = ErasureScope.keyOf(erase.id(), erase.polygons());
     PartitionReply first = forwarder.submit(new ReadErasureScope(0, key), deadline);
-    if (first.kind() != Kind.DONE) {
+    if (first.kind() != Kind.DONE && first.kind() != Kind.CONFLICT) {
       return PartitionReply.of(
           Kind.REFUSED,
           "partition 0, which knows whether this erasure was made before, is unavailable: "
               + first.text());
     }
-    if (first.drops() > 0) {
-      ErasureScope scope = ErasureScope.decode((int) first.drops());
-      if (scope.exact() && partition >= scope.partitions()) {
-        return OUT_OF_SCOPE;
-      } else if (partition
-          >= (scope.equals(ErasureScope.UNKNOWN) ? foundingPartitions() : scope.partitions())) {
-        return onlyAsRepeat(erase, key, deadline);
-      }
+    if (first.drops() == 0 || partition < scopeIn(first).partitions()) {
+      return forwarder.submit(new Recorded(erase), deadline);
+    } else if (first.kind() == Kind.CONFLICT) {
+      return onlyAsRepeat(erase, key, "this id was used with other polygons", deadline);
     }
-    return forwarder.submit(new Recorded(erase), deadline);
+    return scopeIn(first).exact()
+        ? OUT_OF_SCOPE
+        : onlyAsRepeat(
+            erase,
+            key,
+            "this erasure was first made by an earlier release, or while the catalog was down",
+            deadline);
+  }
+
+  private static ErasureScope scopeIn(PartitionReply reply) {
+    return ErasureScope.decode((int) reply.drops());
   }
 
   private Erase withScope(Erase erase) {
@@ -51,23 +56,18 @@ record ScopedErasures(Topology topology, LeaderForwarder forwarder) {
         new ErasureScope(topology.map().partitions(), exact));
   }
 
-  private int foundingPartitions() {
-    PartitionGrowth growth = topology.map().growth();
-    return growth.earlier().isEmpty() ? growth.open() : growth.earlier().getFirst().partitions();
-  }
-
   /// For a partition that the erasure may have missed, or that may be younger.
-  private PartitionReply onlyAsRepeat(Erase erase, BatchKey key, Deadline deadline)
+  private PartitionReply onlyAsRepeat(Erase erase, BatchKey key, String doubt, Deadline deadline)
       throws InterruptedException {
     PartitionReply own = forwarder.submit(new ReadErasureScope(erase.partition(), key), deadline);
-    if (own.kind() != Kind.DONE) {
+    if (own.kind() != Kind.DONE && own.kind() != Kind.CONFLICT) {
       return own;
     }
     return own.drops() > 0
         ? forwarder.submit(new Recorded(erase), deadline)
         : PartitionReply.of(
             Kind.REJECTED,
-            "this erasure was first made by an earlier release, or while the catalog was down, so partition %s may have been added since. Nothing was erased there; to erase what it has now, use a new id"
-                .formatted(erase.partition()));
+            "%s, and partition %s may have been added since. Nothing was erased there; to erase what it has now, use a new id"
+                .formatted(doubt, erase.partition()));
   }
 }

@@ -301,6 +301,28 @@ class RecordedCutsTest {
   }
 
   @Test
+  void anIdOfOtherPolygonsOrOfAnEarlierReleaseErasesNothingBeyondItsScope() throws Exception {
+    var everywhere = List.of(Polygon.rectangle(-180, -90, 180, 90));
+    var other = List.of(Polygon.rectangle(0, 0, 1, 1));
+    PartitionHost host = hosts.getFirst();
+    save(1, 3);
+    for (ErasureScope scope : List.of(new ErasureScope(1, true), ErasureScope.UNKNOWN)) {
+      String id = scope.toString();
+      var first =
+          new PartitionCommand.Erase(
+              0,
+              false,
+              Digest.of(List.of(id.getBytes(UTF_8))),
+              scope.exact() ? other : everywhere,
+              scope);
+      host.submitDespiteBusy(new PartitionCommand.Recorded(first), Timeouts.after(TIMEOUT));
+
+      assertThat(host.erase(1, id, everywhere, false, TIMEOUT).text()).contains("use a new id");
+      assertThat(pin(1).drops()).isEqualTo(3);
+    }
+  }
+
+  @Test
   void theSameBatchesSentAgainMendALoss() throws Exception {
     Path old = saveFirstBatches();
     save(0, 3);
