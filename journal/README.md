@@ -144,7 +144,11 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [An audit was too long for a message](bugs/audit-too-long-for-a-message.md) | TR3 |
 | [A backup from before format levels was refused as damaged](bugs/backup-before-levels.md) | ST17 |
 | [A backup's directory was unsynced and open to all](bugs/backup-directory.md) | ST16, SE13 |
+| [A backup from a follower that was behind lacked a confirmed retraction](bugs/backup-from-a-stale-follower.md) | TB8 |
 | [One flipped bit in a backup's manifest lost drops](bugs/backup-manifest-unchecked.md) | ST1 |
+| [A backup was dated by one node's clock](bugs/backup-time-from-one-clock.md) | TB1 |
+| [One wrong answer of the store deleted backups](bugs/backups-deleted-on-a-doubt.md) | BA1, K4, LE3 |
+| [A removal destroyed, or passed over, backups of another history](bugs/backups-of-another-history.md) | LE5, K14, SU2 |
 | [Batches for an unavailable partition kept out the others](bugs/batches-for-a-leaderless-partition.md) | TR4 |
 | [A blocked stderr stopped a node's answers (KL17)](bugs/blocked-stderr.md) | KL17 |
 | [`verify` passed an assignment whose boxes share drops](bugs/boxes-that-share-drops.md) | AN5 |
@@ -196,15 +200,19 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The library trusted an earlier plan of other drops](bugs/earlier-plan-of-other-drops.md) | PL1 |
 | [Directories of early development builds were opened, and then failed](bugs/early-builds.md) | KL29 |
 | [An edge at longitude 180 missed the drops at -180](bugs/edge-at-longitude-180.md) | K28 |
+| [After a restore, an erasure that had taken nothing took later drops](bugs/empty-erasures-in-backups.md) | K3 |
 | [A few connections with no token silenced a node](bugs/endless-input.md) | KL27 |
 | [The ingest token could fill the heap with loads](bugs/endless-loads.md) | SE8, ST14 |
 | [A purge did not end while plans and removals went on](bugs/endless-purge.md) | PC7 |
 | [A node that had deleted its replica could still run with an older log (no id)](bugs/entry-at-leaving.md) | no id |
 | [The polygons of erasures filled the heap](bugs/erased-polygons.md) | ST2 |
-| [An erasure that was sent again took later drops from added partitions](bugs/erasure-after-added-partitions.md) | AD1, RE1 |
+| [An erasure that was sent again took later drops from added partitions](bugs/erasure-after-added-partitions.md) | AD1, RE1, TF1, TF2 |
 | [No restored load could be retracted after an erasure](bugs/erasures-in-backups.md) | ST7 |
 | [Nodes that came back with each other's addresses never recovered](bugs/exchanged-addresses.md) | TO7 |
+| [A purge left an expired drop's place in a plan](bugs/expired-place-in-a-plan.md) | RV2 |
+| [An export at a lost plan's version gave other drops](bugs/export-of-a-lost-version.md) | LE7, LE7b |
 | [An export waited twice for a stuck replica](bugs/export-waited-twice.md) | A read that had used up its time went on to a pin |
+| [An extract that was cut between two blocks gave a map with roads missing](bugs/extract-cut-between-blocks.md) | K18 |
 | [A failed backup's drops were read as if they were all](bugs/failed-backup.md) |  |
 | [A failed handover that stopped all writes (RB5)](bugs/failed-handover.md) | RB5 |
 | [Acknowledgments after a failed truncation (RA5, RB4)](bugs/failed-truncation.md) | RA5, RB4 |
@@ -253,9 +261,11 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Small bodies took cores or the stack (SE5, SE10)](bugs/hostile-batches.md) | SE5, SE10 |
 | [A fixed depot took a candidate's id](bugs/id-of-a-candidate.md) | PL7 |
 | [The id of a closed site was used again](bugs/id-of-a-closed-site.md) | KL18 |
+| [An emptied seed drew an identity that it could never found](bugs/identity-without-a-founding.md) | TC1 |
 | [Idle connections took a node's file descriptors](bugs/idle-replication-connections.md) | SE6, KL27 |
 | [The ids of a withdrawn plan's sites were used again (TL2)](bugs/ids-of-a-withdrawn-plan.md) | TL2, in part |
 | [Parts of a request were ignored](bugs/ignored-parts-of-requests.md) | CL12, CL15, LE9, LE10, TL10 |
+| [A restore exited with 0 in a cluster that held another backup](bugs/inherited-restore.md) | TB4 |
 | [Ctrl-C during a build broke `./depot` for good (OP5)](bugs/interrupted-build.md) | OP5 |
 | [An interrupted demo left its nodes running (OP12)](bugs/interrupted-demo.md) | OP12 |
 | [A call of the library could not be stopped](bugs/interrupting-the-library.md) | KL26 |
@@ -264,6 +274,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [TLS key updates silenced a node](bugs/key-updates.md) | KL27 |
 | [Large TLS hellos stayed in the heap](bugs/large-hellos.md) | KL27 |
 | [A question could end all three planners (SE3)](bugs/last-planner.md) | SE3 |
+| [A node that woke purged the backups again](bugs/late-backup-jobs.md) | LE2 |
 | [Open: a plan whose entry commits late (KL15)](bugs/late-commit.md) | KL15 |
 | [A node that woke carried out an old request](bugs/late-copies-of-changes.md) | CL2, RO2, LE4, CL9, LE8, L8, CL5 |
 | [A late follower closed a request that was asked again (IC6)](bugs/late-follower.md) | IC6 |
@@ -282,6 +293,8 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A long append to a hung disk (no id)](bugs/long-append-to-a-hung-disk.md) | no id |
 | [The configuration file could not have `drop-retention-months`](bugs/long-option-in-config.md) | AD2 |
 | [Clipped trees kept their old boxes](bugs/loose-boxes-of-clipped-trees.md) |  |
+| [Losses beyond the fault model went unnoticed](bugs/losses-beyond-the-model.md) | KL1d |
+| [`admin lost` did not reach nodes at new addresses](bugs/lost-after-new-addresses.md) | TC2 |
 | [A node that was declared lost ran again and voted](bugs/lost-node-votes.md) | KL4 |
 | [A lost ping made a healthy partition missing (KL17)](bugs/lost-ping.md) | KL17 |
 | [A test of warm plans had one seed](bugs/lucky-seed.md) | K75 |
@@ -296,6 +309,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A removal that waited for disk space stopped all merges](bugs/merges-behind-a-removal.md) |  |
 | [A misspelt dry run erased for good](bugs/misspelt-dry-run.md) | ST12 |
 | [`up` kept a mistaken option (OP20)](bugs/mistaken-option-kept.md) | OP20 |
+| [The model could not find a former list](bugs/model-without-former-members.md) | K77 |
 | [Ordinary files were refused, or for the wrong cause](bugs/more-ordinary-files-refused.md) | FI16, FI17, FI18, FI19, FI20, FI21, FI22, FI23, FI25 |
 | [A kept replica that blocked a move back (no id)](bugs/move-back-to-a-differing-replica.md) | no id |
 | [A partition that moved before its founding was recorded could run twice (no id)](bugs/move-before-founding.md) | no id |
@@ -317,6 +331,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [One token could hold all of a node](bugs/one-token-held-a-node.md) | SE4, SE9 |
 | [A stranger filled the heap through the replication port](bugs/open-calls.md) | KL27 |
 | [What is still open in membership and repair](bugs/open-in-membership.md) | KL1, KL7, KL11, KL20, KL21, KL24 |
+| [Vans drove where OpenStreetMap says that they cannot](bugs/osm-tags-overlooked.md) | RO6 |
 | [An outage was remembered after its end](bugs/outage-remembered-after-its-end.md) | PC6 |
 | [Outputs destroyed inputs, and earlier plans stayed (IN8, IN9)](bugs/outputs-over-inputs.md) | IN8, IN9 |
 | [Overlapping and cut exports (KL5): open](bugs/overlapping-and-cut-exports.md) | KL5 |
@@ -341,6 +356,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A polygon's reference system was ignored](bugs/polygons-in-another-system.md) | TC5 |
 | [The library took any polygon](bugs/polygons-in-the-library.md) | PL6, KL9 |
 | [`depot up` chose a port that browsers refuse](bugs/port-that-browsers-refuse.md) |  |
+| [An erased address stayed in a refusal](bugs/position-in-a-refusal.md) | LI1, RO3 |
 | [Some positions were converted far from their place](bugs/positions-converted-wrongly.md) | FI10, FI26 |
 | [With slow syncs, the planners' probes used up the disks](bugs/probes-on-slow-disks.md) | SL2 |
 | [A purge passed over a plan from before a declared loss (TL1)](bugs/purge-after-a-loss.md) | TL1 |
@@ -374,6 +390,8 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A request was refused although it had a plan](bugs/refused-with-a-plan.md) |  |
 | [Reinstalled seeds took over the whole cluster](bugs/reinstalled-seeds.md) | RA7 |
 | [`up` from another directory read other files (TL5)](bugs/relative-node-options.md) | TL5 |
+| [A removal was confirmed while the only node with the store was down](bugs/removal-without-the-store.md) | K13 |
+| [The schedule left removals out of the store](bugs/removals-behind-a-failing-backup.md) | BA3, TB3 |
 | [Removals that the backups lacked](bugs/removals-that-backups-lacked.md) |  |
 | [A repair went on though its node had returned](bugs/repair-of-returned-node.md) | KN1 |
 | [A repeated expiry got another answer](bugs/repeated-expiry-answer.md) | SR3, RE4 |
@@ -385,6 +403,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A fenced member's reply was counted after the fence (no id)](bugs/reply-after-a-fence.md) | no id |
 | [Twenty connections silenced a node](bugs/requests-on-platform-threads.md) | SE1 |
 | [A restart beside a dead member stops a group of four](bugs/restart-among-four.md) | KL20, fixed on five machines or more |
+| [After a restore into more partitions, the others took expired drops](bugs/restore-into-more-partitions.md) | BA2, RE2 |
 | [`restore --resume` began a restore beside other drops (TL3)](bugs/resume-beside-other-drops.md) | TL3 |
 | [One wrong clock deleted named plans (RQ1)](bugs/retention-clock.md) | RQ1 |
 | [The retention's guard counted only the partitions that answered](bugs/retention-on-a-part.md) | RV1 |
@@ -394,8 +413,10 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A version was used again, and the status was healthy](bugs/reused-versions.md) | KL4 |
 | [A partition was called missing while a removal was rewritten](bugs/rewrite-taken-for-a-hang.md) | TK2 |
 | [The library took a ring that was open by a hair](bugs/ring-open-by-a-hair.md) |  |
+| [A restore left out road maps, or moved their names, and said nothing](bugs/road-maps-in-restores.md) | BA4, RO7, RO7b, K26 |
 | [Tables of arcs and vertices were misread](bugs/road-tables-misread.md) | RO5 |
 | [Plans by road that ignored a gap](bugs/roads-that-were-not-there.md) |  |
+| [One flipped bit spoiled every later backup](bugs/rotten-shared-file.md) | K10 |
 | [`assign` and `compare` read rows by other rules than the plan](bugs/rows-read-by-other-rules.md) | AN3, AN4, AN9, FI4, FI5, RV3 |
 | [Quick requests pushed out the note of one that was still running (KL19)](bugs/running-request-forgotten.md) | KL19 |
 | [The same rows counted twice under another hash](bugs/same-rows-under-another-hash.md) | FI1, CL13, K16 |
@@ -414,6 +435,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A slow election beside a member that holds its own removal (no id)](bugs/slow-election-beside-a-leaver.md) | no id |
 | [One erasure held a partition up for minutes](bugs/slow-erasure.md) | ST13 |
 | [A leader that counted a copy behind a truncation (RB3)](bugs/slow-truncation.md) | RB3 |
+| [A replica copied hundreds of small files one at a time](bugs/small-files-one-at-a-time.md) | K51 |
 | [Strangers filled the heap with small headers](bugs/small-headers.md) | KL27 |
 | [A large question was lost with its node and its planner (KL19)](bugs/spare-question.md) | KL19 |
 | [A spiral held a planner's slot](bugs/spiral-polygons.md) | KL18 |
@@ -426,6 +448,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A leader of a term that it had not won (RB2)](bugs/stalled-election.md) | RB2 |
 | [Those who answer in place of a lost node were too few (no id)](bugs/stand-ins.md) | no id |
 | [A question with several values of k had no standby](bugs/standby-for-a-curve.md) | KL18 |
+| [A start passed though no peer had saved it](bugs/start-that-nobody-saved.md) | KL1e |
 | [A replica that started and failed in turn was never replaced](bugs/starts-and-fails-in-turn.md) | KL22 |
 | [A starved cluster refused a curve (IC4)](bugs/starved-curve.md) | IC4 |
 | [On a busy machine, the demo's plan was refused](bugs/starved-first-plan.md) | SL3, K67 |
@@ -457,8 +480,10 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A peer that had not heard of a second process still accepted the first](bugs/unheard-of-starts.md) | KL1 |
 | [One lost disk stopped a partition after a move was called off](bugs/unhosted-member.md) | RA3 |
 | [A drain that was called off hid a catalog of one copy](bugs/unlisted-catalog-leader.md) | TO8 |
+| [An unreadable block of a road map counted as a copy](bugs/unreadable-map-block.md) | RO4 |
 | [The library and the bare jar ran with the compiler's fault](bugs/unsafe-jvm.md) | OP1 |
 | [An unset variable in the configuration founded an empty cluster](bugs/unset-variable.md) | TO5, XF1 |
+| [A purge's deletions, and some outputs, were not synced](bugs/unsynced-deletions-and-outputs.md) | TC4, TC5 |
 | [Two silent URLs stopped a client of a working cluster](bugs/untried-urls.md) | CL7, TL8 |
 | [Exit code 0 for a result that was not written (IN19)](bugs/unwritten-result.md) | IN19 |
 | [`up` ignored new options, a secret among them (OP9)](bugs/up-ignored-options.md) | OP9 |
