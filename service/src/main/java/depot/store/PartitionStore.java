@@ -148,10 +148,10 @@ public final class PartitionStore implements AutoCloseable {
     return erase(id, polygons, ErasureScope.UNKNOWN, dryRun, rules);
   }
 
-  /// Empty unless this partition has made the erasure with this [key][ErasureScope#keyOf].
+  /// Empty unless this partition has made an erasure with the id of this [key][ErasureScope#keyOf].
   ///
   /// @throws RefusedException if a restore is under way
-  public synchronized Optional<ErasureScope> scopeOfErasure(BatchKey key) throws IOException {
+  public synchronized Optional<ErasureScope.Found> scopeOfErasure(BatchKey key) throws IOException {
     requireOpen();
     return remover.scopeOfErasure(key);
   }
@@ -528,6 +528,18 @@ public final class PartitionStore implements AutoCloseable {
     requireOpen();
     notifyAll();
     contents.skipTo(version);
+  }
+
+  /// Notes, in an empty version, that a lost history has used an earlier version's number too.
+  public synchronized void disown(long version) throws IOException {
+    requireOpen();
+    notifyAll();
+    contents.disown(version);
+  }
+
+  /// Empty if the store is closed.
+  public synchronized Optional<Boolean> isDisowned(long version) {
+    return closed ? Optional.empty() : Optional.of(contents.isDisowned(version));
   }
 
   /// The digest of a version, however old. Empty if it has not been reached, or the store is
