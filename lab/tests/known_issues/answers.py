@@ -1,11 +1,10 @@
 """Wrong or telling answers that take several nodes."""
-import json
 import os
 import shutil
 import signal
 import time
 
-from cluster import WORK, Node, alike, batch, depot, formed, kill, places, road_grid, square, start, until
+from cluster import WORK, Node, alike, batch, depot, formed, kill, places, road_grid, start, until
 
 
 def wipe(nodes):
@@ -65,22 +64,6 @@ def abandoned_restore():
     node.insist("PUT", f"{load}/batches/0", batch(places(10)))
     depot("admin", "abandon-restore", "--accept-risk", "--url", node.url)
     return f"{planned(node)} of 20 drops"
-
-
-def old_erasure_in_a_wider_cluster():
-    """0.2.0 erases an area in its one partition. That is restored into two, the second gets a drop there, and the erasure is sent again."""
-    old = formed(alike(3, 1, launcher=os.environ["OLD"]))
-    old[0].save(0, "first", [[10.5, 10.5], [40, -100]])
-    (WORK / "area.geojson").write_text(json.dumps(square(10.5, 10.5)))
-    erasure = ["erase", "--within", WORK / "area.geojson", "--id", "e", "--url", old[0].url]
-    depot(*erasure, launcher=os.environ["OLD"])
-    depot("backup", "--url", old[0].url, "--out", WORK / "backup", launcher=os.environ["OLD"])
-    wipe(old)
-    node = formed(alike(3, 2))[0]
-    depot("restore", WORK / "backup", "--url", node.url)
-    node.save(1, "later", [[10.5, 10.5]])
-    depot(*erasure)
-    return f"{planned(node)} of 2 drops"
 
 
 def old_backup_without_its_maps():

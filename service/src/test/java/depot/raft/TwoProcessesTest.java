@@ -550,6 +550,27 @@ class TwoProcessesTest {
     assertTheFirstEndsWithoutACommit(group, second);
   }
 
+  @Test
+  void aLostNodeThatStillRunsCommitsNothingWithAReplacedProcess() throws Exception {
+    TestGroup group = open(new TestGroup(root, 3, 3));
+    Node b = group.node("b");
+    group.assertNothingLost();
+    group.isolate(b, true);
+    var second = new Namesake(group.node("a"), Optional.empty());
+    second.connect(b);
+    List.of(second.replication, b.replication()).forEach(it -> it.declareLost("c"));
+    second.start();
+    eventually(() -> commits(b.replica()) || commits(second.replica()));
+
+    boolean otherSideCommits =
+        Stalls.happensWithin(
+            Duration.ofMinutes(2),
+            () -> commits(group.node("a").replica()) || commits(group.node("c").replica()));
+
+    KnownBug.expectFailure(
+        "KL1e", "to be false but was true", () -> assertThat(otherSideCommits).isFalse());
+  }
+
   /// Returns once b has committed with the second process.
   private static void splitOffTheFirstAndC(TestGroup group, Namesake second) {
     group.isolate(group.node("c"), true);
