@@ -6,6 +6,7 @@ import static depot.raft.TestGroup.holdsThroughout;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.KnownBug;
 import depot.raft.TestGroup.Node;
 import depot.runtime.Timing;
 import java.io.IOException;
@@ -312,6 +313,31 @@ class WitnessTest {
     }
 
     group.assertNothingLost(List.of(a, b, c));
+  }
+
+  /// The disks and the witness are the same as if nothing had been sent, and only a were emptied.
+  @Test
+  void twoFaultyDisksLoseNothingSilentlyThoughTheWitnessWasDown() throws Exception {
+    c.stop();
+    omit(c);
+    group.assertNothingLost(List.of(a, b));
+    // An election may still need the witness, so it goes back instead of down.
+    FenceRecord beforeTheOutage = registry.record();
+    Callable<Path> oldDisk = b.backUp();
+    group.request(replica -> replica.submit("lost".getBytes(UTF_8), TestGroup.TIMEOUT));
+    group.stopAll();
+    Stalls.write(registry, "record", beforeTheOutage);
+    a.wipe();
+    oldDisk.call();
+
+    for (Node node : List.of(a, b, c)) {
+      node.start();
+    }
+
+    boolean keptOrRecorded =
+        group.leader().machine.lines().contains("lost") || registry.lossIsRecorded;
+    KnownBug.expectFailure(
+        "TF3", "to be true but was false", () -> assertThat(keptOrRecorded).isTrue());
   }
 
   /// c still runs, and its log lists only the two that are lost.
