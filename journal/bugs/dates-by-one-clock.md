@@ -1,6 +1,6 @@
 # One wrong clock decided dates
 
-> TB2, TB2b, TB5, TB6, TB7
+> TB2, TB2b, TB5, TB6, TB7, TG7
 
 **Found** by an independent tester of the operator's tools, each time with one wrong clock.
 
@@ -12,8 +12,10 @@
 | TB7 | With a node dead, the night was skipped, and a date of last year was planned | Of two clocks the earlier counted, however far apart they were |
 
 **Fix.** All of these read `ClusterCalendar`, which counts each machine once. Of two clocks it takes the one nearer its last time, which every node now renews each minute and carries on by its monotonic clock. With only its own clock it goes on from that time.
-With no last time, it needs two clocks within an hour of each other, or three, unless the cluster has one machine. Until then the schedule and the retention wait, `expire` and `--last` get 503, and no batch is refused for a far date.
+With no last time it takes a peer's. Failing that it needs two clocks within an hour of each other, or three, unless the cluster has one machine. Until then it decides only what comes out the same by both clocks.
 
-**Cost.** Up to four calls a minute from each node. Two machines that start over an hour apart, with no third, make no nightly plan and log a warning; the earlier clock used to count, right or wrong.
+**What failed** (TG7, found by an independent tester of the fix). At first two clocks that disagreed at a restart decided nothing, even if both were past the night's time or the peer knew better, and `depot_nightly_overdue_seconds` stayed 0. It now grows while the date is not known.
+
+**Cost.** Up to four calls a minute from each node, whose reply has one more field. Two machines that start over an hour apart, with no third, may refuse `expire` and `--last` with 503, and make no nightly plan; the earlier clock used to count, right or wrong.
 
 **Test.** `ClusterCalendarTest`. It expected the earlier of two such clocks, and now expects no date.

@@ -113,7 +113,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             planning.records()::objectionTo,
             urls,
             policy.allowedArea(),
-            planning.calendar()::roughly);
+            planning.calendar()::atLatest);
     allowedAreaDigest = policy.allowedAreaDigest();
     loadRoutes = new LoadRoutes(topology, partitions, partitionRoutes, recordRoutes);
     LossCheck.serve(peers, partitions);

@@ -179,7 +179,7 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
   /// For a route that decides a date.
   Instant agreedTime() {
     return calendar
-        .now()
+        .nowFor(time -> LocalDate.ofInstant(time, ZoneOffset.UTC))
         .orElseThrow(
             () -> new ProblemException(503, ClusterCalendar.UNKNOWN).with("missing", List.of()));
   }
@@ -294,12 +294,18 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
                 Threads.virtual("nightly"),
                 Duration.ZERO,
                 Timing.Planning.SCHEDULE_CHECK_DELAY,
-                () -> checkSchedule(nightly)));
+                () -> checkSchedule(schedule, nightly)));
     return nightly;
   }
 
-  private void checkSchedule(NightlyScheduler nightly) throws InterruptedException {
-    if (membership.hasReservedName() && calendar.now().isPresent()) {
+  private void checkSchedule(NightlySchedule schedule, NightlyScheduler nightly)
+      throws InterruptedException {
+    if (!membership.hasReservedName()) {
+      return;
+    }
+    if (calendar.nowFor(schedule::lastDue).isEmpty()) {
+      nightly.waitForDate();
+    } else {
       nightly.runIfDue();
     }
   }

@@ -1,5 +1,6 @@
 package depot.cluster.jobs;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.rpc.Peers;
@@ -15,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +28,8 @@ import org.slf4j.LoggerFactory;
 ///
 /// It is the median of up to five machines' clocks. Of two middle ones the earlier counts, since a
 /// late plan or expiry is made up and an early one is not. With only two clocks, the last such time
-/// is the third: it runs on this node's monotonic clock, and picks the nearer of them.
+/// is the third: it runs on this node's monotonic clock, and picks the nearer of them. A node that
+/// has just started takes that time from a peer.
 public final class ClusterCalendar implements InstantSource {
   /// Why [#now] is empty, and what to do.
   public static final String UNKNOWN =
@@ -47,7 +50,9 @@ public final class ClusterCalendar implements InstantSource {
   /// Two clocks alone agree within this. A plan that is so much late is still made up.
   private static final Duration MAX_SKEW = Duration.ofHours(1);
 
-  record Reply(long epochMillis) {}
+  /// @param agreedMillis the cluster's time as that node last knew it; release 0.2.0 omits it
+  record Reply(
+      long epochMillis, @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> agreedMillis) {}
 
   /// A time of day, and this node's monotonic clock when it arrived.
   private record Reading(Instant time, long nanos) {
@@ -62,7 +67,9 @@ public final class ClusterCalendar implements InstantSource {
   private final LongSupplier nanoClock;
   private volatile @Nullable Reading agreed;
   private @Nullable Deadline sinceLastRound;
-  private boolean disagreed;
+
+  /// The last round's two clocks, the earlier first, if it read only two and they disagreed.
+  private volatile List<Reading> disputed = List.of();
 
   public ClusterCalendar(
       Topology topology, Peers peers, InstantSource own, LongSupplier nanoClock) {
@@ -74,14 +81,14 @@ public final class ClusterCalendar implements InstantSource {
 
   /// Lets other nodes read this one's clock.
   public void serve() {
-    peers.serve(READ, (_, _) -> new Reply(own.millis()));
+    peers.serve(READ, (_, _) -> new Reply(own.millis(), lastAgreed().map(Instant::toEpochMilli)));
   }
 
-  /// Never waits, and is this machine's time until one has been agreed. Whatever decides by it
-  /// calls [#now] first.
+  /// Never waits, and is only a guess until a time has been agreed. Whatever decides by it calls
+  /// [#now] or [#nowFor] first.
   @Override
   public Instant instant() {
-    return lastAgreed().orElseGet(own::instant);
+    return lastAgreed().or(() -> disputedTimes().stream().findFirst()).orElseGet(own::instant);
   }
 
   /// Reads the clocks, unless that has just been done, which can take a second. A node that is cut
@@ -91,9 +98,25 @@ public final class ClusterCalendar implements InstantSource {
     return lastAgreed();
   }
 
-  /// The same, but it waits only until a time has first been agreed.
-  public Optional<Instant> roughly() {
-    return lastAgreed().or(this::now);
+  /// The same, or else the earlier of two clocks that disagree, if both lead to one decision.
+  public Optional<Instant> nowFor(Function<Instant, ?> decision) {
+    return now()
+        .or(() -> {
+          List<Instant> times = disputedTimes();
+          return times.stream()
+              .findFirst()
+              .filter(first -> decision.apply(first).equals(decision.apply(times.getLast())));
+        });
+  }
+
+  /// The agreed time, or else the later of two clocks that disagree. It waits only until a time has
+  /// first been agreed.
+  public Optional<Instant> atLatest() {
+    return lastAgreed().or(this::now).or(() -> disputedTimes().reversed().stream().findFirst());
+  }
+
+  private List<Instant> disputedTimes() {
+    return disputed.stream().map(it -> it.at(nanoClock.getAsLong())).toList();
   }
 
   /// Every node calls this repeatedly.
@@ -133,10 +156,10 @@ public final class ClusterCalendar implements InstantSource {
       return median;
     }
     boolean close = distance(times.getFirst(), times.getLast()).compareTo(MAX_SKEW) <= 0;
-    if (!close && !disagreed) {
+    if (!close && disputed.isEmpty()) {
       log.warn("Only two clocks can be read, and they disagree: {}. Set the wrong one", times);
     }
-    disagreed = !close;
+    disputed = close ? List.of() : times.stream().map(this::arrivedNow).toList();
     return lastAgreed()
         .map(last -> Collections.min(times, Comparator.comparing(time -> distance(time, last))))
         .or(() -> median.filter(_ -> close));
@@ -167,9 +190,13 @@ public final class ClusterCalendar implements InstantSource {
   }
 
   private Optional<Reading> read(String node) {
-    return peers
-        .tryCall(node, READ, new RpcMethod.Empty(), CALL_TIMEOUT)
-        .map(reply -> arrivedNow(Instant.ofEpochMilli(reply.epochMillis())));
+    Optional<Reply> reply = peers.tryCall(node, READ, new RpcMethod.Empty(), CALL_TIMEOUT);
+    if (agreed == null) {
+      reply
+          .flatMap(Reply::agreedMillis)
+          .ifPresent(millis -> agreed = arrivedNow(Instant.ofEpochMilli(millis)));
+    }
+    return reply.map(it -> arrivedNow(Instant.ofEpochMilli(it.epochMillis())));
   }
 
   private Reading arrivedNow(Instant time) {

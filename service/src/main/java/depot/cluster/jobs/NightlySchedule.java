@@ -52,7 +52,7 @@ public record NightlySchedule(LocalTime time, ZoneId zone, Question question) {
   }
 
   /// The last day whose time has come.
-  LocalDate lastDue(Instant now) {
+  public LocalDate lastDue(Instant now) {
     LocalDate day = LocalDate.ofInstant(now, zone);
     while (dueOn(day).isAfter(now)) {
       day = day.minusDays(1);

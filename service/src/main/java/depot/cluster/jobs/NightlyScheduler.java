@@ -72,6 +72,7 @@ public final class NightlyScheduler {
 
   private boolean restoring;
   private volatile @Nullable Instant awaitedSince;
+  private volatile @Nullable Instant undatedSince;
   private volatile @Nullable String awaitedRequest;
 
   public NightlyScheduler(
@@ -110,6 +111,7 @@ public final class NightlyScheduler {
 
   /// Makes an attempt if one is due, and waits for its end.
   public void runIfDue() throws InterruptedException {
+    undatedSince = null;
     Instant now = calendar.instant();
     LocalDate due = schedule.lastDue(now);
     if (!due.equals(day)) {
@@ -180,10 +182,17 @@ public final class NightlyScheduler {
     }
   }
 
-  /// How long this node has waited for a plan that is due; 0 if none is due.
+  /// In place of [#runIfDue], while the date is not known. A plan may be due all that time.
+  public void waitForDate() {
+    if (undatedSince == null) {
+      undatedSince = calendar.instant();
+    }
+  }
+
+  /// How long this node has waited for a plan that is due, or may be; 0 if none is due.
   public double overdueSeconds() {
-    Instant since = awaitedSince;
-    return since == null ? 0 : Duration.between(since, calendar.instant()).toMillis() / 1e3;
+    Instant since = awaitedSince == null ? undatedSince : awaitedSince;
+    return since == null ? 0 : Duration.between(since, calendar.instant()).abs().toMillis() / 1e3;
   }
 
   private void endDay() {

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import depot.cluster.FakeNetwork;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -62,6 +63,28 @@ class ClusterCalendarTest {
     daysOffOnFirst = daysOff;
 
     assertThat(calendars()).extracting(ClusterCalendar::now).containsOnly(Optional.empty());
+  }
+
+  @Test
+  void theyStillDecideWhatIsTheSameByBoth() {
+    network = new FakeNetwork(2, 1);
+    daysOffOnFirst = 1;
+    ClusterCalendar first = calendars().getFirst();
+
+    assertThat(first.nowFor(time -> time.atZone(ZoneOffset.UTC).getDayOfMonth())).isEmpty();
+    assertThat(first.nowFor(time -> time.atZone(ZoneOffset.UTC).getMonth())).contains(NOW);
+    assertThat(first.instant()).isEqualTo(NOW);
+    assertThat(first.atLatest()).contains(NOW.plus(Duration.ofDays(1)));
+  }
+
+  @Test
+  void aNodeThatHasJustStartedTakesTheLastTimeFromItsPeer() {
+    daysOffOnFirst = -1;
+    List<ClusterCalendar> calendars = calendars();
+    calendars.get(1).refreshIfOld();
+    network.dead.add("n2");
+
+    assertThat(calendars.getFirst().now()).contains(NOW);
   }
 
   private Optional<Instant> afterAMinute(ClusterCalendar calendar) {

@@ -3,11 +3,11 @@ package depot.cluster.jobs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.KnownBug;
 import depot.cluster.archive.PlanHeader;
 import depot.cluster.archive.PlanListing;
 import depot.formats.QuestionJson;
 import depot.plan.Question;
-import depot.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -59,6 +59,18 @@ class NightlySchedulerTest {
     run(Duration.ofHours(1), node);
     assertThat(asked).hasSize(3).last().asString().startsWith("nightly-2027-01-04 at");
     assertThat(chain).containsOnlyKeys("nightly-2027-01-04");
+    assertThat(node.overdueSeconds()).isZero();
+  }
+
+  @Test
+  void aPlanCountsAsOverdueWhileTheDateIsNotKnown() throws InterruptedException {
+    NightlyScheduler node = node("00:00 UTC");
+    node.waitForDate();
+    now = now.plusSeconds(90);
+    node.waitForDate();
+    assertThat(node.overdueSeconds()).isEqualTo(90);
+
+    node.runIfDue();
     assertThat(node.overdueSeconds()).isZero();
   }
 
