@@ -14,7 +14,7 @@
 **Fix.** All of these read `ClusterCalendar`, which counts each machine once. Of two clocks it takes the one nearer its last time, which every node now renews each minute and carries on by its monotonic clock. With only its own clock it goes on from that time.
 With no last time it takes a peer's. Failing that it needs two clocks within an hour of each other, or three, unless the cluster has one machine. Until then it decides only what comes out the same by both clocks.
 
-**What failed** (TG7, found by an independent tester of the fix). At first two clocks that disagreed at a restart decided nothing, even if both were past the night's time or the peer knew better, and `depot_nightly_overdue_seconds` stayed 0. It now grows while the date is not known.
+**What failed** (TG7, found by an independent tester of the fix). At first two clocks that disagreed at a restart decided nothing, even if both were past the night's time or the peer knew better, and `depot_nightly_overdue_seconds` stayed 0. It now grows while the date is not known, and the status gives the two clocks.
 
 **Cost.** Up to four calls a minute from each node, whose reply has one more field. Two machines that start over an hour apart, with no third, may refuse `expire` and `--last` with 503, and make no nightly plan; the earlier clock used to count, right or wrong.
 

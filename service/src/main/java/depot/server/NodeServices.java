@@ -207,6 +207,11 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   }
 
   @Override
+  public Optional<String> clockProblem() {
+    return planning.calendar().problem();
+  }
+
+  @Override
   public PlanCopies countPlanCopies(Set<String> nodes) throws IOException {
     return planning.archive().countCopies(nodes).withRoadMapsLacking(roads.lackingCopies(nodes));
   }

@@ -115,6 +115,15 @@ public final class ClusterCalendar implements InstantSource {
     return lastAgreed().or(this::now).or(() -> disputedTimes().reversed().stream().findFirst());
   }
 
+  /// For the status: two clocks that disagree, while nothing tells which is right.
+  public Optional<String> problem() {
+    return Optional.of(disputedTimes())
+        .filter(times -> agreed == null && !times.isEmpty())
+        .map(
+            "the date is not known, since the only two clocks that answer say %s. Backups, expiry and the nightly plan may wait: set the wrong one"
+                ::formatted);
+  }
+
   private List<Instant> disputedTimes() {
     return disputed.stream().map(it -> it.at(nanoClock.getAsLong())).toList();
   }

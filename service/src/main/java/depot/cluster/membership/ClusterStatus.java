@@ -207,6 +207,7 @@ public record ClusterStatus(
       ReplicaCopies copies,
       Optional<PlanCopies> plans,
       Records records,
+      Optional<String> clockProblem,
       Function<RpcEndpoint, String> urls) {
     List<Group> groups = map.assignments().stream().map(it -> group(it, copies)).toList();
     List<Node> nodes =
@@ -218,6 +219,7 @@ public record ClusterStatus(
         Stream.of(
                 records.missing().stream().map(MissingPartitions::detail),
                 records.failure().stream(),
+                clockProblem.stream(),
                 differingAreas(nodes, copies),
                 problems(map, copies, nodes, groups, plans).stream())
             .flatMap(Function.identity())

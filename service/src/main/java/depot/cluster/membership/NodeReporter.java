@@ -207,7 +207,7 @@ public final class NodeReporter {
     Optional<PlanCopies> plans = planCopies(copies);
     ClusterStatus.Records records =
         plans.isPresent() ? records(copies) : ClusterStatus.Records.NOTHING_FOUND;
-    return ClusterStatus.of(map, copies, plans, records, transport::url);
+    return ClusterStatus.of(map, copies, plans, records, partitions.clockProblem(), transport::url);
   }
 
   private ClusterStatus.Records records(ReplicaCopies copies) {

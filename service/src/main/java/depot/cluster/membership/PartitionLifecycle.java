@@ -42,6 +42,9 @@ public interface PartitionLifecycle {
   /// network.
   Optional<String> planProblem();
 
+  /// Which clocks keep this node from knowing the date, if any do. It uses no network.
+  Optional<String> clockProblem();
+
   /// Counts the copies of all the cluster's plans, on the disks of these nodes.
   PlanCopies countPlanCopies(Set<String> nodes) throws IOException;
 

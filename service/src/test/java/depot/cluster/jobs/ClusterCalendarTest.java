@@ -74,6 +74,7 @@ class ClusterCalendarTest {
     assertThat(first.nowFor(time -> time.atZone(ZoneOffset.UTC).getDayOfMonth())).isEmpty();
     assertThat(first.nowFor(time -> time.atZone(ZoneOffset.UTC).getMonth())).contains(NOW);
     assertThat(first.instant()).isEqualTo(NOW);
+    assertThat(first.problem().orElseThrow()).contains(NOW.toString());
     assertThat(first.atLatest()).contains(NOW.plus(Duration.ofDays(1)));
   }
 
@@ -85,6 +86,7 @@ class ClusterCalendarTest {
     network.dead.add("n2");
 
     assertThat(calendars.getFirst().now()).contains(NOW);
+    assertThat(calendars.getFirst().problem()).isEmpty();
   }
 
   private Optional<Instant> afterAMinute(ClusterCalendar calendar) {

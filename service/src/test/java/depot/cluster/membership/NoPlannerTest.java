@@ -25,7 +25,12 @@ class NoPlannerTest {
         new MapChange.Found("identity", new ClusterConfig(Space.GEO, 1, 3, 3), members).firstMap();
     var copies = new ReplicaCopies(map, Map.of());
     return ClusterStatus.of(
-            map, copies, Optional.empty(), ClusterStatus.Records.NOTHING_FOUND, _ -> "url")
+            map,
+            copies,
+            Optional.empty(),
+            ClusterStatus.Records.NOTHING_FOUND,
+            Optional.empty(),
+            _ -> "url")
         .problems();
   }
 }

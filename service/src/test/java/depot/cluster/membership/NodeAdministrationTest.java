@@ -37,6 +37,11 @@ class NodeAdministrationTest {
     return NodeAdministration.riskOfLosing(
         List.of(nodes),
         ClusterStatus.of(
-            map, copies, Optional.empty(), ClusterStatus.Records.NOTHING_FOUND, _ -> "url"));
+            map,
+            copies,
+            Optional.empty(),
+            ClusterStatus.Records.NOTHING_FOUND,
+            Optional.empty(),
+            _ -> "url"));
   }
 }

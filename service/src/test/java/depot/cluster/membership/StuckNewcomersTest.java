@@ -180,7 +180,12 @@ class StuckNewcomersTest {
     CatalogMap map = n0.cache.map();
     var copies = new ReplicaCopies(map, Map.of("n0", n0.reports.own()));
     return ClusterStatus.of(
-            map, copies, Optional.empty(), ClusterStatus.Records.NOTHING_FOUND, n0.transport::url)
+            map,
+            copies,
+            Optional.empty(),
+            ClusterStatus.Records.NOTHING_FOUND,
+            Optional.empty(),
+            n0.transport::url)
         .problems();
   }
 }
