@@ -63,6 +63,18 @@ class NightlySchedulerTest {
   }
 
   @Test
+  void aPlanCountsAsOverdueWhileTheDateIsNotKnown() throws InterruptedException {
+    NightlyScheduler node = node("00:00 UTC");
+    node.waitForDate();
+    now = now.plusSeconds(90);
+    node.waitForDate();
+    assertThat(node.overdueSeconds()).isEqualTo(90);
+
+    node.runIfDue();
+    assertThat(node.overdueSeconds()).isZero();
+  }
+
+  @Test
   void aShortJumpOfEveryClockUsesUpNoNight() throws InterruptedException {
     NightlyScheduler node = node("00:00 UTC");
     run(Duration.ofMinutes(5), node);
