@@ -3,6 +3,7 @@ package depot.formats;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.geometry.Weights;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -52,6 +53,7 @@ public final class ParsedRows {
     totalCount += count;
     totalThousandths += weight;
     drops.add(slots, 0, count, weight, header.day(slots));
+    interpreted |= count > 1 && header.weight(slots) == Weights.UNIT;
     if (header.partitionSlot() >= 0) {
       partitions.add((int) slots[header.partitionSlot()]);
     }

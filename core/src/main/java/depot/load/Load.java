@@ -98,6 +98,10 @@ public record Load(
       return Optional.of(
           "these are the rows of load '%s' of partition %s, read with other options or to other digits, so they would count twice. To finish or retract that load, give the rows and options that it had. To save these all the same, give a new id with --load"
               .formatted(id(), partition));
+    } else if (isSameShareOfAnotherFile(other)) {
+      return Optional.of(
+          "these rows for partition %s are those of its load '%s', so they would count twice. If they are new deliveries, give a new id with --load"
+              .formatted(partition, id()));
     } else if (isUnfinishedUnderChosenId(other)) {
       return Optional.of(
           "these are the rows of load '%s' of partition %s, which has saved %s of them. To finish that load, give its id; if these are new deliveries, give a new id"
@@ -109,6 +113,16 @@ public record Load(
         .map(own ->
             "the period %s overlaps %s, which is that of load '%s' of partition %s. Retract that load to replace it, or send late rows in a load with no period"
                 .formatted(other.period().orElseThrow(), own, id(), partition));
+  }
+
+  /// Whether one of two loads with no chosen id is a file's share of this partition, and the other
+  /// is the same rows by themselves. A single row may be the same by chance.
+  private boolean isSameShareOfAnotherFile(LoadManifest other) {
+    return !other.fingerprints().isEmpty()
+        && other.rows() > 1
+        && manifest.hasSamePlacesAs(other)
+        && id().matches("[0-9a-f]{32}")
+        && (other.isNamedByHash() || manifest.isNamedByHash());
   }
 
   private boolean isUnfinishedUnderChosenId(LoadManifest other) {

@@ -6,12 +6,12 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import depot.KnownBug;
 import depot.raft.ReplicaStatus.Phase;
 import depot.raft.TestGroup.Node;
 import depot.raft.storage.LogFile;
 import depot.raft.storage.ReplicasOnDisk;
 import depot.store.DurableFiles;
-import depot.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -303,7 +303,8 @@ class DifferingReplicaTest {
       c.start();
       eventually(() -> Files.exists(c.replicaDir().differing()) || c.phase().running());
 
-      KnownBug.expectFailure("K24", "to exist", () -> assertThat(c.replicaDir().differing()).exists());
+      KnownBug.expectFailure(
+          "K24", "to exist", () -> assertThat(c.replicaDir().differing()).exists());
     }
   }
 

@@ -80,18 +80,22 @@ class KnownStallsTest {
           return running(source).adapter().checkpoint().position().index() >= applied;
         });
       }
-      List<CheckpointManifest.Item> files = running(source).adapter().checkpoint().manifest().items();
+      List<CheckpointManifest.Item> files =
+          running(source).adapter().checkpoint().manifest().items();
       assertThat(files).hasSizeGreaterThan(2);
       var mostInOneCall = new AtomicLong();
       group.link(newcomer, source).tap =
-          text -> mostInOneCall.accumulateAndGet(
-              files.stream().filter(file -> text.contains(file.digest())).count(), Math::max);
+          text ->
+              mostInOneCall.accumulateAndGet(
+                  files.stream().filter(file -> text.contains(file.digest())).count(), Math::max);
 
       newcomer.start();
       group.changeMembers(source, newcomer);
 
       KnownBug.expectFailure(
-          "K51", "actual: 1L to be greater", () -> assertThat(mostInOneCall.get()).isGreaterThan(1));
+          "K51",
+          "actual: 1L to be greater",
+          () -> assertThat(mostInOneCall.get()).isGreaterThan(1));
     }
   }
 
@@ -99,9 +103,10 @@ class KnownStallsTest {
     boolean committed =
         Stalls.happensWithin(
             Duration.ofSeconds(4),
-            () -> nodes.stream()
-                .map(node -> node.replica().submit(new byte[0], Duration.ofMillis(300)).join())
-                .anyMatch(RaftReply.Done.class::isInstance));
+            () ->
+                nodes.stream()
+                    .map(node -> node.replica().submit(new byte[0], Duration.ofMillis(300)).join())
+                    .anyMatch(RaftReply.Done.class::isInstance));
     KnownBug.expectFailure(id, "to be true but was false", () -> assertThat(committed).isTrue());
   }
 }

@@ -48,15 +48,20 @@ class KnownIssuesIT {
         var raft = new ServerSocket(0)) {
       url = "http://127.0.0.1:" + http.getLocalPort();
       command.command(
-          TestCluster.command(options.formatted(http.getLocalPort(), raft.getLocalPort()).split(" ", -1)));
+          TestCluster.command(
+              options.formatted(http.getLocalPort(), raft.getLocalPort()).split(" ", -1)));
     }
     command.environment().put("DEPOT_SECRET", token("secret"));
     for (String holder : List.of("ingest", "read", "plan", "admin")) {
-      command.environment().put("DEPOT_" + holder.toUpperCase(Locale.ROOT) + "_TOKEN", token(holder));
+      command
+          .environment()
+          .put("DEPOT_" + holder.toUpperCase(Locale.ROOT) + "_TOKEN", token(holder));
     }
     Files.writeString(directory.resolve("token"), token("ingest"));
     node = command.redirectOutput(directory.resolve("log").toFile()).start();
-    await().atMost(TestCluster.TIMEOUT).ignoreExceptions()
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .ignoreExceptions()
         .until(() -> get("read", "/readyz").statusCode() == 200);
     ingest(0, "lat,lon\n" + String.join("\n", DROPS)).exits(0);
   }
@@ -84,7 +89,9 @@ class KnownIssuesIT {
     CommandRun second = ingest(2, "lat,lon\n1,1\n2,2").exits(0);
 
     expectFailure(
-        "K7", "No row was new", () -> assertThat(second.out() + second.err()).contains("Saved 2 new rows"));
+        "K7",
+        "No row was new",
+        () -> assertThat(second.out() + second.err()).contains("Saved 2 new rows"));
   }
 
   /// A body with no digest is taken only on loopback.
@@ -101,14 +108,17 @@ class KnownIssuesIT {
   void aLoadThatCanNeverFinishDoesNotStayOpen() throws IOException {
     ingest(3, "lat,lon,kg\n1,1,399999999999", "--weight-column=kg").exits(0);
     String load = "/v1/partitions/3/loads/heavy";
-    String manifest = "{\"rows\": 2, \"batchRows\": 1, \"sha256\": \"%s\"}".formatted("ab".repeat(32));
+    String manifest =
+        "{\"rows\": 2, \"batchRows\": 1, \"sha256\": \"%s\"}".formatted("ab".repeat(32));
     assertThat(send("ingest", "PUT", load, manifest).statusCode()).isEqualTo(200);
     assertThat(send("ingest", "PUT", load + "/batches/0", "[[2,2]]").statusCode()).isEqualTo(200);
     assertThat(send("ingest", "PUT", load + "/batches/1", "[[3,3]]").body()).contains("weigh");
 
-    String state = json(get("ingest", "/v1/loads?partition=3")).findValuesAsString("state").toString();
+    String state =
+        json(get("ingest", "/v1/loads?partition=3")).findValuesAsString("state").toString();
 
-    expectFailure("K43", "not to contain: \"open\"", () -> assertThat(state).doesNotContain("open"));
+    expectFailure(
+        "K43", "not to contain: \"open\"", () -> assertThat(state).doesNotContain("open"));
   }
 
   @Test
@@ -145,7 +155,8 @@ class KnownIssuesIT {
     assertThat(get("read", "/v1/plans/" + plan.path("id")).statusCode()).isEqualTo(403);
 
     String radius = " " + plan.path("radius").asDouble();
-    List<String> shown = get("read", "/metrics").body().lines().filter(it -> it.endsWith(radius)).toList();
+    List<String> shown =
+        get("read", "/metrics").body().lines().filter(it -> it.endsWith(radius)).toList();
 
     expectFailure("K34", radius, () -> assertThat(shown).isEmpty());
   }
@@ -157,10 +168,19 @@ class KnownIssuesIT {
     return json(reply);
   }
 
-  private static CommandRun ingest(int partition, String table, String... options) throws IOException {
+  private static CommandRun ingest(int partition, String table, String... options)
+      throws IOException {
     Path file = Files.writeString(Files.createTempFile(directory, "day", ".csv"), table + "\n");
     Stream<Object> usual =
-        Stream.of("ingest", file, "--partition", partition, "--url", url, "--token-file", directory.resolve("token"));
+        Stream.of(
+            "ingest",
+            file,
+            "--partition",
+            partition,
+            "--url",
+            url,
+            "--token-file",
+            directory.resolve("token"));
     return CommandRun.depot(Stream.concat(usual, Stream.of(options)).toArray());
   }
 

@@ -35,6 +35,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -210,12 +211,14 @@ final class FileLoads {
     }
     terminal.note(
         "The %s files are the parts of one load, and count as one file".formatted(all().size()));
-    // Each part's id, and while there is room, that of its places alone.
-    for (int rank = 0; rank < 2; rank++) {
+    // Each part's id, and then, while there is room, its other names.
+    for (boolean own : new boolean[] {true, false}) {
       for (FilePart part : manifests.keySet()) {
         Set<String> ids = partIds.computeIfAbsent(part.partition(), _ -> new TreeSet<>());
-        if (rank == 0 || ids.size() < LoadManifest.MAX_PARTS) {
-          readingsOf(part.file()).skip(rank).limit(1).forEach(scan -> ids.add(scan.defaultId()));
+        if (own) {
+          ids.add(Objects.requireNonNull(scans.get(part.file())).defaultId());
+        } else if (ids.size() + LoadManifest.MAX_FINGERPRINTS <= LoadManifest.MAX_PARTS) {
+          ids.addAll(namesOf(readingsOf(part.file()).limit(2), part));
         }
       }
     }
@@ -253,10 +256,16 @@ final class FileLoads {
 
   /// Those whose loads have been opened, by this run or by an earlier one.
   Set<DropFile> saved(Collection<DropFile> among, LoadClient client) throws IOException {
+    return saved(among, LoadManifest::hasSamePlacesAs, client);
+  }
+
+  private Set<DropFile> saved(
+      Collection<DropFile> among, BiPredicate<LoadManifest, LoadManifest> same, LoadClient client)
+      throws IOException {
     Map<DropFile, Map<Integer, LoadManifest>> byFile = manifestsByFile();
     var saved = new HashSet<DropFile>();
     for (DropFile file : among) {
-      if (OtherReadings.isSaved(byFile.getOrDefault(file, Map.of()), client)) {
+      if (OtherReadings.isSaved(byFile.getOrDefault(file, Map.of()), same, client)) {
         saved.add(file);
       }
     }
@@ -394,6 +403,13 @@ final class FileLoads {
               unsaved(rows -> rows.interpreted() || rows.rejected() > 0),
               Edition.RELEASE_0_2,
               THREADS));
+      // Release 0.2 gave some files the same places with other weights.
+      var reweighed = new ArrayList<>(all());
+      reweighed.removeIf(
+          file -> files.columns().count().isEmpty() || !reading.tally().of(file).interpreted());
+      reweighed.removeAll(saved(reweighed, LoadManifest::hasSameRowsAs, earlier.client()));
+      editions.putAll(
+          earlier.savedAmong(reweighed, Edition.RELEASE_0_2, LoadManifest::hasSameRowsAs, THREADS));
     } catch (BadInputException refusal) {
 
       if (refusal.fault() == BadInputException.Fault.DOUBT) {

@@ -27,6 +27,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -48,6 +49,15 @@ record OtherReadings(
   /// The files that the cluster has as an earlier release read them, and whose rules those were.
   Map<DropFile, Edition> savedAmong(Collection<DropFile> candidates, Edition edition, int threads)
       throws IOException {
+    return savedAmong(candidates, edition, LoadManifest::hasSamePlacesAs, threads);
+  }
+
+  Map<DropFile, Edition> savedAmong(
+      Collection<DropFile> candidates,
+      Edition edition,
+      BiPredicate<LoadManifest, LoadManifest> same,
+      int threads)
+      throws IOException {
     var saved = new ConcurrentHashMap<DropFile, Edition>();
     ParallelTasks.forEach(
         List.copyOf(candidates),
@@ -56,7 +66,7 @@ record OtherReadings(
           var scan = new FileScan(file);
           int share = Math.ceilDiv(threads, candidates.size());
           if (read(file, files.columns(), edition, share, chunk -> add(chunk, scan))
-              && isSaved(scan.finish(givenId, Optional.empty(), Map.of()), client)) {
+              && isSaved(scan.finish(givenId, Optional.empty(), Map.of()), same, client)) {
             saved.put(file, edition);
           }
         });
@@ -142,15 +152,18 @@ record OtherReadings(
     scan.add(chunk.number(), chunk, router.apply(chunk));
   }
 
-  /// Whether a file's loads have been opened with these rows, whatever their weights. One of them
-  /// does not show it, since two readings may agree in some partitions. All are opened before a row
-  /// is sent, so some may be absent only while none has a row.
-  static boolean isSaved(Map<Integer, LoadManifest> byPartition, LoadClient client)
+  /// Whether a file's loads have been opened with the same rows. One of them does not show it,
+  /// since two readings may agree in some partitions. All are opened before a row is sent, so some
+  /// may be absent only while none has a row.
+  static boolean isSaved(
+      Map<Integer, LoadManifest> byPartition,
+      BiPredicate<LoadManifest, LoadManifest> same,
+      LoadClient client)
       throws IOException {
     var opened = new ArrayList<Load>();
     for (Map.Entry<Integer, LoadManifest> part : byPartition.entrySet()) {
       Optional<Load> load = client.find(part.getKey(), part.getValue().id());
-      if (load.isPresent() && !load.get().manifest().hasSamePlacesAs(part.getValue())) {
+      if (load.isPresent() && !same.test(load.get().manifest(), part.getValue())) {
         return false;
       }
       load.ifPresent(opened::add);

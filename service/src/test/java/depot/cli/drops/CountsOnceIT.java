@@ -74,7 +74,7 @@ class CountsOnceIT {
     Path area = Files.writeString(root.resolve("area.geojson"), box(-180, 0, 180, 80));
     cluster =
         TestCluster.up(
-            root.resolve("cluster"), 1, 32, "--single-copy", "--", "--allowed-area=" + area);
+            root.resolve("cluster"), 1, 36, "--single-copy", "--", "--allowed-area=" + area);
     connection = cluster.connect();
   }
 
@@ -174,6 +174,38 @@ class CountsOnceIT {
 
   private static String defaultId(String text, String... options) throws IOException {
     return run("retract", text, options).err().replaceAll("(?s).*no load '(\\w+)'.*", "$1");
+  }
+
+  /// Without its weights, the file makes the very load that release 0.2 saved with them.
+  @Test
+  void aLoadThatWasWeighedByItsCountsCanBeRetracted() throws IOException {
+    String text = "lat,lon,n,kg\n1,2,3,1\n3,4,2,1\n";
+    String[] options = {"--count-column=n", "--weight-column=kg", "--partition=" + partition};
+    ingest(text, options[0]).exits(0);
+    assertThat(run("retract", text, options).exits(0).out()).contains("Retracted 5 drops");
+
+    String later = text.replace("1,2,3", "5,6,3");
+    run("ingest", later, options).exits(0);
+    assertThat(run("retract", later, options).exits(0).out()).contains("Retracted 5 drops");
+  }
+
+  @Test
+  void aPartitionsShareOfAFileDoesNotCountAgainByItself() throws Exception {
+    int other = NEXT_PARTITION.getAndIncrement();
+    String text = "lat,lon,p\n1,2,%1$s\n3,4,%1$s\n5,6,%2$s\n".formatted(partition, other);
+    run("ingest", text, "--partition-column=p").exits(0);
+
+    assertThat(send(Client.HTTP, Points.of(Space.GEO, 1, 2, 3, 4))).contains("count twice");
+    assertThat(held()).isEqualTo(2);
+  }
+
+  @Test
+  void aPartOfAnExportDoesNotCountAgainToOtherDigits() throws IOException {
+    Path second = Files.writeString(root.resolve("second.csv"), "lat,lon\n5,6\n");
+    ingest("lat,lon\n1.1,2.2\n", second.toString(), "--period=2026-12-01..2026-12-31").exits(0);
+
+    assertThat(ingest("lat,lon\n1.1000000000001,2.2\n").exits(1).err()).contains("a part of load");
+    assertThat(held()).isEqualTo(2);
   }
 
   @Test

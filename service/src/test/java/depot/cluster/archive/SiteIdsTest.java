@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
+import depot.KnownBug;
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
@@ -25,7 +26,6 @@ import depot.raft.storage.AppliedVersion;
 import depot.raft.storage.LogPosition;
 import depot.search.Deadline;
 import depot.store.VersionDigest;
-import depot.KnownBug;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;

@@ -5,6 +5,7 @@ import static depot.cluster.archive.Requester.USER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import depot.KnownBug;
 import depot.cluster.FakeNetwork;
 import depot.cluster.archive.FakeCatalog;
 import depot.cluster.archive.PlanArchive;
@@ -29,7 +30,6 @@ import depot.plan.Scope;
 import depot.query.PartitionSnapshot;
 import depot.runtime.PeriodicTask;
 import depot.runtime.Threads;
-import depot.KnownBug;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;

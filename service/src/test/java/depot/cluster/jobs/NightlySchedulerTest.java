@@ -3,11 +3,11 @@ package depot.cluster.jobs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.KnownBug;
 import depot.cluster.archive.PlanHeader;
 import depot.cluster.archive.PlanListing;
 import depot.formats.QuestionJson;
 import depot.plan.Question;
-import depot.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;

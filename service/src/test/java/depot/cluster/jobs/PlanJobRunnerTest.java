@@ -30,6 +30,7 @@ import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.planner.DraftHandover;
+import depot.planner.PlanPublisher;
 import depot.query.CoveredResult;
 import depot.query.LocalDropSource;
 import depot.query.PartitionSnapshot;
@@ -37,7 +38,6 @@ import depot.search.Deadline;
 import depot.server.api.PlanRoutes;
 import depot.server.api.RequestRoutes;
 import depot.server.api.RouteFixture;
-import depot.planner.PlanPublisher;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -209,7 +209,9 @@ class PlanJobRunnerTest {
     var _ = lookup.find(Deadline.after(0, System::nanoTime));
 
     KnownBug.expectFailure(
-        "K38", "whose ids the sites keep, cannot be read", () -> assertThat(lookup.failure()).isEmpty());
+        "K38",
+        "whose ids the sites keep, cannot be read",
+        () -> assertThat(lookup.failure()).isEmpty());
   }
 
   /// Calls to a machine that is switched off end only at their timeout.
