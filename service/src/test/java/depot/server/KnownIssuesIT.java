@@ -6,8 +6,10 @@ import static org.awaitility.Awaitility.await;
 
 import depot.cli.CommandRun;
 import depot.cluster.TestCluster;
+import depot.cli.local.FreePorts;
+import java.util.Random;
+import java.util.Set;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -16,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -42,15 +45,11 @@ class KnownIssuesIT {
   static void start(@TempDir Path temporary) throws IOException {
     directory = temporary;
     String options =
-        "node --dir state --partitions 6 --single-copy --readable-name weekly --port %1$s --seeds 127.0.0.1:%1$s --raft-port %2$s";
+        "node --dir state --partitions 7 --single-copy --readable-name weekly --port %1$s --seeds 127.0.0.1:%1$s";
     var command = new ProcessBuilder().directory(directory.toFile()).redirectErrorStream(true);
-    try (var http = new ServerSocket(0);
-        var raft = new ServerSocket(0)) {
-      url = "http://127.0.0.1:" + http.getLocalPort();
-      command.command(
-          TestCluster.command(
-              options.formatted(http.getLocalPort(), raft.getLocalPort()).split(" ", -1)));
-    }
+    int port = FreePorts.freeRun(0, 2, Set.of(), new Random());
+    url = "http://127.0.0.1:" + port;
+    command.command(TestCluster.command(options.formatted(port).split(" ", -1)));
     command.environment().put("DEPOT_SECRET", token("secret"));
     for (String holder : List.of("ingest", "read", "plan", "admin")) {
       command
@@ -62,7 +61,8 @@ class KnownIssuesIT {
     await()
         .atMost(TestCluster.TIMEOUT)
         .ignoreExceptions()
-        .until(() -> get("read", "/readyz").statusCode() == 200);
+        .until(() -> !node.isAlive() || get("read", "/readyz").statusCode() == 200);
+    assertThat(node.isAlive()).as(Files.readString(directory.resolve("log"))).isTrue();
     ingest(0, "lat,lon\n" + String.join("\n", DROPS)).exits(0);
   }
 
@@ -92,6 +92,17 @@ class KnownIssuesIT {
         "K7",
         "No row was new",
         () -> assertThat(second.out() + second.err()).contains("Saved 2 new rows"));
+  }
+
+  /// The first load has the id that 0.2.0 gave it and, like all of that release's, no fingerprints.
+  @Test
+  void aFileThatAnEarlierReleaseSavedWithCountsIsKnownWithoutThem() throws Exception {
+    String table = "lat,lon,n\n1,2,2";
+    ingest(6, table, "--count-column=n", "--load=" + hashOf(1, 2, 1, 2).substring(0, 32)).exits(0);
+
+    String said = ingest(6, table).out();
+
+    expectFailure("OR1", "Saved 1 new row", () -> assertThat(said).doesNotContain("Saved 1"));
   }
 
   /// A body with no digest is taken only on loopback.
@@ -124,8 +135,7 @@ class KnownIssuesIT {
   @Test
   void theReadTokenCannotConfirmAGuessAtALoad() throws Exception {
     ingest(4, "lat,lon\n40.5,-74.25").exits(0);
-    byte[] guess = ByteBuffer.allocate(16).putDouble(40.5).putDouble(-74.25).array();
-    String hash = HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(guess));
+    String hash = hashOf(40.5, -74.25);
 
     String loads = get("read", "/v1/loads?partition=4").body();
 
@@ -182,6 +192,12 @@ class KnownIssuesIT {
             "--token-file",
             directory.resolve("token"));
     return CommandRun.depot(Stream.concat(usual, Stream.of(options)).toArray());
+  }
+
+  private static String hashOf(double... coordinates) throws NoSuchAlgorithmException {
+    ByteBuffer bytes = ByteBuffer.allocate(Double.BYTES * coordinates.length);
+    bytes.asDoubleBuffer().put(coordinates);
+    return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes.array()));
   }
 
   private static JsonNode json(HttpResponse<String> reply) {
