@@ -106,7 +106,7 @@ class Node:
             status = self.status()
             return status.get("state") == "healthy" and status["safeToRestart"] and len(members(status["catalog"])) == catalog_size and status
         status = until(look, 240)
-        assert status, self.status()
+        assert status, self.status().get("problems")
         return status
 
 

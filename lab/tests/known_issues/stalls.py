@@ -31,9 +31,9 @@ def slow_disks():
 
 
 def power_cut_on_few_cores():
-    """Sixteen nodes on at most four cores restart while 32 writers wait. The 60 s count from when the last one serves."""
-    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:4])
-    nodes = formed(alike(16, 32, jvm="-XX:MaxRAM=1g"), catalog_size=5)
+    """Eleven nodes on three cores restart while 32 writers wait. The 60 s count from when the last one serves."""
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:3])
+    nodes = formed(alike(11, 32, jvm="-XX:MaxRAM=1g"), catalog_size=5)
     for partition in range(32):
         nodes[0].save(partition, "first", places(100))
     kill(nodes)

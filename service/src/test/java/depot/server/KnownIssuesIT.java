@@ -45,7 +45,7 @@ class KnownIssuesIT {
   static void start(@TempDir Path temporary) throws IOException {
     directory = temporary;
     String options =
-        "node --dir state --partitions 7 --single-copy --readable-name weekly --port %1$s --seeds 127.0.0.1:%1$s";
+        "node --dir state --partitions 8 --single-copy --readable-name weekly --port %1$s --seeds 127.0.0.1:%1$s";
     var command = new ProcessBuilder().directory(directory.toFile()).redirectErrorStream(true);
     int port = FreePorts.freeRun(0, 2, Set.of(), new Random());
     url = "http://127.0.0.1:" + port;
@@ -94,15 +94,23 @@ class KnownIssuesIT {
         () -> assertThat(second.out() + second.err()).contains("Saved 2 new rows"));
   }
 
-  /// The first load has the id that 0.2.0 gave it and, like all of that release's, no fingerprints.
+  /// Rounding to ten decimals moves the latitude by a micrometre, and to another float.
   @Test
-  void aFileThatAnEarlierReleaseSavedWithCountsIsKnownWithoutThem() throws Exception {
-    String table = "lat,lon,n\n1,2,2";
-    ingest(6, table, "--count-column=n", "--load=" + hashOf(1, 2, 1, 2).substring(0, 32)).exits(0);
+  void aFileThatIsSentAgainWithTenDecimalsCountsOnce() throws IOException {
+    ingest(6, "lat,lon\n1.00000005961,2").exits(0);
 
-    String said = ingest(6, table).out();
+    String said = ingest(6, "lat,lon\n1.0000000596,2").out();
 
-    expectFailure("OR1", "Saved 1 new row", () -> assertThat(said).doesNotContain("Saved 1"));
+    expectFailure("TG3", "Saved 1 new row", () -> assertThat(said).doesNotContain("Saved 1"));
+  }
+
+  @Test
+  void aNewRowWithinAFloatOfAnEarlierFileIsSaved() throws IOException {
+    ingest(7, "lat,lon\n50.0000001,2").exits(0);
+
+    CommandRun second = ingest(7, "lat,lon\n50.0000016,2");
+
+    expectFailure("TG8", "are the rows of load", () -> assertThat(second.err()).isEmpty());
   }
 
   /// A body with no digest is taken only on loopback.
