@@ -44,12 +44,13 @@ class KnownIssuesIT {
   @BeforeAll
   static void start(@TempDir Path temporary) throws IOException {
     directory = temporary;
-    String options =
-        "node --dir state --partitions 8 --single-copy --readable-name weekly --port %1$s --seeds 127.0.0.1:%1$s";
-    var command = new ProcessBuilder().directory(directory.toFile()).redirectErrorStream(true);
     int port = FreePorts.freeRun(0, 2, Set.of(), new Random());
+    String options =
+        "node --dir state --partitions 8 --single-copy --readable-name weekly --port %1$s --seeds 127.0.0.1:%1$s"
+            .formatted(port);
+    var command = new ProcessBuilder().directory(directory.toFile()).redirectErrorStream(true);
     url = "http://127.0.0.1:" + port;
-    command.command(TestCluster.command(options.formatted(port).split(" ", -1)));
+    command.command(TestCluster.command(options.split(" ", -1)));
     command.environment().put("DEPOT_SECRET", token("secret"));
     for (String holder : List.of("ingest", "read", "plan", "admin")) {
       command
