@@ -1,6 +1,6 @@
 # A former list of members ran again
 
-> K1, K2, K2b
+> K1, K2, K2b, TF4
 
 **Who found it.** An independent tester, on real processes, from suspicions that a reading had raised.
 
@@ -32,10 +32,10 @@ Release 0.2.0 may have left a list of two. While one gains a third, a quorum inc
 **Cost.**
 
 - A move takes two more commands to the catalog.
-- On fewer than five machines, a group with no running majority waits for a silent node outside it, unless the catalog runs or had marked that node away. After a power cut from which one of four machines does not return, *every* partition now waits for that node or for `depot admin lost`. Before, only those with a replica on it did.
+- On fewer than five machines, a group with no running majority waits for a silent node outside it, unless the catalog runs, or that node was drained or away. The first version waited for a drained one too, as a tester of this fix found (TF4). An active node that holds no replica is never marked away, and is awaited. After a power cut from which one of four machines does not return, *every* partition now waits for that node or for `depot admin lost`. Before, only those with a replica on it did.
 - Such a start also takes one more round of calls, and waits out one call to a frozen node.
 
-**What remains.** With no witness, the two old disks still revive their list if N is down and no running node's map has N as a node that could be given replicas: it joined the cluster after those disks were copied, was away then, or only plans. So they do in a catalog of three on five machines or more, which waits for no node outside it.
+**What remains.** With no witness, the two old disks still revive their list if N is down and no running node's map has N as a node that could be given replicas: it joined the cluster after those disks were copied, was away or drained then, or only plans. So they do in a catalog of three on five machines or more, which waits for no node outside it.
 Where N joined later, nothing that runs can know that it exists. `TwoFaultyDisksTest.aReplacedMemberAndAnOldDiskLoseNothingSilently` is expected to fail.
 
 **Tests.** `WitnessTest.aReplacedMemberAndAnOldDiskDoNotReviveTheirList`, `FormerListTest`, `ListOfTwoTest`, `MapSurveyTest` and `RestartGateTest.aLeaverDoesNotVouchForAListOfTwo`.

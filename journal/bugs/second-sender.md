@@ -12,4 +12,4 @@
 
 **Cost.** One more attempt, 0.1 s later.
 
-**Test.** That one. It shows the stall only by chance: its steps stalled in 3 of 120 runs without the wait, and in none of 300 with it.
+**Test.** That one. It shows the stall only by chance: on an earlier build, its steps stalled in 3 of 120 runs without the wait, and in none of 300 with it.

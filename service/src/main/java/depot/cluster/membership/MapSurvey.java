@@ -65,12 +65,12 @@ final class MapSurvey {
   }
 
   /// Whether a silent node is waited for. A cluster of five machines must start beside one, and so
-  /// must any that has already replaced it. The start itself decides about the group's members.
+  /// must any that has replaced or drained it. The start itself decides about the group's members.
   private static boolean isAwaited(CatalogMap map, GroupAssignment group, Member node) {
     return !group.replicas().contains(node.id())
         && (node.has(NodeRole.DATA)
             || (group.group() == GroupAssignment.CATALOG && node.has(NodeRole.CATALOG)))
-        && !map.requireNode(node.id()).away()
+        && map.requireNode(node.id()).usable()
         && !PartitionFences.hasMachinesEnough(map);
   }
 

@@ -9,6 +9,7 @@ import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
+import depot.cluster.catalog.NodeState;
 import depot.geometry.Space;
 import depot.raft.RaftMember;
 import depot.raft.RecordedMembers;
@@ -71,6 +72,14 @@ class MapSurveyTest {
   void norIsOneThatWasAlreadyAway() {
     var away = new MapChange.MarkAway("n3", old.requireNode("n3").epoch());
     nodes.getFirst().cache.adopt(away.applyTo(old));
+
+    assertThat(onceUnheardAre().members()).map(RaftMember::id).containsExactly("n0", "n1", "n2");
+  }
+
+  @Test
+  void norIsOneThatWasDrained() {
+    var drain = MapChange.SetNodeState.on(old, "n3", NodeState.DRAINING);
+    nodes.getFirst().cache.adopt(drain.applyTo(old));
 
     assertThat(onceUnheardAre().members()).map(RaftMember::id).containsExactly("n0", "n1", "n2");
   }
