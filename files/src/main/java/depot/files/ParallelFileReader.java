@@ -239,6 +239,7 @@ final class ParallelFileReader {
     Drops drops = rows.drops();
     SortedMap<Integer, Drops> byPartition = rows.byPartition(drops, partition);
     if (options.edition().apply(file.file) == RowRules.Edition.RELEASE_0_2) {
+      drops = weighedAsInRelease02(drops);
       byPartition.replaceAll((_, share) -> weighedAsInRelease02(share));
     }
     // A chunk with no drops must not let the next one pass those before it either.
