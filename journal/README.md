@@ -179,7 +179,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A planner that cannot reach the data blamed the partitions](bugs/cut-off-planner.md) | N5 |
 | [Replicas that were cut off counted as ready and healthy](bugs/cut-off-replicas.md) | TR5, KL11 in part |
 | [A damaged AOT cache ran unchecked (OP8)](bugs/damaged-aot-cache.md) | OP8 |
-| [One wrong clock decided dates](bugs/dates-by-one-clock.md) | TB2, TB2b, TB5, TB6, TB7 |
+| [One wrong clock decided dates](bugs/dates-by-one-clock.md) | TB2, TB2b, TB5, TB6, TB7, TG7 |
 | [Misread dates, and parts that counted twice](bugs/dates-misread-and-parts.md) |  |
 | [A death just after the first placement stopped its partitions](bugs/death-before-founding.md) | KL24, in part |
 | [Numbers were a thousand times too small (IN12, KN8)](bugs/decimal-marks.md) | IN12, KN8 |
@@ -239,7 +239,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A forgotten change of members (RB1)](bugs/forgotten-members.md) | RB1 |
 | [Nobody asked a newcomer that the map had forgotten (no id)](bugs/forgotten-newcomer.md) | no id |
 | [A replica that forgot that it was outvoted (no id)](bugs/forgotten-verdict.md) | no id |
-| [A former list of members ran again](bugs/former-list-runs-again.md) | K1, K2, K2b |
+| [A former list of members ran again](bugs/former-list-runs-again.md) | K1, K2, K2b, TF4 |
 | [A former member that revived an old list of members (no id)](bugs/former-member.md) | no id |
 | [Customers' text became a formula in the files that commands write](bugs/formulas-in-written-files.md) | FI15 |
 | [The served `sites.csv` carried formulas (SE12)](bugs/formulas.md) | SE12 |
@@ -247,6 +247,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A fresh plan was refused as stale after a change of the catalog's leader (RQ12)](bugs/fresh-plan-refused.md) | RQ12 |
 | [A starting node froze for good](bugs/frozen-start.md) | IC9 |
 | [A full disk was not named (OP17)](bugs/full-disk-unnamed.md) | OP17 |
+| [Some saved rows were still not recognized](bugs/gaps-in-fingerprints.md) | TG1, TG2 |
 | [Gaps left open](bugs/gaps-left-open.md) | A repair for late drops spent all its time on queries, so a searched plan ended near the greedy radius |
 | [A given site at a removed drop got a question refused](bugs/given-site-at-a-removed-drop.md) |  |
 | [Given sites lost their ids, or were swapped](bugs/given-sites-misread.md) | TC8 |
@@ -425,6 +426,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Damage that the page cache hid (KL6)](bugs/scrub-reads-the-disk.md) | KL6 |
 | [A second faulty disk that shows no damage (KL1)](bugs/second-faulty-disk.md) | KL1 |
 | [A second header still swapped the rows below it](bugs/second-header-in-disguise.md) | FI2 |
+| [A member that was added again too soon stalled every change](bugs/second-sender.md) | no id |
 | [A stranger on a stopped node's port was sent the secret](bugs/secret-to-a-stranger.md) | KL27 |
 | [A merge took places that were out of order](bugs/segment-out-of-order.md) | KL9 |
 | [A stranger's bytes began another caller's request](bugs/shared-buffers.md) | no id |

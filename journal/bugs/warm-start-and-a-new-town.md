@@ -12,4 +12,4 @@
 
 **Cost.** A greedy cover or a few, only if the radius grew by a tenth. Most sites still move in such a plan.
 
-**Tests.** `NewTownsTest`.
+**Tests.** `NewTownsTest`. `PartialCoverTest.givenSitesAtDropsStayOnTheirOwnDrops` now gives a sound start, since its poor one is rightly replaced; an independent checker saw it still fail without the rule that it tests.

@@ -45,16 +45,30 @@ public record ExpiryRoutes(PartitionHost host, PartitionRoutes batches, InstantS
     } catch (IllegalArgumentException bad) {
       throw new ProblemException(400, bad.getMessage() + "; nothing was changed");
     }
-    YearMonth current = YearMonth.from(calendar.instant().atOffset(ZoneOffset.UTC));
+    requireEnded(before, partition);
+    return RemovalRoutes.reply(
+        partition,
+        "the restored backup has another expiry before " + before,
+        host.expire(partition, before, dryRun, Timing.CLIENT_COMMIT));
+  }
+
+  private void requireEnded(YearMonth before, int partition) throws InterruptedException {
+    YearMonth current;
+    try {
+      current = YearMonth.from(calendar.instant().atOffset(ZoneOffset.UTC));
+    } catch (ProblemException dateUnknown) {
+      // A repeat takes nothing, so it needs no date.
+      PartitionReply latest = host.latestExpiry(partition, Timing.CLIENT_READ);
+      if (latest.kind() == PartitionReply.Kind.DONE && Days.monthOf(before) <= latest.drops()) {
+        return;
+      }
+      throw dateUnknown;
+    }
     if (before.isAfter(current)) {
       throw new ProblemException(
           400,
           "only months that have ended can expire, so give %s or earlier, not %s; nothing was changed"
               .formatted(current, before));
     }
-    return RemovalRoutes.reply(
-        partition,
-        "the restored backup has another expiry before " + before,
-        host.expire(partition, before, dryRun, Timing.CLIENT_COMMIT));
   }
 }
