@@ -59,23 +59,6 @@ def uneven_zones():
     return f"{unwritable(rest, range(5), 'second', 100)} partitions took no write"
 
 
-def drained_node_that_is_off():
-    """One of four machines is drained, and off for four times --repair-after. Then the other three restart."""
-    *rest, gone = formed(alike(4, 2, "--repair-after", 10))
-    assert not unwritable(rest, range(2), "first", 60)
-    rest[0].insist("POST", f"/v1/admin/nodes/{gone.id}/drain")
-
-    def is_drained():
-        status = rest[0].settled()
-        return all(gone.id not in members(group) for group in [status["catalog"], *status["partitions"]])
-    assert until(is_drained)
-    kill([gone])
-    time.sleep(40)
-    kill(rest)
-    start(rest)
-    return f"{unwritable(rest, range(2), 'second', 75)} partitions took no write"
-
-
 def five_with_cuttable_links(partitions):
     nodes = formed(faults.with_cuttable_links(alike(5, partitions)), catalog_size=5)
     assert not unwritable(nodes, range(partitions), "first", 60)
