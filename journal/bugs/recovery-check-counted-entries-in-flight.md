@@ -15,6 +15,9 @@ The limit, the workload and the seeds are unchanged.
 **What this does not explain.** The logs of the failed runs of `FaultsIT` are gone, so we cannot prove that this was their cause. In one run of K66 a partition was really still moving after 65 s,
 and an independent checker has seen a recovery take 63.8 s. Two real causes are mended. [Small files were copied one at a time](small-files-one-at-a-time.md). And a node restored the copies of its plans one at a time, each with two commits, and now does so in up to four lanes (`PlanRepair`). That gain was not measured by itself.
 
+**Still open.** With the new check, `FaultsIT` missed its 60 s in three runs of three, on eight cores that other clusters shared, beside a load average of 120 to 300 on 32.
+The misses were real: plans refused for lack of processor, a replica still copying small files (before that fix), a partition with no leader, and an upgrade that was not healthy in time. The last two are not traced.
+
 A failed test now keeps the logs of its processes, and quotes their ends (`FailureLogs`).
 
 **Tests.** `RecoveryCheckTest`, `PlanRepairTest.manyPlansAreMovedSideBySide`, `FailureLogsTest`.

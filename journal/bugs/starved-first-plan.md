@@ -15,7 +15,7 @@ The warm-up did not yield to a question on another planner, and part of it yield
 - A probe that fails is sent once more, if the partition's nodes answer pings or all nodes are slow.
 - The demo asks again after a 503, with ten more seconds, and says so. If it fails, it prints the ends of its nodes' logs.
 
-**Measured** with the tester's script, beside a load average of 110 to 175. Each figure is one run.
+**Measured** with the tester's script, beside a load average of 110 to 210. Each figure is one run.
 
 | | The first of four questions to get a plan |
 |---|---|
@@ -23,7 +23,7 @@ The warm-up did not yield to a question on another planner, and part of it yield
 | Also compilers at nice 10 | Third |
 | Also three compilers, at nice 19 | Third |
 | Also three compilers, at the usual priority | Second |
-| All of the fix | Third; fourth |
+| All of the fix | Third; fourth; fourth |
 
 **Wrong guess.** We expected a lower priority for the compilers to be enough. But the kernel shares the cores among sessions first, so what they use while the plan waits for a reply still counts against its node.
 

@@ -16,8 +16,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +65,38 @@ class ReadinessTest {
 
     assertThat(new ReplicaCopies(map, reports).missing(map.assignment(0).orElseThrow()))
         .isEqualTo(missing);
+  }
+
+  @Test
+  void aReplicaHasCaughtUpOnceItHasAppliedAllThatAnyHadWhenFirstAsked() {
+    var applied = new AtomicLongArray(new long[] {100, 100, 99});
+    List<NodeReporter> nodes =
+        IntStream.range(0, 3)
+            .mapToObj(i ->
+                node(
+                        i,
+                        () ->
+                            new ReplicaStatus(
+                                i == 0 ? Phase.LEADING : Phase.FOLLOWING,
+                                "",
+                                Optional.of(peers.getFirst()),
+                                peers,
+                                1,
+                                applied.get(i),
+                                List.of()))
+                    .reports)
+            .toList();
+    Supplier<Map<String, NodeReport>> reports =
+        () -> Map.of("n0", nodes.get(0).own(), "n1", nodes.get(1).own(), "n2", nodes.get(2).own());
+
+    var copies = new ReplicaCopies(map, reports.get());
+    assertThat(copies.caughtUp(GroupAssignment.CATALOG, "n1")).isTrue();
+    assertThat(copies.caughtUp(GroupAssignment.CATALOG, "n2")).as("one entry short").isFalse();
+
+    applied.set(0, 200);
+    applied.set(2, 100);
+    copies.update(reports.get());
+    assertThat(copies.caughtUp(GroupAssignment.CATALOG, "n2")).isTrue();
   }
 
   private ReplicaStatus status(Phase phase, List<Follower> followers) {
