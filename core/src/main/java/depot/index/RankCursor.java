@@ -3,8 +3,8 @@ package depot.index;
 import depot.spatial.NestedGrid;
 import org.jspecify.annotations.Nullable;
 
-/// Finds where a place's drops stand among all those of a tree, in Z-order. A place that follows
-/// the last one in its leaf is found without a descent.
+/// Finds where a place's drops stand among all those of a tree, in Z-order. Places that are sought
+/// in that order unpack each leaf about once, whether or not the tree has them.
 final class RankCursor {
   private final SegmentReader reader;
   private @Nullable SegmentLeaf leaf;
@@ -31,39 +31,47 @@ final class RankCursor {
 
   /// Says whether the tree has a drop there.
   boolean find(double[] point, int offset) {
-    if (findInLeaf(point, offset)) {
-      return true;
+    SegmentLeaf near =
+        leaf != null
+                && compare(leaf, place, point, offset) <= 0
+                && compare(leaf, leaf.size() - 1, point, offset) >= 0
+            ? leaf
+            : descend(point, offset);
+    if (near == null) {
+      return false;
     }
-    reader.root().ifPresent(root -> descend(root, point, offset));
-    return findInLeaf(point, offset);
+    while (place + 1 < near.size() && compare(near, place + 1, point, offset) <= 0) {
+      dropsBefore += near.count(place++);
+    }
+    count = near.count(place);
+    weight = near.weight(place);
+    return compare(near, place, point, offset) == 0;
   }
 
-  private void descend(SegmentNode root, double[] point, int offset) {
-    dropsBefore = 0;
-    SegmentNode node = root;
-    while (!node.isLeaf()) {
+  /// Moves to the start of the leaf whose box has the point. Null, and no move, if there is none.
+  private @Nullable SegmentLeaf descend(double[] point, int offset) {
+    long before = 0;
+    SegmentNode node = reader.root().orElse(null);
+    while (node != null && !node.isLeaf()) {
       SegmentNode left = reader.left(node);
       if (left.contains(point, offset)) {
         node = left;
       } else {
-        dropsBefore += left.drops();
+        before += left.drops();
         node = reader.right(node);
       }
+    }
+    if (node == null || !node.contains(point, offset)) {
+      return null;
     }
     leaf = reader.places(node);
     axes = node.axes();
     place = 0;
+    dropsBefore = before;
+    return leaf;
   }
 
-  private boolean findInLeaf(double[] point, int offset) {
-    for (; leaf != null && place < leaf.size(); place++) {
-      count = leaf.count(place);
-      weight = leaf.weight(place);
-      if (NestedGrid.compare(leaf.coordinates(), place * axes, point, offset, axes) == 0) {
-        return true;
-      }
-      dropsBefore += count;
-    }
-    return false;
+  private int compare(SegmentLeaf places, int index, double[] point, int offset) {
+    return NestedGrid.compare(places.coordinates(), index * axes, point, offset, axes);
   }
 }

@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -128,6 +130,20 @@ class DatedSegmentTest {
       assertThat(List.of(found.counts()[row], found.weights()[row]))
           .isEqualTo(inA.getOrDefault(key, List.of(0L, 0L)));
     }
+  }
+
+  @Test
+  void placesThatASegmentLacksAreLookedUpWithoutADescentForEach() {
+    var random = new SplittableRandom(1);
+    Segment held = Segment.of(Points.of(PLANE, random.doubles(40_000).toArray()));
+    Drops sought = Segment.of(Points.of(PLANE, random.doubles(40_000).toArray())).toDrops();
+    var nodesRead = new AtomicInteger();
+    var counts = new long[sought.size()];
+    DatedSegments.lookUp(
+        held.withYieldPoint(nodesRead::incrementAndGet), sought, counts, new long[sought.size()]);
+
+    assertThat(counts).containsOnly(0);
+    assertThat(nodesRead).hasValueBetween(1, 2 * sought.size());
   }
 
   @Test

@@ -1,9 +1,11 @@
 package depot.cluster.archive;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.catalog.LeaderTime;
 import depot.plan.Plan;
 import depot.runtime.Timing;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,7 +25,13 @@ public final class ArchiveBackup {
   public record Entry(long id, Instant publishedAt, String request, String body) {}
 
   /// @param latest the id of the latest plan of each name, and under "" that of any name
-  public record Ids(long newestPlan, long nextSite, Map<String, Long> latest) {
+  /// @param endedNights the final notes of the schedule's recent requests that have no plan, as
+  ///   after a deletion. From format level 6
+  public record Ids(
+      long newestPlan,
+      long nextSite,
+      Map<String, Long> latest,
+      @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Map<String, String>> endedNights) {
     public Ids {
       latest = new TreeMap<>(Map.copyOf(latest));
     }
@@ -42,7 +50,8 @@ public final class ArchiveBackup {
     this.bodies = bodies;
   }
 
-  public Listed list() throws ArchiveUnavailableException {
+  /// @param nights the dates that the schedule might plan after a restore
+  public Listed list(List<LocalDate> nights) throws ArchiveUnavailableException {
     var plans = new TreeMap<Long, PlanListing>();
     var names = new TreeSet<>(Set.of(""));
     for (PlanListing plan : archive.listAll(Timing.CLIENT_COMMIT)) {
@@ -56,10 +65,22 @@ public final class ArchiveBackup {
       reply.first().ifPresent(plan -> plans.put(plan.id(), plan));
       latest.put(name, reply.latestId());
     }
+    Map<String, String> ended = new TreeMap<>();
+    for (LocalDate night : nights) {
+      String request = Requester.SCHEDULED_ID_PREFIX + night;
+      PlanChainReply trace = submit(new PlanChainCommand.Trace(request, null));
+      if (Objects.equals(trace.closed(), true) && trace.first().isEmpty()) {
+        ended.put(request, Objects.requireNonNull(trace.note()));
+      }
+    }
     PlanChainReply counters = chain.takeSiteIds(0, -1, Timing.CLIENT_COMMIT);
     return new Listed(
         List.copyOf(plans.values()),
-        new Ids(counters.newestId(), counters.requireNumbering().nextSiteId(), latest));
+        new Ids(
+            counters.newestId(),
+            counters.requireNumbering().nextSiteId(),
+            latest,
+            Optional.of(ended).filter(it -> !it.isEmpty())));
   }
 
   /// Empty if the plan has been deleted since it was listed, or is lost for good.
@@ -115,6 +136,9 @@ public final class ArchiveBackup {
             new PlanChainCommand.SkipIds(
                 new IdCeilings(ids.newestPlan(), ids.nextSite()), Numbering.randomKey()));
     chain.skipIdsOfLostClusters();
+    for (Map.Entry<String, String> night : ids.endedNights().orElse(Map.of()).entrySet()) {
+      var _ = submit(new PlanChainCommand.Close(night.getKey(), night.getValue()));
+    }
     for (Map.Entry<String, Long> latest : ids.latest().entrySet()) {
       var _ = submit(new PlanChainCommand.RestoreLatest(latest.getKey(), latest.getValue()));
     }

@@ -73,7 +73,15 @@ final class BackupCoordinator {
     }
     return switch (request.job()) {
       case BackupJob.Take(boolean full) -> take(request, forClient, full, settings.kept(), task);
-      case BackupJob.Purge() -> take(request, forClient, false, 1, task);
+      case BackupJob.Purge() -> {
+        TaskState end = take(request, forClient, false, 1, task);
+        if (end.phase() == TaskState.Phase.DONE && cluster.store().keepsOldVersions()) {
+          throw new BackupRefusedException(
+              "the bucket of %s has versioning on, so it keeps the deleted backups. Suspend that, and delete the old versions"
+                  .formatted(cluster.store()));
+        }
+        yield end;
+      }
       case BackupJob.StoreRemovals(List<Integer> partitions) -> {
         StoredBackups backups = cluster.claimStore(cluster.identity());
         new StoreUpdate(cluster, backups, task).storeRemovals(Set.copyOf(partitions));

@@ -2,12 +2,15 @@ package depot.cluster.backup;
 
 import depot.cluster.archive.ArchiveBackup;
 import depot.cluster.archive.PlanListing;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.objectstore.ObjectStore;
 import depot.cluster.partition.Marks;
 import depot.plan.Coverage;
 import depot.runtime.Timing;
 import java.io.IOException;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -43,7 +46,7 @@ final class StoreUpdate {
   /// Adds a backup. The caller commits it.
   BackupSummary take(boolean full, int kept, Instant takenAt) throws IOException {
     try {
-      BackupContents contents = storeCut(full);
+      BackupContents contents = storeCut(full, takenAt);
       task.report("reading the new files back");
       return backups.add(contents, takenAt, cluster.topology().map().space().toString(), kept);
     } catch (IOException failure) {
@@ -52,9 +55,17 @@ final class StoreUpdate {
     }
   }
 
-  private BackupContents storeCut(boolean full) throws IOException {
+  /// Every date that can be the schedule's latest at a time, in any time zone.
+  private List<LocalDate> nightsAround(Instant time) {
+    LocalDate today = LocalDate.ofInstant(time, ZoneOffset.UTC);
+    return cluster.formatLevel() < FormatLevels.RELEASE_0_3
+        ? List.of()
+        : today.minusDays(2).datesUntil(today.plusDays(2)).toList();
+  }
+
+  private BackupContents storeCut(boolean full, Instant takenAt) throws IOException {
     // The plans come first, so that none of them is ahead of the drops.
-    ArchiveBackup.Listed archive = cluster.archive().list();
+    ArchiveBackup.Listed archive = cluster.archive().list(nightsAround(takenAt));
     int count = cluster.partitionCount();
     // Nothing is sent unless every partition answers, and is whole.
     var cut = new ConcurrentLinkedQueue<Marks.Mark>();
@@ -118,7 +129,7 @@ final class StoreUpdate {
           counter.run();
         });
     task.report("reading the new files back");
-    backups.storeRemovals(images);
+    backups.storeRemovals(images, partitions);
     if (partitions.isEmpty()) {
       backups.lackRemovalFrom(asked.size());
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -127,19 +128,26 @@ final class StoredBackups {
     storeRemovals(
         IntStream.range(0, summary.partitions())
             .boxed()
-            .collect(Collectors.toMap(it -> it, contents.partitions()::get)));
+            .collect(Collectors.toMap(it -> it, contents.partitions()::get)),
+        Set.of());
     return summary;
   }
 
   /// Puts these images of the cluster's partitions into each backup that lacks one of their
   /// removals, and into the newest in any case. A removal that took nothing counts too: without its
   /// id it would take later drops, if it were sent again after a restore.
-  void storeRemovals(Map<Integer, StoredPartition> images) throws IOException {
+  ///
+  /// @param named these go into every backup, since a load that has saved nothing is retracted
+  ///   without a version
+  void storeRemovals(Map<Integer, StoredPartition> images, Set<Integer> named) throws IOException {
     requireSound(filesOf(images));
     var outcomes = new ConcurrentSkipListMap<Integer, List<Outcome>>();
     InParallel.readEach(
         List.copyOf(images.entrySet()),
-        image -> outcomes.put(image.getKey(), outcomesOf(image.getKey(), image.getValue())));
+        image ->
+            outcomes.put(
+                image.getKey(),
+                outcomesOf(image.getKey(), image.getValue(), named.contains(image.getKey()))));
     for (int at = 0; at < backups.size(); at++) {
       var byPartition = new TreeMap<Integer, Outcome>();
       for (Map.Entry<Integer, List<Outcome>> partition : outcomes.entrySet()) {
@@ -150,13 +158,15 @@ final class StoredBackups {
   }
 
   /// One for each backup.
-  private List<Outcome> outcomesOf(int partition, StoredPartition image) throws IOException {
+  private List<Outcome> outcomesOf(int partition, StoredPartition image, boolean named)
+      throws IOException {
     var present = new StoredHistory(store, image);
     var outcomes = new ArrayList<Outcome>();
     for (Backup backup : backups) {
       Optional<StoredPartition> stored = backup.contents().flatMap(it -> it.partition(partition));
       boolean wanted =
-          outcomes.size() == backups.size() - 1
+          named
+              || outcomes.size() == backups.size() - 1
               || backup.defects().lacksRemovalsIn().contains(partition);
       if (backup.contents().isEmpty()) {
         outcomes.add(image.lastRemoval() > 0 ? Outcome.LACKS_REMOVAL : Outcome.STAYS);

@@ -22,4 +22,9 @@ public interface ObjectStore {
 
   /// Succeeds if there is no such object.
   void delete(String key) throws IOException;
+
+  /// Whether its answer to the last [#put] showed that it keeps what is deleted.
+  default boolean keepsOldVersions() {
+    return false;
+  }
 }

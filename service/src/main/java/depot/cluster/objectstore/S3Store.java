@@ -7,6 +7,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -38,6 +39,7 @@ public final class S3Store implements ObjectStore {
   private final String bucket;
   private final String prefix;
   private final S3Client client;
+  private volatile boolean versioned;
 
   /// Sends nothing.
   ///
@@ -93,7 +95,7 @@ public final class S3Store implements ObjectStore {
 
   @Override
   public void put(String key, byte[] bytes) throws IOException {
-    var _ =
+    var reply =
         call(() ->
             client.putObject(
                 it -> it.bucket(bucket).key(prefix + key).contentMD5(Md5Utils.md5AsBase64(bytes)),
@@ -101,6 +103,13 @@ public final class S3Store implements ObjectStore {
                     () -> new ByteArrayInputStream(bytes),
                     bytes.length,
                     "application/octet-stream")));
+    // A bucket whose versioning is suspended names the version "null".
+    versioned = reply.versionId() != null && !Set.of("", "null").contains(reply.versionId());
+  }
+
+  @Override
+  public boolean keepsOldVersions() {
+    return versioned;
   }
 
   @Override

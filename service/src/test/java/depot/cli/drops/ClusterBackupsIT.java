@@ -27,6 +27,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -331,16 +334,37 @@ class ClusterBackupsIT {
     }
   }
 
-  private TestCluster oneNodeWithAStore() throws IOException {
+  @Test
+  void aNightWhosePlanWasDeletedGetsNoOtherAfterARestore() throws IOException {
+    LocalDateTime due =
+        LocalDateTime.now(ZoneOffset.UTC).minusMinutes(5).truncatedTo(ChronoUnit.MINUTES);
+    String request = "/v1/requests/nightly-" + due.toLocalDate();
+    try (var cluster =
+        oneNodeWithAStore(
+            "--nightly-at=" + due.toLocalTime() + " UTC",
+            "--nightly-question={\"k\": 1, \"seconds\": 0, \"name\": \"nightly\"}")) {
+      save(cluster, 0, "first", PRIVATE);
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> cluster.send("node-00", "GET", "/v1/plans/1", "").statusCode() == 200);
+      cluster.send("node-00", "DELETE", "/v1/plans/1", "");
+      depot(cluster, "backups", "take").exits(0);
+      loseEverything(cluster);
+      depot(cluster, "backups", "restore").exits(0);
+
+      assertThat(cluster.send("node-00", "GET", request, "").statusCode()).isEqualTo(410);
+    }
+  }
+
+  private TestCluster oneNodeWithAStore(String... more) throws IOException {
     Path store = Files.createDirectory(directory.resolve("store"));
+    Stream<String> options =
+        Stream.of("--single-copy", "--", "--backup-store=" + store, "--backup-every-hours=0");
     return TestCluster.up(
         directory.resolve("cluster"),
         1,
         1,
-        "--single-copy",
-        "--",
-        "--backup-store=" + store,
-        "--backup-every-hours=0");
+        Stream.concat(options, Stream.of(more)).toArray(String[]::new));
   }
 
   /// Returns its last status, from the last node.

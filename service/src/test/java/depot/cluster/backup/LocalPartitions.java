@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -64,7 +65,7 @@ final class LocalPartitions implements AutoCloseable {
             formatLevel,
             List.copyOf(upload(backups).values()),
             List.of(),
-            new ArchiveBackup.Ids(0, 0, Map.of()),
+            new ArchiveBackup.Ids(0, 0, Map.of(), Optional.empty()),
             List.of());
     BackupSummary taken = backups.add(contents, Instant.EPOCH, "euclidean:2", kept);
     backups.commit(identity, Optional.empty());
@@ -72,9 +73,9 @@ final class LocalPartitions implements AutoCloseable {
   }
 
   /// @throws BackupRefusedException unless every backup has them
-  void storeRemovals() throws IOException {
+  void storeRemovals(Integer... named) throws IOException {
     StoredBackups backups = claim();
-    backups.storeRemovals(upload(backups));
+    backups.storeRemovals(upload(backups), Set.of(named));
     backups.lackRemovalFrom(partitions.size());
     backups.commit(identity, Optional.empty());
     backups.requireRemovalsIn(_ -> true);

@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import depot.cluster.catalog.FormatLevels;
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
+import depot.load.Load;
+import depot.load.LoadManifest;
 import depot.store.Digest;
 import depot.store.EntryRules;
+import depot.store.LoadBatch;
+import depot.store.LoadQuery;
 import depot.store.PartitionStore;
 import depot.store.RunChanges;
 import java.io.IOException;
@@ -148,6 +153,24 @@ class StoredBackupsTest {
     cluster.take(8);
     cluster.restore(2);
     assertThatThrownBy(() -> erase(4)).hasMessageContaining("backup 3 has batches in partition 2");
+  }
+
+  @Test
+  void everyBackupLearnsThatALoadWithNoSavedRowWasRetracted() throws IOException {
+    PartitionStore partition = cluster.partitions.get(1);
+    partition.openLoad(new LoadManifest("load", 1, 1, "0".repeat(64), false), EntryRules.STRICT);
+    partition.retract(
+        LocalPartitions.part("unsaved"),
+        Optional.of(new LoadBatch("load", 0, 1, "me")),
+        Drops.of(Points.of(Space.EUCLIDEAN_2, 9, 1)),
+        false,
+        EntryRules.STRICT);
+    cluster.storeRemovals(1);
+
+    cluster.restore(1);
+    assertThat(cluster.partitions.get(1).loads(new LoadQuery("", "load", "", "")))
+        .singleElement()
+        .matches(Load::isRetracted);
   }
 
   @Test
