@@ -3,6 +3,7 @@ package depot.formats;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.geometry.Weights;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -52,6 +53,7 @@ public final class ParsedRows {
     totalCount += count;
     totalThousandths += weight;
     drops.add(slots, 0, count, weight, header.day(slots));
+    interpreted |= count > 1 && header.weight(slots) == Weights.UNIT;
     if (header.partitionSlot() >= 0) {
       partitions.add((int) slots[header.partitionSlot()]);
     }
@@ -101,7 +103,15 @@ public final class ParsedRows {
     return Optional.of(plane).filter(system -> !system.isEmpty());
   }
 
-  void noteInterpreted() {
+  /// Before release 0.3, a date with `a.m.` or `p.m.` was a bad row.
+  public void noteDate(char[] text, int offset, int length) {
+    for (int at = offset + 1; at < offset + length; at++) {
+      interpreted |= text[at] == '.' && Character.toLowerCase(text[at - 1]) == 'm';
+    }
+  }
+
+  /// See [#isInterpreted].
+  public void noteInterpreted() {
     interpreted = true;
   }
 

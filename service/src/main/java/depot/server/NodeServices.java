@@ -113,7 +113,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             planning.records()::objectionTo,
             urls,
             policy.allowedArea(),
-            planning.calendar()::roughly);
+            planning.calendar()::atLatest);
     allowedAreaDigest = policy.allowedAreaDigest();
     loadRoutes = new LoadRoutes(topology, partitions, partitionRoutes, recordRoutes);
     LossCheck.serve(peers, partitions);
@@ -129,7 +129,8 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             planning,
             catalogReplica,
             directory.resolve(NodeDirectory.GROUPS),
-            directory.resolve(NodeDirectory.FOREIGN));
+            directory.resolve(NodeDirectory.FOREIGN),
+            List.of(directory.resolve("partitions"), directory.resolve("plans")));
     removalRoutes = new RemovalRoutes(topology, partitions, partitionRoutes, purge);
     expiryRoutes = new ExpiryRoutes(partitions, partitionRoutes, planning::agreedTime);
     growthRoutes = new GrowthRoutes(catalog);
@@ -203,6 +204,11 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   @Override
   public Optional<String> planProblem() {
     return planning.problem();
+  }
+
+  @Override
+  public Optional<String> clockProblem() {
+    return planning.calendar().problem();
   }
 
   @Override

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import depot.KnownBug;
 import depot.raft.ReplicaStatus.Phase;
 import depot.raft.TestGroup.Node;
 import depot.raft.storage.LogFile;
@@ -287,6 +288,23 @@ class DifferingReplicaTest {
       c.start();
 
       awaitSetAside(c, "other ");
+    }
+  }
+
+  @Test
+  void otherContentInTheCatalogIsFoundThoughNoPeerHasItsDigest() throws Exception {
+    try (var group = withoutVersions(3)) {
+      Node c = group.node("c");
+      var _ = runWithOtherContent(group);
+      assertThat(c.machine.lines()).contains("other");
+      c.stop();
+      copyCheckpointsInTurn(group, group.node("a"), group.node("b"), c);
+      group.link(c, group.node("b")).cut(false);
+      c.start();
+      eventually(() -> Files.exists(c.replicaDir().differing()) || c.phase().running());
+
+      KnownBug.expectFailure(
+          "K24", "to exist", () -> assertThat(c.replicaDir().differing()).exists());
     }
   }
 

@@ -310,6 +310,28 @@ class TwoProcessesTest {
   }
 
   @Test
+  void aStartWaitsUntilOneOfItsPeersHasSavedIt() throws Exception {
+    TestGroup group = open(new TestGroup(root, 3, 3));
+    group.stopAll();
+    Path obstacle = root;
+    for (String peer : List.of("b", "c")) {
+      Path file = group.node(peer).directory.resolve("starts.json");
+      Files.delete(file);
+      obstacle = Files.createDirectories(file.resolve("obstacle"));
+      group.node(peer).start();
+    }
+    Node a = group.node("a");
+    a.start();
+    group.write(1);
+    TestGroup.holdsThroughout(() -> !a.phase().running());
+
+    Files.delete(obstacle);
+    Files.delete(obstacle.getParent());
+
+    group.assertNothingLost();
+  }
+
+  @Test
   void theEarlierProcessEndsHoweverOftenTheLaterHasRestarted() throws Exception {
     TestGroup group = open(new TestGroup(root, 3, 3));
     group.isolate(group.node("a"), true);
@@ -526,6 +548,27 @@ class TwoProcessesTest {
     splitOffTheFirstAndC(group, second);
     assertThat(confirms(a, c) || confirms(c, a)).as("a pin of the first process and c").isFalse();
     assertTheFirstEndsWithoutACommit(group, second);
+  }
+
+  @Test
+  void aLostNodeThatStillRunsCommitsNothingWithAReplacedProcess() throws Exception {
+    TestGroup group = open(new TestGroup(root, 3, 3));
+    Node b = group.node("b");
+    group.assertNothingLost();
+    group.isolate(b, true);
+    var second = new Namesake(group.node("a"), Optional.empty());
+    second.connect(b);
+    List.of(second.replication, b.replication()).forEach(it -> it.declareLost("c"));
+    second.start();
+    eventually(() -> commits(b.replica()) || commits(second.replica()));
+
+    boolean otherSideCommits =
+        Stalls.happensWithin(
+            Duration.ofMinutes(2),
+            () -> commits(group.node("a").replica()) || commits(group.node("c").replica()));
+
+    KnownBug.expectFailure(
+        "KL1e", "to be false but was true", () -> assertThat(otherSideCommits).isFalse());
   }
 
   /// Returns once b has committed with the second process.

@@ -44,7 +44,7 @@ import java.util.stream.Stream;
 /// revised = 'Q' revision:8 strict
 /// purge   = 'U' length:4 padding
 /// strict  = 'X' (open | close | restore | retract | erase | purge)
-/// record  = 'Y' (retract | erase | purge)
+/// record  = 'Y' (retract | erase | expire | purge)
 /// seal    = 'Z'
 /// forget  = 'G' version:8
 /// finish  = 'F' load:text version:8
@@ -207,7 +207,7 @@ sealed interface PartitionCommand {
   }
 
   /// Changes nothing. Its answer's `drops` is an erasure's encoded [ErasureScope], or 0 if the
-  /// partition has not made that erasure.
+  /// partition has not made that erasure. It is a conflict if the id had other polygons.
   record ReadErasureScope(int partition, BatchKey erasure) implements PartitionCommand {
     @Override
     public byte[] encode() {
@@ -432,7 +432,9 @@ sealed interface PartitionCommand {
 
     @Override
     public int formatLevel() {
-      return Math.max(FormatLevels.RELEASE_0_2, entry.formatLevel());
+      return entry instanceof Expire
+          ? FormatLevels.RELEASE_0_3
+          : Math.max(FormatLevels.RELEASE_0_2, entry.formatLevel());
     }
 
     @Override
@@ -503,6 +505,20 @@ sealed interface PartitionCommand {
     @Override
     public int formatLevel() {
       return FormatLevels.RELEASE_0_2;
+    }
+  }
+
+  /// Says that a plan means other drops by this version, since the ones that it covered were lost.
+  /// The first such command for a version makes an empty one.
+  record Disown(int partition, long version) implements PartitionCommand {
+    @Override
+    public byte[] encode() {
+      return header(partition, 'D', Long.BYTES).putLong(version).array();
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_3;
     }
   }
 
@@ -581,6 +597,7 @@ sealed interface PartitionCommand {
       case 'P' -> new Pin(partition);
       case 'K' -> new Retain(partition, bytes.getLong());
       case 'V' -> new Skip(partition, bytes.getLong());
+      case 'D' -> new Disown(partition, bytes.getLong());
       case 'S' -> Save.read(partition, bytes);
       case 'T' -> new Retract(readFlag(bytes), Save.read(partition, bytes));
       case 'E' ->
@@ -598,7 +615,7 @@ sealed interface PartitionCommand {
       case 'M' -> new Expire(partition, readFlag(bytes), bytes.getInt());
       case 'U' -> Purge.read(partition, bytes);
       case 'X' -> new Strict(readWrapped(partition, "OCRTEU", bytes));
-      case 'Y' -> new Recorded(readWrapped(partition, "TEAU", bytes));
+      case 'Y' -> new Recorded(readWrapped(partition, "TEAMU", bytes));
       case 'Z' -> new SealPlaces(partition);
       case 'I' -> StageImage.read(partition, bytes);
       case 'J' -> new InstallImage(partition, LoadFormat.readText(bytes));

@@ -289,8 +289,9 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   /// Has the partition's leader remove the dated drops before a month, from any node.
   public PartitionReply expire(int partition, YearMonth before, boolean dryRun, Duration timeout)
       throws InterruptedException {
+    var expire = new PartitionCommand.Expire(partition, dryRun, Days.monthOf(before));
     return forwarder.submit(
-        new PartitionCommand.Expire(partition, dryRun, Days.monthOf(before)),
+        topology.map().formatLevel() >= FormatLevels.RELEASE_0_3 ? recorded(expire) : expire,
         Timeouts.after(timeout));
   }
 
@@ -533,6 +534,12 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
           submitDespiteBusy(new PartitionCommand.Skip(partition, version), Timeouts.after(timeout));
     } while (reached.kind() == Kind.DONE && reached.version() < version);
     return reached.kind() == Kind.DONE;
+  }
+
+  /// Ends the exports of a version. Returns whether that is known to be done.
+  public boolean disown(int partition, long version, Duration timeout) throws InterruptedException {
+    var command = new PartitionCommand.Disown(partition, version);
+    return submitDespiteBusy(command, Timeouts.after(timeout)).kind() == Kind.DONE;
   }
 
   @Override

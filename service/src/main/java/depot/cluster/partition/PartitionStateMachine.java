@@ -10,7 +10,6 @@ import depot.plan.Coverage;
 import depot.raft.StateMachine;
 import depot.store.DurableFiles;
 import depot.store.EntryRules;
-import depot.store.ErasureScope;
 import depot.store.LoadQuery;
 import depot.store.PartitionStore;
 import depot.store.RefusedException;
@@ -305,6 +304,11 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
                 Math.min(version, current.version() + PartitionCommand.Skip.MAX_VERSIONS));
             return Optional.of(new PartitionReply(Kind.DONE, current.version(), 0, 0, ""));
           };
+      case PartitionCommand.Disown(int _, long version) ->
+          current -> {
+            current.disown(version);
+            return Optional.of(new PartitionReply(Kind.DONE, current.version(), 0, 0, ""));
+          };
       case PartitionCommand.Save save -> {
         Drops drops = dropsOf(save);
         yield current -> Optional.of(save(current, save, drops));
@@ -316,13 +320,20 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       case PartitionCommand.Erase(int _, boolean dryRun, var id, var polygons, var scope) ->
           current -> Optional.of(answer(current.erase(id, polygons, scope, dryRun, rules)));
       case PartitionCommand.ReadErasureScope(int _, var erasure) ->
-          current -> {
-            int scope = current.scopeOfErasure(erasure).map(ErasureScope::encode).orElse(0);
-            return Optional.of(new PartitionReply(Kind.DONE, 0, scope, 0, ""));
-          };
+          current ->
+              current
+                  .scopeOfErasure(erasure)
+                  .map(found ->
+                      new PartitionReply(
+                          found.samePolygons() ? Kind.DONE : Kind.CONFLICT,
+                          0,
+                          found.scope().encode(),
+                          0,
+                          ""))
+                  .or(() -> Optional.of(PartitionReply.of(List.of())));
       case PartitionCommand.AtRevision change -> atRevision(change);
       case PartitionCommand.Expire(int _, boolean dryRun, int before) ->
-          current -> Optional.of(answer(current.expire(before, dryRun)));
+          current -> Optional.of(answer(current.expire(before, dryRun, rules)));
       case PartitionCommand.Purge _ ->
           current -> {
             forgetPurgedCheckpoints();

@@ -74,7 +74,7 @@ class CountsOnceIT {
     Path area = Files.writeString(root.resolve("area.geojson"), box(-180, 0, 180, 80));
     cluster =
         TestCluster.up(
-            root.resolve("cluster"), 1, 32, "--single-copy", "--", "--allowed-area=" + area);
+            root.resolve("cluster"), 1, 36, "--single-copy", "--", "--allowed-area=" + area);
     connection = cluster.connect();
   }
 
@@ -145,10 +145,7 @@ class CountsOnceIT {
     String good =
         "lat,lon,kg,day,p\n1,2,5,2026-12-05,%s\n3,4,5,2026-12-05,%s\n".formatted(partition, other);
     String all = good + "5,6,0,2026-12-05,%1$s\n7,8,5,1900-01-01,%1$s\n".formatted(partition);
-    String id =
-        run("retract", good, "--partition-column=p")
-            .err()
-            .replaceAll("(?s).*no load '(\\w+)'.*", "$1");
+    String id = defaultId(good, "--partition-column=p");
     run(
             "ingest",
             all,
@@ -160,6 +157,55 @@ class CountsOnceIT {
 
     assertThat(run("ingest", all, "--partition-column=p").exits(1).err()).contains("count twice");
     assertThat(held()).isOne();
+  }
+
+  /// A known issue: nothing in such a load shows that its three rows are the file's two.
+  @Test
+  void aLoadWithCountsAndNoFingerprintsCountsAgainWithoutThem() throws IOException {
+    int other = NEXT_PARTITION.getAndIncrement();
+    String text = "lat,lon,n,p\n1,2,2,%s\n3,4,1,%s\n".formatted(partition, other);
+    String[] options = {"--partition-column=p", "--count-column=n"};
+    run("ingest", text, options[0], options[1], "--load=" + defaultId(text, options)).exits(0);
+
+    run("ingest", text, options[0]).exits(0);
+
+    assertThat(held()).isEqualTo(3);
+  }
+
+  private static String defaultId(String text, String... options) throws IOException {
+    return run("retract", text, options).err().replaceAll("(?s).*no load '(\\w+)'.*", "$1");
+  }
+
+  /// Without its weights, the file makes the very load that release 0.2 saved with them.
+  @Test
+  void aLoadThatWasWeighedByItsCountsCanBeRetracted() throws IOException {
+    String text = "lat,lon,n,kg\n1,2,3,1\n3,4,2,1\n";
+    String[] options = {"--count-column=n", "--weight-column=kg", "--partition=" + partition};
+    ingest(text, options[0]).exits(0);
+    assertThat(run("retract", text, options).exits(0).out()).contains("Retracted 5 drops");
+
+    String later = text.replace("1,2,3", "5,6,3");
+    run("ingest", later, options).exits(0);
+    assertThat(run("retract", later, options).exits(0).out()).contains("Retracted 5 drops");
+  }
+
+  @Test
+  void aPartitionsShareOfAFileDoesNotCountAgainByItself() throws Exception {
+    int other = NEXT_PARTITION.getAndIncrement();
+    String text = "lat,lon,p\n1,2,%1$s\n3,4,%1$s\n5,6,%2$s\n".formatted(partition, other);
+    run("ingest", text, "--partition-column=p").exits(0);
+
+    assertThat(send(Client.HTTP, Points.of(Space.GEO, 1, 2, 3, 4))).contains("count twice");
+    assertThat(held()).isEqualTo(2);
+  }
+
+  @Test
+  void aPartOfAnExportDoesNotCountAgainToOtherDigits() throws IOException {
+    Path second = Files.writeString(root.resolve("second.csv"), "lat,lon\n5,6\n");
+    ingest("lat,lon\n1.1,2.2\n", second.toString(), "--period=2026-12-01..2026-12-31").exits(0);
+
+    assertThat(ingest("lat,lon\n1.1000000000001,2.2\n").exits(1).err()).contains("a part of load");
+    assertThat(held()).isEqualTo(2);
   }
 
   @Test
@@ -187,7 +233,13 @@ class CountsOnceIT {
   void aFileThatIsNowRefusedOrReadOtherwiseKeepsItsLoad() throws IOException {
     String cut = "lat,lon\n1,-74.1\n1,-74.25\n1,-74.5\n1,-74.0";
     Map<String, String> asRead =
-        Map.of(cut, cut + "\n", "geom\nSRID=3857;POINT(25000000 0)\n", "lat,lon\n0,180\n");
+        Map.of(
+            cut,
+            cut + "\n",
+            "geom\nSRID=3857;POINT(25000000 0)\n",
+            "lat,lon\n0,180\n",
+            "geom\nPOINT (3 4)\n0104000000010000000101000000000000000000F03F0000000000000040\n",
+            "lat,lon\n4,3\n");
     for (Map.Entry<String, String> file : asRead.entrySet()) {
       ingest(file.getValue()).exits(0);
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
+import depot.KnownBug;
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
@@ -330,6 +331,20 @@ class SiteIdsTest {
       assertThat(last.id()).isGreaterThan(before.id());
       assertThat(ids(last)).allMatch(id -> id >= before.nextSiteId() && id < 1e15);
     }
+  }
+
+  @Test
+  void aSecondRestoreUnderAClockThatIsBehindRepeatsNoId() throws IOException {
+    found(Duration.ofDays(1));
+    new PlanChainClient(catalog).skipIdsOfLostClusters();
+    long given = plan(only(0)).id();
+
+    found(Duration.ZERO);
+    new PlanChainClient(catalog).skipIdsOfLostClusters();
+
+    long next = plan(only(0)).id();
+    KnownBug.expectFailure(
+        "K25", "to be greater than: " + given, () -> assertThat(next).isGreaterThan(given));
   }
 
   @Test

@@ -30,6 +30,7 @@ import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.planner.DraftHandover;
+import depot.planner.PlanPublisher;
 import depot.query.CoveredResult;
 import depot.query.LocalDropSource;
 import depot.query.PartitionSnapshot;
@@ -196,6 +197,21 @@ class PlanJobRunnerTest {
     loseFirstPlan();
 
     assertThat(planOf(answer("a", QUICK)).movement()).isNull();
+  }
+
+  /// The living nodes' copies are gone, and nobody can tell whether the dead one's is.
+  @Test
+  void aSeriesGoesOnThoughItsLastPlanIsOnlyOnADeadNode() throws Exception {
+    loseFirstPlan();
+    network.dead.add("n2");
+
+    var lookup = new EarlierPlanLookup(archives.getFirst(), QUICK, PlanPublisher.ALONE);
+    var _ = lookup.find(Deadline.after(0, System::nanoTime));
+
+    KnownBug.expectFailure(
+        "K38",
+        "whose ids the sites keep, cannot be read",
+        () -> assertThat(lookup.failure()).isEmpty());
   }
 
   /// Calls to a machine that is switched off end only at their timeout.
@@ -434,6 +450,28 @@ class PlanJobRunnerTest {
     assertThat(node.start(copy).state()).isEqualTo(refusal);
     assertThat(node.answer(copy, () -> false).state()).isEqualTo(refusal);
     assertThat(archives.getFirst().latest(null).newestId()).isZero();
+  }
+
+  @Test
+  void noNoteGetsAPositionAndAPurgeCleansThoseOfAnEarlierRelease() throws Exception {
+    PlanArchive archive = archives.getFirst();
+    var notes = new RequestNotes(archive, InstantSource.system());
+    String reason = "of partitions [1, 2], the candidate site at %s is off the map";
+    String position = "[39.123457, -9.8E-5]";
+    PlanJob job = PlanJob.of(QUICK, USER);
+    var _ =
+        notes.close("new", null, job, new RequestState.Unanswerable(reason.formatted(position)));
+    var _ =
+        archive.close(
+            "old", notes.finalNote(job, new RequestState.Unanswerable(reason)).formatted(position));
+    assertThat(archive.trace("new", null).note())
+        .contains("[1, 2]", "off the map")
+        .doesNotContain("39.12");
+    assertThat(archive.trace("old", null).note()).contains(position);
+
+    archive.forgetQuestions(List.of());
+
+    assertThat(archive.trace("old", null).note()).contains("off the map").doesNotContain("39.12");
   }
 
   private void failFirstLookUpOfARequest(Runnable meanwhile) {

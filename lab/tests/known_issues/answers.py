@@ -1,0 +1,79 @@
+"""Wrong or telling answers that take several nodes."""
+import os
+import shutil
+import signal
+import time
+
+from cluster import WORK, Node, alike, batch, depot, formed, kill, places, road_grid, start, until
+
+
+def wipe(nodes):
+    kill(nodes)
+    for node in nodes:
+        shutil.rmtree(node.dir)
+
+
+def planned(node):
+    assert until(lambda: node.plan(k=1, seconds=0)[0] == 201)
+    plan = node.call("GET", "/v1/plans/latest")[1]
+    return f"a {'complete' if plan['complete'] else 'partial'} plan has {plan['drops']}"
+
+
+def emptied_seeds():
+    """The three seeds are emptied and started again, while the other two nodes are paused."""
+    nodes = formed([Node(number, "--partitions", 1) for number in range(5)], catalog_size=5)
+    seeds = nodes[:3]
+    seeds[0].save(0, "first", places(10))
+    for node in nodes[3:]:
+        node.process.send_signal(signal.SIGSTOP)
+    wipe(seeds)
+    start(seeds)
+    if not until(lambda: seeds[0].call("PUT", "/v1/partitions/0/batches/second", batch(places(1)))[0] == 200):
+        return "no batch was saved"
+    return f"a batch got 200, and {planned(seeds[0])} of 11 drops"
+
+
+def hash_after_a_purge():
+    """A batch of one drop is erased and purged. Sending a guess under its id still tells whether the guess is right."""
+    node = formed(alike(3, 1))[0]
+    node.save(0, "home", [[10.5, 10.5]])
+    node.erase_and_purge(10.5, 10.5)
+    codes = [node.call("PUT", "/v1/partitions/0/batches/home", batch([[10.5, lon]]))[0] for lon in (10.499, 10.5, 10.501)]
+    return "the receipt is still that of the erased drop" if codes == [409, 200, 409] else f"three guesses got {codes}"
+
+
+def open_load_after_a_power_cut():
+    """A load has 10 of its 20 rows. All three nodes are killed, and two come back."""
+    nodes = formed(alike(3, 1))
+    node, load = nodes[0], "/v1/partitions/0/loads/monday"
+    node.insist("PUT", load, {"rows": 20, "batchRows": 10, "sha256": "ab" * 32})
+    node.insist("PUT", f"{load}/batches/0", batch(places(10)))
+    assert until(lambda: node.status().get("openLoads"))
+    kill(nodes)
+    start(nodes[:2])
+    assert until(lambda: [group["state"] for group in node.status().get("partitions", [])] == ["unavailable"])
+    time.sleep(10)
+    return f"the open loads are {until(node.status).get('openLoads')}"
+
+
+def abandoned_restore():
+    """A restore stops after 10 of a partition's 20 drops, and the operator abandons it."""
+    node, load = formed(alike(3, 1))[0], "/v1/partitions/0/loads/restore-" + "ab" * 16
+    node.insist("POST", "/v1/admin/restore/begin", {"partitions": [0]})
+    node.insist("PUT", load, {"rows": 20, "batchRows": 10, "sha256": "ab" * 32, "restore": True})
+    node.insist("PUT", f"{load}/batches/0", batch(places(10)))
+    depot("admin", "abandon-restore", "--accept-risk", "--url", node.url)
+    return f"{planned(node)} of 20 drops"
+
+
+def old_backup_without_its_maps():
+    """A backup of 0.2.0 loses its folder of road maps, and is restored."""
+    old = formed(alike(3, 1, launcher=os.environ["OLD"]))
+    old[0].save(0, "first", places(10))
+    depot("roads", "add", road_grid(3)[0], "--name", "grid", "--url", old[0].url)
+    depot("backup", "--url", old[0].url, "--out", WORK / "backup", launcher=os.environ["OLD"])
+    wipe(old)
+    shutil.rmtree(WORK / "backup/roads")
+    node = formed(alike(3, 1))[0]
+    depot("restore", WORK / "backup", "--url", node.url)
+    return f"the restore exited with 0, and its map gets {node.call('GET', '/v1/roads/grid')[0]}"
