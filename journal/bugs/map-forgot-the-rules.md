@@ -1,10 +1,10 @@
 # The map and Python asked again under other rules
 
-> MP1, MP2, RV4, TL7, TL9
+> MP1, MP2, RV4, TH4, TL7, TL9
 
 **Found by.** Independent testers of the map and of clients, and a review.
 
-**How it showed.** An edit of a plan by road was scored in straight lines. A what-if lost the capacity, the cover and the window. Depots lost their own capacities when a plan was given again. A drawn area replaced an uploaded one.
+**How it showed.** An edit of a plan by road was scored in straight lines. A what-if lost the capacity, the cover and the window. Depots lost their own capacities when a plan was given again. A drawn area replaced an uploaded one, and after a first fix, the plan's own.
 
 **Cause.** The page listed the fields to carry over, and the list fell behind. A plan kept its depots' capacities only if they had also been sent as a column.
 

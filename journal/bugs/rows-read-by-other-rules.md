@@ -1,6 +1,6 @@
 # `assign` and `compare` read rows by other rules than the plan
 
-> AN3, AN4, AN9, FI4, FI5, RV3
+> AN3, AN4, AN9, FI4, FI5, RV3, TH3
 
 **Found by.** Independent testers of answers and of files, and a review.
 
@@ -8,7 +8,7 @@
 
 **Cause.** Three places restored some of the noted columns each, and each command had its own guards. A row whose date was not read passed as a new order.
 
-**Fix.** `FileOptions.restoreColumns` restores each column by itself. Both commands read through `PlanRows`, which refuses rows that lack what the plan's rules need. They take `--undated` for the case that is ambiguous.
+**Fix.** `FileOptions.restoreColumns` restores each column by itself, also for `verify`, which had rejected sound plans for the same cause. Both commands read through `PlanRows`, which refuses rows that lack what the plan's rules need. They take `--undated` for the case that is ambiguous.
 
 **Cost.** The first block of a file is read twice.
 

@@ -23,7 +23,7 @@ const rangesIn = (text, kind) => text.replace(/\s*[-–]\s*/g, '-').match(/[^,\s
 /**
  * @param shown the plan whose other rules are kept
  * @param pinned sites that stay, before any from a file
- * @param corners of an area drawn on the map, which is joined with a file's
+ * @param corners of an area drawn on the map, which is joined with a file's or the plan's
  */
 async function questionIn(form, space, shown, pinned, corners) {
   const field = form.elements;
@@ -41,7 +41,7 @@ async function questionIn(form, space, shown, pinned, corners) {
   };
   if (corners.length > 2) {
     const name = field.drawn.value;
-    scope[name] = field[name].files[0] ? joined(scope[name], polygonOf(space, corners)) : polygonOf(space, corners);
+    scope[name] = scope[name] ? joined(scope[name], polygonOf(space, corners)) : polygonOf(space, corners);
   }
   const kept = [...[...new Set([...pinned, ...(depots ? [] : given)])].map((site) => depotOf(space, site)), ...(depots ? depotsIn(depots, space) : [])];
   const mine = kept.length ? kept : undefined;

@@ -198,6 +198,22 @@ class MapRulesIT {
         });
   }
 
+  /// TH4.
+  @Test
+  void aDrawnAreaJoinsThePlansOwn() throws IOException {
+    JsonNode first =
+        plan(
+            "'k': 1, 'seconds': 0, 'exclude': {'type': 'Polygon', 'coordinates': [[[1, 42], [2, 42], [2, 42.52], [1, 42.52], [1, 42]]]}");
+    visit(
+        first,
+        "&area=25,1.52,49,1.52,25,-40",
+        page -> {
+          assertThat(page.locator("#kept")).containsText("excluded area");
+          page.locator("[name=drawn]").selectOption("exclude");
+          assertThat(answerTo(page, first, () -> ask(page, 1, 0)).path("drops").asInt()).isOne();
+        });
+  }
+
   /// MP6.
   @Test
   void aDraggedDepotIsPairedByItsIdWithoutItsPin() throws IOException {

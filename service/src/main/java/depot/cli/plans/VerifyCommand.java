@@ -6,6 +6,8 @@ import depot.cli.common.FileOptions;
 import depot.cli.common.PlanSummaryText;
 import depot.cli.common.Terminal;
 import depot.cli.common.ThreadsOption;
+import depot.files.DropFile;
+import depot.files.DropFiles;
 import depot.formats.BadInputException;
 import depot.formats.PlanFiles;
 import depot.formats.PlanJson;
@@ -16,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -98,7 +101,13 @@ public final class VerifyCommand implements Callable<Integer> {
     }
     Path findings = Objects.requireNonNullElse(shares, directory.resolve("shares"));
     try (Terminal terminal = Terminal.of(spec)) {
+      // The plan's own arguments may need its column of partitions even to be listed.
       reading.restoreColumns(files, List.of(), directory, terminal);
+      if (!files.isEmpty()) {
+        Collection<DropFile> each = DropFiles.of(files, reading.columns()).byPartition().values();
+        reading.restoreColumns(
+            files, each.stream().filter(file -> !file.isPipe()).toList(), directory, terminal);
+      }
       expected.readFiles(reading);
       try (PlanSource source =
           join && files.isEmpty() && cluster == null

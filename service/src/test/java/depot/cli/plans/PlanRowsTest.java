@@ -62,6 +62,7 @@ class PlanRowsTest {
     Path own = score(ROWS, options.replace("AREA", area.toString()));
     Path other = write("other.csv", ROWS);
 
+    depot("verify", plan(), other).exits(0);
     JsonNode figures = comparison(own);
     assertThat(figures.path("drops").asLong()).isEqualTo(PlanFiles.read(plan()).coverage().drops());
     assertThat(comparison(other)).isEqualTo(figures);
