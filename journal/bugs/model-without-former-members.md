@@ -22,6 +22,8 @@
 
 The first three are found from scenarios that begin during or just after the change of members. From a settled list of two, 150,000 schedules did not find the first. So the search is still weak on long schedules.
 
+`FOLLOWER_TRUSTS_A_NEWCOMER` and `ONE_OF_TWO_COMMITS_WITH_A_NEWCOMER` each switch off two rules: their own, and that a start which hears its whole list compares with the mark. So they do not show that their own rule is needed by itself.
+
 **What it still omits.** Every start finds the newest map. Catalogs of four or five have no map, a lost node never returns, and nothing is checked after a recorded loss.
 
 **Cost.** None in the product.

@@ -99,7 +99,7 @@ enum Weakening {
   FOLLOWER_MARKS_AN_UNSYNCED_TAIL,
   FOLLOWER_TRUSTS_A_RESTARTED_LEADER,
 
-  /// The map does not list that one, so a start that is short of the mark does not wait for it.
+  /// It switches off two rules: a start that hears its whole list also ignores the mark.
   FOLLOWER_TRUSTS_A_NEWCOMER,
   SEAL_WITHOUT_STOPPING,
   SEAL_IGNORES_THE_TERM,

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /// `lab/run restart-model THREE_DISKS` is the long form. [GroupModelTest] replays the schedule of
 /// each weakening.
 class QuorumModelTest {
-  private static final int RUNS = 1000;
+  private static final int RUNS = 2000;
 
   @Test
   void noRandomScheduleBreaksTheProtocol() {

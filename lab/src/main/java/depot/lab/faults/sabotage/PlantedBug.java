@@ -54,7 +54,8 @@ public enum PlantedBug {
   MARK_IS_IGNORED(
       FaultSchedule.OLD_COPY_OF_A_HOLDER,
       Set.of(Promise.SAVED_ONCE),
-      new BytecodeEdit.Call(RAFT + "recovery.RestartGate", "reachesMark", "isReachedBy", "reached"),
+      new BytecodeEdit.Call(
+          RAFT + "recovery.RestartGate", "isShortOfMark", "isReachedBy", "reached"),
       new BytecodeEdit.Call(RAFT + "FenceCommand$Vote", "applyTo", "isReachedBy", "reached"),
       new BytecodeEdit.Call(RAFT + "FenceCommand$Vote", "isGrantedBy", "isReachedBy", "reached")),
 
