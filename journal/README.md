@@ -184,6 +184,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A death just after the first placement stopped its partitions](bugs/death-before-founding.md) | KL24, in part |
 | [Numbers were a thousand times too small (IN12, KN8)](bugs/decimal-marks.md) | IN12, KN8 |
 | [Degrees were taken for a plane, and single rows turned guesses](bugs/degrees-taken-for-a-plane.md) | FI11, FI24 |
+| [After a restore, a date whose plan was deleted got another](bugs/deleted-night-after-a-restore.md) | SU4 |
 | [A deleted plan was made again (KL15)](bugs/deleted-plan-made-again.md) | KL15 |
 | [The density gave drops away, and left partitions out](bugs/density-gave-drops-away.md) | KN3, RQ13 |
 | [Depots' ids, codes and capacities were misread](bugs/depots-columns-misread.md) | FI7, FI8, FI9 |
@@ -302,7 +303,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Thousands of strangers, each within its slice, delayed everybody](bugs/many-small-requests.md) | KL27 |
 | [The verifier was very slow when many sites tied](bugs/many-tied-sites.md) | PL10 |
 | [The map showed a late answer, and gave up on a running question](bugs/map-and-late-replies.md) | TL11, TL12 |
-| [The map and Python asked again under other rules](bugs/map-forgot-the-rules.md) | MP1, MP2, RV4, TL7, TL9 |
+| [The map and Python asked again under other rules](bugs/map-forgot-the-rules.md) | MP1, MP2, RV4, TH4, TL7, TL9 |
 | [The map misread uploaded depots and drawn areas](bugs/map-misread-its-input.md) | TL3, TL4, TL10 |
 | [The map said what was true only of plain plans](bugs/map-under-rules.md) | MP3, MP4, MP5, MP6, MP7, MP8, MP9, MP10, MP11, MP12, MP13 |
 | [The maps that former members go by (no id)](bugs/maps-of-former-members.md) | no id |
@@ -365,6 +366,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A purge misjudged which sites show a removed drop](bugs/purge-and-sites.md) | ST3, ST10 |
 | [A pin kept a purge from ending](bugs/purge-behind-a-pin.md) | IC7 |
 | [A purge got a curve refused, with healthy partitions as missing](bugs/purge-during-a-search.md) | IC8 |
+| [A purge exited with 0 though the bucket kept old versions](bugs/purge-of-a-versioned-bucket.md) | K31 |
 | [A purge exited 0 and left removed drops on disks](bugs/purge-passed-over.md) | ST9, KL12 |
 | [Each later removal gave a purge one more round (IC11)](bugs/purge-rounds.md) | IC11 |
 | [A reader could keep every purge from ending (ST4)](bugs/purge-stalled-by-a-reader.md) | ST4 |
@@ -418,7 +420,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Tables of arcs and vertices were misread](bugs/road-tables-misread.md) | RO5 |
 | [Plans by road that ignored a gap](bugs/roads-that-were-not-there.md) |  |
 | [One flipped bit spoiled every later backup](bugs/rotten-shared-file.md) | K10 |
-| [`assign` and `compare` read rows by other rules than the plan](bugs/rows-read-by-other-rules.md) | AN3, AN4, AN9, FI4, FI5, RV3 |
+| [`assign` and `compare` read rows by other rules than the plan](bugs/rows-read-by-other-rules.md) | AN3, AN4, AN9, FI4, FI5, RV3, TH3 |
 | [Quick requests pushed out the note of one that was still running (KL19)](bugs/running-request-forgotten.md) | KL19 |
 | [The same rows counted twice under another hash](bugs/same-rows-under-another-hash.md) | FI1, CL13, K16 |
 | [A saved batch with weights or dates lost its answer](bugs/saved-batch-outside-a-later-area.md) | CL8 |
@@ -436,6 +438,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Slow audits of several values of k were never in time](bugs/slow-audits-of-a-curve.md) | KL18 |
 | [A slow election beside a member that holds its own removal (no id)](bugs/slow-election-beside-a-leaver.md) | no id |
 | [One erasure held a partition up for minutes](bugs/slow-erasure.md) | ST13 |
+| [In a restored partition, a retraction of dated drops stopped all writes](bugs/slow-retraction-after-a-restore.md) | TB9 |
 | [A leader that counted a copy behind a truncation (RB3)](bugs/slow-truncation.md) | RB3 |
 | [A replica copied hundreds of small files one at a time](bugs/small-files-one-at-a-time.md) | K51 |
 | [Strangers filled the heap with small headers](bugs/small-headers.md) | KL27 |
