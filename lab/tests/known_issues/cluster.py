@@ -55,11 +55,11 @@ def depot(*arguments, **options):
 
 
 class Node:
-    def __init__(self, number, *options, jvm="-XX:MaxRAM=2g", launcher=DEPOT):
+    def __init__(self, number, *options, jvm="-XX:MaxRAM=2g", launcher=DEPOT, seed_count=3):
         self.id, self.port, self.jvm, self.launcher = f"n{number}", PORT + 2 * number, jvm, launcher
         self.url, self.dir = f"http://127.0.0.1:{self.port}", WORK / self.id
         self.group = self.token = self.process = None
-        seeds = ",".join(f"127.0.0.1:{PORT + 2 * seed}" for seed in range(3))
+        seeds = ",".join(f"127.0.0.1:{PORT + 2 * seed}" for seed in range(seed_count))
         self.options = ["--dir", self.dir, "--id", self.id, "--machine", self.id, "--port", self.port, "--seeds", seeds, *options]
 
     def start(self):
