@@ -79,7 +79,8 @@ class WeightsOverFilesTest {
     assertThat(depot("verify", out(), file).exits(0).out()).contains("weigh 3.625");
     assertThat(out().resolve("sites.csv")).content().contains(",id,weight,", ",3.5,", ",0.125,");
     assertThat(out().resolve("sites.geojson")).content().contains("\"weight\":3.5");
-    depot("verify", out(), write("renamed.csv", TWO_TOWNS)).exits(1);
+    depot("verify", out(), write("renamed.csv", TWO_TOWNS)).exits(0);
+    depot("verify", out(), write("unweighted.csv", TWO_TOWNS.replace("kg", "note"))).exits(1);
 
     Files.delete(out().resolve("sites.csv"));
     Files.delete(out().resolve("sites.geojson"));
