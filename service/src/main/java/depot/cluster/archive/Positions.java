@@ -8,10 +8,13 @@ public final class Positions {
   /// Two or more doubles, as Java writes an array. A list of partitions has no decimal points.
   private static final Pattern FORM = Pattern.compile("\\[-?\\d++\\.[-\\dE]++(?:, [-\\d.E]++)++]");
 
+  /// A distance from a known site puts a position on a circle.
+  private static final Pattern DISTANCE = Pattern.compile("] is \\d[^\"\\]]* from the nearest");
+
   private Positions() {}
 
   public static String omittedFrom(String text) {
-    return FORM.matcher(text)
+    return FORM.matcher(DISTANCE.matcher(text).replaceAll("] is too far from the nearest"))
         .replaceAll("[a position, told only to a question that waits for its answer]");
   }
 }
