@@ -4,6 +4,7 @@ import shutil
 import signal
 import time
 
+from cases import open_bug
 from cluster import WORK, Node, alike, batch, depot, formed, kill, places, road_grid, start, until
 
 
@@ -19,6 +20,7 @@ def planned(node):
     return f"a {'complete' if plan['complete'] else 'partial'} plan has {plan['drops']}"
 
 
+@open_bug("K6", r"a batch got 200, and a complete plan has 1 of 11 drops")
 def emptied_seeds():
     """The three seeds are emptied and started again, while the other two nodes are paused."""
     nodes = formed([Node(number, "--partitions", 1) for number in range(5)], catalog_size=5)
@@ -33,6 +35,7 @@ def emptied_seeds():
     return f"a batch got 200, and {planned(seeds[0])} of 11 drops"
 
 
+@open_bug("K30", r"the receipt is still that of the erased drop")
 def hash_after_a_purge():
     """A batch of one drop is erased and purged. Sending a guess under its id still tells whether the guess is right."""
     node = formed(alike(3, 1))[0]
@@ -42,6 +45,7 @@ def hash_after_a_purge():
     return "the receipt is still that of the erased drop" if codes == [409, 200, 409] else f"three guesses got {codes}"
 
 
+@open_bug("RE5", r"the open loads are \[\]")
 def open_load_after_a_power_cut():
     """A load has 10 of its 20 rows. All three nodes are killed, and two come back."""
     nodes = formed(alike(3, 1))
@@ -56,6 +60,7 @@ def open_load_after_a_power_cut():
     return f"the open loads are {until(node.status).get('openLoads')}"
 
 
+@open_bug("K17", r"a complete plan has 20 of 10 drops")
 def abandoned_restore():
     """A restore stops after 10 of a partition's 20 drops, and the operator abandons it. Those ten are sent again."""
     node, load = formed(alike(3, 1))[0], "/v1/partitions/0/loads/restore-" + "ab" * 16
@@ -69,6 +74,7 @@ def abandoned_restore():
     return f"{planned(node)} of 10 drops"
 
 
+@open_bug("OR2", r"the restore exited with 0, and its map gets 404")
 def old_backup_without_its_maps():
     """A backup of 0.2.0 loses its folder of road maps, and is restored."""
     old = formed(alike(3, 1, launcher=os.environ["OLD"]))
@@ -82,6 +88,7 @@ def old_backup_without_its_maps():
     return f"the restore exited with 0, and its map gets {node.call('GET', '/v1/roads/grid')[0]}"
 
 
+@open_bug("RV2b", r"the plan gets 200")
 def place_that_an_old_release_expired():
     """Under 0.2.0 a plan has a fixed depot on a drop, which then expires. The node is upgraded and purged."""
     options = "--partitions", 1, "--single-copy"

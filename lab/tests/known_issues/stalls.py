@@ -3,9 +3,11 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from cases import open_bug
 from cluster import Node, alike, formed, kill, members, places, start, until, unwritable
 
 
+@open_bug("SL4", r"[1-9]\d* partitions took no write")
 def power_cut_on_few_cores():
     """Eleven nodes on three cores restart while 32 writers wait. The 60 s count from when the last one serves."""
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:3])
@@ -22,6 +24,7 @@ def power_cut_on_few_cores():
     return f"{unwritable(nodes, range(32), 'second', 60)} partitions took no write"
 
 
+@open_bug("CO1", r"5 partitions took no write")
 def uneven_zones():
     """Five machines are in zones of 3, 1 and 1. After a power cut, one member of the catalog stays down."""
     nodes = formed([Node(number, "--partitions", 5, "--nodes", 5, "--zone", zone) for number, zone in enumerate("abcaa")])

@@ -53,9 +53,13 @@ class DocumentsTest {
     assertThat(issues.lines().filter(row -> row.matches("\\| (?!What happens).*")))
         .isNotEmpty()
         .allMatch(row -> row.matches(".*(`\\w+(Test|IT)\\.|lab: `)\\w+` \\|"));
-    assertThat(matches(readme, "lab: `(\\w+)`"))
-        .hasSameElementsAs(
-            matches(ROOT.resolve("lab/tests/known_issues/run"), "(?m)^ +\"(\\w+)\": \\("));
+    var openCases = new ArrayList<String>();
+    try (var files = Files.newDirectoryStream(ROOT.resolve("lab/tests/known_issues"), "*.py")) {
+      for (Path file : files) {
+        openCases.addAll(matches(file, "(?m)^@open_bug\\(\"(\\w+)\""));
+      }
+    }
+    assertThat(matches(readme, "lab: `(\\w+)`")).hasSameElementsAs(openCases);
   }
 
   @Test
