@@ -100,9 +100,11 @@ public final class ColumnSample {
   }
 
   /// The columns of which most values are dates. A bare number may be an id or a postcode, so it is
-  /// a date only under a name that says so.
+  /// a date only under a name that says so. A directory such as `day=2026-03-04` is a column too.
   public List<String> columnsOfDates() {
-    return valuesByName.entrySet().stream()
+    var columns = new LinkedHashMap<>(valuesByName);
+    file.valuesInPath().forEach((name, value) -> columns.putIfAbsent(name, value.isEmpty() ? List.of() : List.of(value)));
+    return columns.entrySet().stream()
         .filter(column -> {
           boolean named = NAME_OF_DATES.matcher(column.getKey()).matches();
           long dates =

@@ -1,5 +1,7 @@
 package depot.files;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import depot.formats.OutputFile;
@@ -64,15 +66,19 @@ public record DropFile(Path path, Path content) {
 
   /// The same for any value. It is empty text where the rows have none.
   Optional<String> valueInPath(String column) {
-    return StreamSupport.stream(path.resolveSibling("").spliterator(), false)
-        .map(Path::toString)
-        .filter(name -> name.startsWith(column + "="))
-        .map(name ->
-            name.substring(column.length() + 1)
-                .replace("__HIVE_DEFAULT_PARTITION__", "")
-                .replace("%3A", ":")
-                .replace("%20", " "))
-        .reduce((_, inner) -> inner);
+    return Optional.ofNullable(valuesInPath().get(column));
+  }
+
+  /// All such columns. Of two directories for one column, the inner counts.
+  Map<String, String> valuesInPath() {
+    var values = new LinkedHashMap<String, String>();
+    for (Path directory : path.resolveSibling("")) {
+      String[] parts = directory.toString().split("=", 2);
+      if (parts.length == 2) {
+        values.put(parts[0], parts[1].replace("__HIVE_DEFAULT_PARTITION__", "").replace("%3A", ":").replace("%20", " "));
+      }
+    }
+    return values;
   }
 
   /// Whether its name is that of GeoJSON.

@@ -1,5 +1,9 @@
 package depot.cli.plans;
 
+import java.util.stream.IntStream;
+import java.util.Arrays;
+import depot.geometry.Weights;
+import depot.plan.Assignment;
 import depot.cli.common.FileOptions;
 import depot.cli.common.NotedColumns;
 import depot.cli.common.PipeSpool;
@@ -89,7 +93,7 @@ final class PlanRows {
 
   private void requireWeights(DropFiles files, NotedColumns noted) {
     boolean weightsAreRead = files.columns().weight().isPresent();
-    if (!weightsAreRead && isWeighted()) {
+    if (!weightsAreRead && statesWeights() && (noted.weightColumn() != null || !splitsUnweightedDrops())) {
       throw new IllegalArgumentException(
           "the plan was made for the drops' weights; name their column with --weight-column");
     } else if (noted.countColumn() != null
@@ -102,12 +106,30 @@ final class PlanRows {
   }
 
   /// A plan states no weight if only the drops that it leaves unserved have any.
-  private boolean isWeighted() {
+  private boolean statesWeights() {
     return plan.weight().isPresent()
         || plan.details(PartialCover.Outcome.class)
             .map(PartialCover.Outcome::beyond)
             .filter(beyond -> beyond.weight().compareTo(BigDecimal.valueOf(beyond.drops())) != 0)
             .isPresent();
+  }
+
+  /// A capacity may share a drop between sites, which gives them weights though the drops have none.
+  /// The drops still weigh as much as they number, and each box that is served whole has a whole weight.
+  private boolean splitsUnweightedDrops() {
+    Optional<Assignment> assignment = plan.details(Assignment.class);
+    if (assignment.isEmpty()) {
+      return false;
+    }
+    long[] weights = assignment.get().weights();
+    int[] starts = assignment.get().boxStarts();
+    BigDecimal unserved =
+        plan.details(PartialCover.Outcome.class).map(it -> it.beyond().weight()).orElse(BigDecimal.ZERO);
+    BigDecimal total = Weights.decimal(Arrays.stream(weights).sum()).add(unserved);
+    return total.compareTo(BigDecimal.valueOf(plan.coverage().drops() - plan.dropsLeftOut())) == 0
+        && (unserved.signum() > 0
+            || IntStream.range(1, starts.length)
+                .allMatch(box -> Arrays.stream(weights, starts[box - 1], starts[box]).sum() % Weights.UNIT == 0));
   }
 
   private void requireNoUnreadDates(DropFile file, ColumnSample sample) {

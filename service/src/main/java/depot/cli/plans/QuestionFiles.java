@@ -1,5 +1,6 @@
 package depot.cli.plans;
 
+import java.util.function.UnaryOperator;
 import depot.cli.common.FileOptions;
 import depot.cli.common.PlanSummaryText;
 import depot.formats.BadInputException;
@@ -35,17 +36,24 @@ final class QuestionFiles {
   record SiteTable(Points points, SiteColumns columns, Path file, CsvLayout layout) {
     /// The columns, with the capacities read as the file's weights would be.
     SiteColumns withPlainCapacities() {
-      var plain = new LinkedHashMap<>(columns.valuesByName());
       try {
-        plain.replaceAll((name, values) ->
-            name.strip().equalsIgnoreCase(Capacity.COLUMN)
-                ? values.stream().map(layout::plainWeight).toList()
-                : values);
+        return withCapacities(layout::plainWeight);
       } catch (NumberFormatException e) {
         throw new IllegalArgumentException(
             "%s: in the column 'capacity', %s".formatted(file, e.getMessage()), e);
       }
-      return new SiteColumns(plain);
+    }
+
+    /// The columns, with capacities that mean in a plan's files what they mean in this one.
+    SiteColumns withPortableCapacities() {
+      return withCapacities(layout::portableWeight);
+    }
+
+    private SiteColumns withCapacities(UnaryOperator<String> rewrite) {
+      var rewritten = new LinkedHashMap<>(columns.valuesByName());
+      rewritten.replaceAll((name, values) ->
+          name.strip().equalsIgnoreCase(Capacity.COLUMN) ? values.stream().map(rewrite).toList() : values);
+      return new SiteColumns(rewritten);
     }
   }
 

@@ -1,5 +1,6 @@
 package depot.cli.plans;
 
+import org.jspecify.annotations.Nullable;
 import static depot.cli.CommandRun.depot;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -110,6 +111,59 @@ class PlanRowsTest {
     compare(orders).complains("'" + column + "'", "--date-column");
     assign(orders).complains("'" + column + "'", "--date-column");
     assertThat(assign(orders, "--undated=include").exits(0).out()).contains("Assigned 1 row");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"day=2026-05-01", "dt=20260501", "at=2026-05-01%2010%3A00%3A00"})
+  void datesInDirectoriesThatAreNotReadAreRefused(String folder) throws IOException {
+    score(ROWS, APRIL.replace("--date-column=day", "--date=2026-04-02"));
+    String column = folder.substring(0, folder.indexOf('='));
+    Files.createDirectories(directory.resolve("table/region=1").resolve(folder));
+    write("table/region=1/" + folder + "/part-0.csv", "lat,lon\n40,-100\n");
+    Path table = directory.resolve("table");
+
+    compare(table).complains("'" + column + "'", "--date-column");
+    assign(table).complains("'" + column + "'", "--date-column");
+    assertThat(assign(table, "--date-column=" + column).exits(0).out()).contains("left out 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--capacity=2.25", "--capacity=2.25 --cover=90%", "--capacity=2 --cover=90%"})
+  void dropsThatACapacitySplitsAreNotTakenForWeighted(String options) throws IOException {
+    Path own = score("lat,lon\n" + "40.1,-100\n".repeat(4), options);
+
+    assign(own).exits(0);
+    assertThat(comparison(own).path("drops").asLong()).isEqualTo(4);
+  }
+
+  @Test
+  void weightsThatAddUpToTheNumberOfDropsAreStillRequired() throws IOException {
+    score("lat,lon,kg\n40,-100,0.5\n41,-100,1.5\n", "--weight-column=kg --capacity=1.75");
+    Files.delete(plan().resolve(PlanFiles.COLUMNS));
+
+    assign(write("other.csv", "lat,lon\n40,-100\n41,-100\n")).complains("--weight-column");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"40,5;-100,5;1.250 | 1250", "40,5;-100,5;20,125 | 20.125", "40.5;-100.5;1.250 |"})
+  void aCapacityMeansInAPlansSitesWhatItDidInItsFile(String row, @Nullable Double capacity)
+      throws IOException {
+    Path own = write("own.csv", ROWS);
+    depot("score", write("depots.csv", "lat;lon;capacity\n" + row + "\n"), own, "--out", plan())
+        .exits(0);
+    Path second = directory.resolve("second");
+
+    CommandRun run = depot("score", plan(), own, "--capacity=column", "--out", second);
+
+    if (capacity == null) {
+      run.complains("in the column 'capacity'", "1.250");
+    } else {
+      run.exits(0);
+      JsonNode written = JsonMapper.shared().readTree(second.resolve(PlanFiles.PLAN));
+      assertThat(written.at("/question/fixedCapacities/0").asDouble()).isEqualTo(capacity);
+    }
   }
 
   @Test
