@@ -11,7 +11,7 @@ import java.util.Optional;
 /// @param adopted whether every member has been seen to follow these rules
 /// @param term the highest in which it has stood in
 /// @param serial of the latest mark by that term's leader
-/// @param omitted the member that a leader may leave out with no mark
+/// @param omitted the member that a leader may leave out with no mark, while the registry is down
 public record WitnessRecord(
     boolean adopted,
     long term,

@@ -126,6 +126,39 @@ class WitnessTest {
   }
 
   @Test
+  void besideAnOmittedMemberOnlyAnOutageOfTheWitnessLetsAWritePrecedeItsMark() throws Exception {
+    c.stop();
+    omit(c);
+    assertWritesAreMarkedFirst();
+
+    long outageAtNanos = System.nanoTime();
+    registry.delays = FenceCommand.Mark.class::isInstance;
+    long unmarked = commitOne();
+    assertThat(Duration.ofNanos(System.nanoTime() - outageAtNanos))
+        .isGreaterThan(Timing.Raft.WITNESS_DOWN_AFTER);
+    assertThat(witness().markIndex()).isLessThan(unmarked);
+    assertThat(group.leader().replica().status().detail()).contains("the catalog has no record");
+
+    registry.delays = _ -> false;
+    eventually(() -> witness().markIndex() >= unmarked);
+    eventually(() -> !group.leader().replica().status().detail().contains("no record"));
+    assertWritesAreMarkedFirst();
+  }
+
+  private void assertWritesAreMarkedFirst() {
+    for (int write = 0; write < 10; write++) {
+      assertThat(commitOne()).isLessThanOrEqualTo(witness().markIndex());
+    }
+  }
+
+  /// Returns the index that is then committed.
+  private long commitOne() {
+    Node leader =
+        group.request(replica -> replica.submit("one".getBytes(UTF_8), TestGroup.TIMEOUT));
+    return running(leader).log().getLastCommittedIndex();
+  }
+
+  @Test
   void aMemberThatReturnsBesideADeadOneIsNoLongerOmitted() throws Exception {
     c.stop();
     omit(c);
@@ -298,12 +331,12 @@ class WitnessTest {
     if (omitted) {
       omit(c);
     }
+    group.assertNothingLost(List.of(a, b));
     Callable<Path> oldDisk = b.backUp();
-    Node leader =
-        group.request(replica -> replica.submit("lost".getBytes(UTF_8), TestGroup.TIMEOUT));
-    long lostIndex = running(leader).log().getLastCommittedIndex();
-    eventually(() -> witness().markIndex() >= lostIndex);
+    group.request(replica -> replica.submit("lost".getBytes(UTF_8), TestGroup.TIMEOUT));
+    registry.down = true;
     group.stopAll();
+    registry.down = false;
     a.wipe();
     oldDisk.call();
     losesEntries = true;
@@ -338,6 +371,25 @@ class WitnessTest {
         group.leader().machine.lines().contains("lost") || registry.lossIsRecorded;
     KnownBug.expectFailure(
         "TF3", "to be true but was false", () -> assertThat(keptOrRecorded).isTrue());
+  }
+
+  /// The disks that answer and the witness are those of a power cut that needs no operator.
+  @Test
+  void twoFaultyDisksLoseNothingSilentlyThoughTheThirdMemberIsDown() throws Exception {
+    Callable<Path> oldDisk = b.backUp();
+    registry.delays = FenceCommand.Mark.class::isInstance;
+    group.request(replica -> replica.submit("lost".getBytes(UTF_8), TestGroup.TIMEOUT));
+    group.stopAll();
+    registry.delays = _ -> false;
+    a.wipe();
+    oldDisk.call();
+    a.start();
+    b.start();
+
+    List<String> lines =
+        group.request(it -> it.submit(new byte[0], TestGroup.TIMEOUT)).machine.lines();
+    KnownBug.expectFailure(
+        "KL1a", "to be true but was false", () -> assertThat(lines.contains("lost")).isTrue());
   }
 
   /// c still runs, and its log lists only the two that are lost.

@@ -81,9 +81,11 @@ enum ModelScenario {
   /// Those in which a protocol is searched.
   static List<ModelScenario> of(Weakening protocol) {
     return List.copyOf(
-        protocol == Weakening.NONE
-            ? EnumSet.range(THREE_NODES, CATALOG)
-            : EnumSet.range(BEFORE_THE_SWITCH, CATALOG_GROWING));
+        switch (protocol) {
+          case NONE -> EnumSet.range(THREE_NODES, CATALOG);
+          case TWO_FAULTY_DISKS -> EnumSet.range(WITNESSED_THREE, WITNESSED_C_OMITTED);
+          default -> EnumSet.range(BEFORE_THE_SWITCH, CATALOG_GROWING);
+        });
   }
 
   boolean isOfGroupModel() {

@@ -84,7 +84,7 @@ final class QuorumGate {
     boolean needsRecord =
         x.sealRequested
             || (model.kind == Kind.PARTITION
-                && (switched || !model.map.lost().isEmpty())
+                && (switched || !model.map.lost().isEmpty() || model.allowsTwoFaultyDisks())
                 && !x.hasRun
                 && !model.is(Weakening.START_THAT_HEARS_ALL_OMITS_THE_CATALOG));
     if (record == null && needsRecord) {
@@ -177,6 +177,7 @@ final class QuorumGate {
                 && record.adopted()
                 && (shortestList > 2 || model.is(Weakening.START_MISSES_ONE_OF_TWO));
     return threeDisks
+        && (!model.allowsTwoFaultyDisks() || model.is(Weakening.ONLY_SOUND_DISK_IS_SILENT))
         && missed.size() <= (model.is(Weakening.START_MISSES_TWO) ? 2 : 1)
         && (!x.lostFiles || model.is(Weakening.REPAIR_IN_PROCESS_MISSES_ONE));
   }

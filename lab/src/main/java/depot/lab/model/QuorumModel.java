@@ -79,6 +79,10 @@ final class QuorumModel implements Model {
     return weakening == other;
   }
 
+  boolean allowsTwoFaultyDisks() {
+    return weakening.unweakened() == Weakening.TWO_FAULTY_DISKS;
+  }
+
   QuorumNode node(NodeName name) {
     return nodes.get(name.ordinal());
   }
@@ -105,7 +109,10 @@ final class QuorumModel implements Model {
   }
 
   boolean recordLoss() {
-    require(names(it -> it.owed != null).size() > 1, "one fault was recorded as a loss");
+    // One of two faulty disks may have been repaired since it answered.
+    require(
+        names(it -> it.owed != null).size() > 1 || allowsTwoFaultyDisks(),
+        "one fault was recorded as a loss");
     missing = true;
     return true;
   }
@@ -117,7 +124,7 @@ final class QuorumModel implements Model {
 
   @Override
   public void checkProgress() {
-    if (!missing && map.lost().isEmpty() && acknowledged.commands > 0) {
+    if (!missing && !allowsTwoFaultyDisks() && map.lost().isEmpty() && acknowledged.commands > 0) {
       new Outages(this).checkProgress();
     }
   }
@@ -241,8 +248,8 @@ final class QuorumModel implements Model {
       return crash(x, disk);
     }
     boolean empty = disk.log().length == 0;
-    if (nodes.stream()
-        .anyMatch(it -> !it.equals(x) && it.owed != null && !(empty && it.incomplete))) {
+    if (names(it -> !it.equals(x) && it.owed != null && !(empty && it.incomplete)).size()
+        > (allowsTwoFaultyDisks() ? 1 : 0)) {
       return false;
     }
     x.owed = acknowledged;

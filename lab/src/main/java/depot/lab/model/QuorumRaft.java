@@ -147,11 +147,14 @@ final class QuorumRaft {
             || model.is(Weakening.QUORUM_DROPS_THE_OLD_LIST));
   }
 
-  /// A partition that has switched needs the catalog in place of any member but the omitted one.
+  /// A partition that has switched needs the catalog in place of any member. Only if that is down
+  /// does it use its permit.
   private boolean needsNoWitness(QuorumNode x, Set<NodeName> holders) {
+    boolean catalogMayBeDown =
+        !model.allowsTwoFaultyDisks() || model.is(Weakening.ACKNOWLEDGES_BEFORE_THE_MARK);
     return model.kind == Kind.CATALOG
         || !x.switched
-        || voters(x).allMatch(it -> holders.contains(it) || it == x.permit);
+        || voters(x).allMatch(it -> holders.contains(it) || (it == x.permit && catalogMayBeDown));
   }
 
   private Stream<NodeName> voters(QuorumNode x) {

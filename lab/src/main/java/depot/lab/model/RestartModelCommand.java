@@ -14,7 +14,7 @@ import picocli.CommandLine.Parameters;
     name = "restart-model",
     description =
         "Searches random schedules of restarts, fencing and rebuilding. Fails if a protocol"
-            + " (NONE or THREE_DISKS) breaks, or if a weakened variant breaks neither on those nor on its recorded schedule.",
+            + " (NONE, THREE_DISKS or TWO_FAULTY_DISKS) breaks, or if a weakened variant breaks neither on those nor on its recorded schedule.",
     mixinStandardHelpOptions = true,
     showDefaultValues = true)
 public final class RestartModelCommand implements Callable<Integer> {

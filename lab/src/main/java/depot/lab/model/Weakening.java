@@ -1,6 +1,6 @@
 package depot.lab.model;
 
-/// One change to the protocol. Each but [#NONE] and [#THREE_DISKS] must lead to a violation, which
+/// One change to the protocol. Each but the [#unweakened] ones must lead to a violation, which
 /// shows both that the rule is needed and that the model can tell.
 enum Weakening {
   NONE,
@@ -107,10 +107,24 @@ enum Weakening {
   FOLLOWER_TRUSTS_A_NEWCOMER,
   SEAL_WITHOUT_STOPPING,
   SEAL_IGNORES_THE_TERM,
-  SEAL_IGNORES_THE_MARK;
+  SEAL_IGNORES_THE_MARK,
+
+  /// [#THREE_DISKS] beyond the fault model: two disks of a witnessed group may be faulty at once.
+  /// Entries may then be lost, but not in silence. It assumes that the catalog answers, so that no
+  /// permit is used, and that every member answers each start.
+  TWO_FAULTY_DISKS,
+
+  /// As release 0.2.0 always did beside an omitted member, and a leader whose catalog is down does.
+  ACKNOWLEDGES_BEFORE_THE_MARK,
+
+  /// Not a change: no start can tell that two disks are faulty.
+  ONLY_SOUND_DISK_IS_SILENT;
 
   /// The protocol that this changes.
   Weakening unweakened() {
-    return compareTo(THREE_DISKS) < 0 ? NONE : THREE_DISKS;
+    if (compareTo(THREE_DISKS) < 0) {
+      return NONE;
+    }
+    return compareTo(TWO_FAULTY_DISKS) < 0 ? THREE_DISKS : TWO_FAULTY_DISKS;
   }
 }

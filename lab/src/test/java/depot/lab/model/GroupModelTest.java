@@ -36,7 +36,7 @@ class GroupModelTest {
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"NONE", "THREE_DISKS"})
+      names = {"NONE", "THREE_DISKS", "TWO_FAULTY_DISKS"})
   void eachWeakeningBreaksOnAScheduleThatTheProtocolSurvives(Weakening weakening)
       throws IOException {
     assertThat(Counterexample.recorded())

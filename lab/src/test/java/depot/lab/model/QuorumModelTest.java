@@ -23,6 +23,11 @@ class QuorumModelTest {
   }
 
   @Test
+  void twoFaultyDisksLoseNothingSilentlyWhileTheCatalogAndEveryMemberAnswer() {
+    GroupModelTest.assertNoViolation(Weakening.TWO_FAULTY_DISKS, RUNS);
+  }
+
+  @Test
   void theSearchCanFindAViolation() {
     assertThat(LongStream.range(0, RUNS_TO_FIND_A_VIOLATION))
         .anyMatch(

@@ -18,8 +18,8 @@ import org.apache.ratis.server.RaftServer;
 /// it. So it is told of one only as far as a whole quorum of them stands at one moment. That quorum
 /// also follows the [TwoMachineRule], and is a majority of each list of [Voters].
 ///
-/// In a group with a witness, a quorum is every member but an omitted one. What only a majority
-/// holds is left to the [MarkSender].
+/// In a group with a witness, a quorum is every member. What only a majority holds is left to the
+/// [MarkSender]. Only while the witness is down does a quorum do without an omitted member.
 final class CommitQuorum {
   /// @param listIndex the entry of the list under which it was asked for. It counts under no other,
   ///   since the other members need not have known of a newcomer's starts before
@@ -38,6 +38,7 @@ final class CommitQuorum {
   ///
   /// @param majorityIndex the last entry that is released, or that a majority holds
   /// @param unanimousIndex the last that every member holds
+  /// @param permittedIndex the last that was released with neither a mark nor the omitted member
   /// @param committedListIndex the entry of the present list if that is released and not joint, or
   ///   -1
   /// @param holders the followers on whose acknowledgments `majorityIndex` rests
@@ -45,6 +46,7 @@ final class CommitQuorum {
       long releasedIndex,
       long majorityIndex,
       long unanimousIndex,
+      long permittedIndex,
       long committedListIndex,
       List<Acknowledgment> holders,
       boolean allSwitched) {}
@@ -56,6 +58,7 @@ final class CommitQuorum {
   private final String self;
   private final Map<String, Acknowledgment> byFollower = new HashMap<>();
   private long releasedIndex = -1;
+  private long permittedIndex = -1;
   private boolean forgotten;
 
   /// The member that the witness has let this leader omit.
@@ -143,18 +146,23 @@ final class CommitQuorum {
         majority = last.index;
         holders = standing.subList(0, count);
       }
-      if (voters.get().all(holding::contains)) {
+      boolean all = voters.get().all(holding::contains);
+      if (all) {
         unanimous = Math.max(unanimous, last.index);
       }
-      if (threeDisks.witness().isEmpty()
-          || voters.get().all(id -> holding.contains(id) || permit.equals(Optional.of(id)))) {
+      if (all || threeDisks.witness().isEmpty()) {
         releasedIndex = Math.max(releasedIndex, last.index);
+      } else if (last.index > releasedIndex
+          && marks.isWitnessDown()
+          && voters.get().all(id -> holding.contains(id) || permit.equals(Optional.of(id)))) {
+        releasedIndex = permittedIndex = last.index;
       }
     }
     return new Tally(
         releasedIndex,
         majority,
         unanimous,
+        permittedIndex,
         members.previous().isEmpty() && members.index() <= releasedIndex ? members.index() : -1,
         holders,
         unanimous >= members.index() && standing.stream().allMatch(Acknowledgment::switched));

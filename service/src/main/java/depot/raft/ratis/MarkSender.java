@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.server.RaftServer;
@@ -21,16 +22,17 @@ import org.slf4j.LoggerFactory;
 /// For the leader of one term: has the witness commit what a majority holds and some member lacks.
 ///
 /// The witness is asked only once a member is late, and then for every commit until that member has
-/// caught up. If it stays away, the witness is asked to omit it, so that writes no longer need the
+/// caught up. If it stays away, the witness is asked to omit it, so that writes can outlive the
 /// catalog. That is put off, since a start can then not rely on that member's answer, and a power
 /// cut does not reach all machines at once.
 ///
 /// Each list of members is marked too, once it is committed. The next change waits for that.
-/// Commits without an omitted member are marked afterwards, so that their loss would be noticed.
+///
+/// A commit without an omitted member still waits for its mark, so that its loss would be noticed.
+/// If the witness [is down][#isWitnessDown], it is marked as soon as that returns.
 final class MarkSender {
   private static final Logger LOG = LoggerFactory.getLogger(MarkSender.class);
   private static final Duration SYNC_POLL_INTERVAL = Duration.ofNanos(200_000);
-  private static final Duration MARK_INTERVAL_WHILE_OMITTING = Duration.ofSeconds(1);
 
   private final CommitQuorum quorum;
   private final RatisStateMachineAdapter adapter;
@@ -39,16 +41,13 @@ final class MarkSender {
   private final AdaptiveTimeout adaptiveTimeout;
   private final AtomicBoolean running = new AtomicBoolean();
   private volatile boolean memberIsLate;
-  private volatile boolean witnessIsSilent;
   private volatile Optional<String> toOmit = Optional.empty();
 
   /// The record that this leader's latest mark led to. Empty while that is not known.
   private volatile Optional<WitnessRecord> recorded = Optional.empty();
 
-  /// The last entry that was committed without the omitted member, as of `dueAtNanos`.
-  private volatile long dueIndex = -1;
-
-  private volatile long dueAtNanos = System.nanoTime();
+  /// When a mark first failed, since the witness last answered one.
+  private volatile OptionalLong silentSinceNanos = OptionalLong.empty();
 
   /// Only the sending thread uses it.
   private long serial;
@@ -66,11 +65,19 @@ final class MarkSender {
     return memberIsLate;
   }
 
+  boolean isWitnessDown() {
+    long now = System.nanoTime();
+    return now - silentSinceNanos.orElse(now) > Timing.Raft.WITNESS_DOWN_AFTER.toNanos();
+  }
+
   /// For the status.
   Optional<String> describe() {
-    return witnessIsSilent && memberIsLate && quorum.permit().isEmpty()
+    String unmarked = isWitnessDown() ? ", and the catalog has no record of its latest writes" : "";
+    return silentSinceNanos.isPresent() && memberIsLate && quorum.permit().isEmpty()
         ? Optional.of("its writes wait for the catalog, or for the replica that is behind")
-        : quorum.permit().map("it omits %s until that has caught up"::formatted);
+        : quorum
+            .permit()
+            .map(it -> "it omits %s until that has caught up%s".formatted(it, unmarked));
   }
 
   /// Call it after each count. Never blocks.
@@ -104,11 +111,6 @@ final class MarkSender {
                     .map(LogSender::peer)
                     .findFirst());
     CommitQuorum.Tally tally = quorum.release(-1);
-    if (quorum.permit().isPresent()
-        && System.nanoTime() - dueAtNanos > MARK_INTERVAL_WHILE_OMITTING.toNanos()) {
-      dueIndex = tally.releasedIndex();
-      dueAtNanos = System.nanoTime();
-    }
     note(tally);
     return !silent.isEmpty()
         && tally.unanimousIndex() == division.getRaftLog().getNextIndex() - 1
@@ -132,7 +134,8 @@ final class MarkSender {
   private boolean isRecordOutdated(CommitQuorum.Tally tally) {
     return recorded
         .filter(it -> it.omitted().equals(toOmit) && (it.adopted() || !tally.allSwitched()))
-        .filter(it -> it.markIndex() >= Math.max(dueIndex, tally.committedListIndex()))
+        .filter(
+            it -> it.markIndex() >= Math.max(tally.permittedIndex(), tally.committedListIndex()))
         .isEmpty();
   }
 
@@ -175,7 +178,10 @@ final class MarkSender {
       return;
     }
     Optional<WitnessRecord> reply = adapter.threeDisks().witness().orElseThrow().submit(mark.get());
-    witnessIsSilent = reply.isEmpty();
+    silentSinceNanos =
+        reply.isPresent()
+            ? OptionalLong.empty()
+            : OptionalLong.of(silentSinceNanos.orElse(System.nanoTime()));
     if (reply.isPresent() && reply.get().term() > quorum.term()) {
       adapter.senders().values().forEach(sender -> sender.stepDown(reply.get().term()));
     }
