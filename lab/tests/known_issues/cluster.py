@@ -58,13 +58,13 @@ class Node:
     def __init__(self, number, *options, jvm="-XX:MaxRAM=2g", launcher=DEPOT, seed_count=3):
         self.id, self.port, self.jvm, self.launcher = f"n{number}", PORT + 2 * number, jvm, launcher
         self.url, self.dir = f"http://127.0.0.1:{self.port}", WORK / self.id
-        self.token = self.process = None
+        self.group = self.token = self.process = None
         seeds = ",".join(f"127.0.0.1:{PORT + 2 * seed}" for seed in range(seed_count))
         self.options = ["--dir", self.dir, "--id", self.id, "--machine", self.id, "--port", self.port, "--seeds", seeds, *options]
 
     def start(self):
         environment = {**os.environ, "DEPOT_JAVA_OPTIONS": self.jvm}
-        self.process = spawn("node", *self.options, log=self.id, launcher=self.launcher, env=environment)
+        self.process = spawn("node", *self.options, log=self.id, launcher=self.launcher, group=self.group, env=environment)
 
     def log(self):
         return (WORK / f"{self.id}.log").read_text(errors="replace")

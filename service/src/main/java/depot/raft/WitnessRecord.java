@@ -21,6 +21,11 @@ public record WitnessRecord(
     Optional<String> omitted) {
   public static final WitnessRecord FIRST = new WitnessRecord(false, 0, 0, 0, -1, Optional.empty());
 
+  /// As if a witness had seen only this committed entry.
+  public static WitnessRecord marking(long term, long index) {
+    return new WitnessRecord(false, term, 0, term, index, Optional.empty());
+  }
+
   /// Whether a log that ends there holds the mark, by Raft's order of logs.
   public boolean isReachedBy(long lastTerm, long lastIndex) {
     return lastTerm == markTerm ? lastIndex >= markIndex : lastTerm > markTerm;

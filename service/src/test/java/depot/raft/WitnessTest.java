@@ -373,25 +373,6 @@ class WitnessTest {
         "TF3", "to be true but was false", () -> assertThat(keptOrRecorded).isTrue());
   }
 
-  /// The disks that answer and the witness are those of a power cut that needs no operator.
-  @Test
-  void twoFaultyDisksLoseNothingSilentlyThoughTheThirdMemberIsDown() throws Exception {
-    Callable<Path> oldDisk = b.backUp();
-    registry.delays = FenceCommand.Mark.class::isInstance;
-    group.request(replica -> replica.submit("lost".getBytes(UTF_8), TestGroup.TIMEOUT));
-    group.stopAll();
-    registry.delays = _ -> false;
-    a.wipe();
-    oldDisk.call();
-    a.start();
-    b.start();
-
-    List<String> lines =
-        group.request(it -> it.submit(new byte[0], TestGroup.TIMEOUT)).machine.lines();
-    KnownBug.expectFailure(
-        "KL1a", "to be true but was false", () -> assertThat(lines.contains("lost")).isTrue());
-  }
-
   /// c still runs, and its log lists only the two that are lost.
   @Test
   void aFormerMemberGivesUpNothingThatItsSuccessorsHave() throws Exception {

@@ -39,6 +39,9 @@ public final class AdminCommand implements Callable<Integer> {
   private static final Duration POLL = Duration.ofSeconds(1);
   private static final int POLLS_PER_STATUS = 5;
 
+  /// For so long, a status may come from a node that has yet to hear of a drain.
+  private static final int POLLS_TO_SPREAD_A_MAP = 5;
+
   @Spec private CommandSpec spec;
 
   @Parameters(
@@ -250,17 +253,28 @@ public final class AdminCommand implements Callable<Integer> {
   private void drain(ClusterConnection connection) throws IOException, InterruptedException {
     post(connection, "drain");
     String noted = "";
-    for (var wait = obstacle(connection); wait.isPresent(); wait = obstacle(connection)) {
-      if (!wait.get().equals(noted)) {
+    for (int pollsAsActive = 0; pollsAsActive < POLLS_TO_SPREAD_A_MAP; ) {
+      ClusterStatus status = ClusterStatus.fetch(connection);
+      Optional<String> wait = NodeAdministration.obstacleToRemoving(subject, status);
+      if (isActive(status)) {
+        // A node that cannot reach the catalog counts no plans, and may keep an old map for long.
+        pollsAsActive += status.plans().isPresent() ? 1 : 0;
+      } else if (wait.isEmpty()) {
+        return;
+      } else if (!wait.get().equals(noted)) {
         noted = wait.get();
         note(noted + "; the drain goes on even if this command is stopped");
       }
       Thread.sleep(POLL);
     }
+    throw new IOException(
+        "%s has been activated meanwhile, which ended its drain. To drain it, run this command again"
+            .formatted(subject));
   }
 
-  private Optional<String> obstacle(ClusterConnection connection) throws IOException {
-    return NodeAdministration.obstacleToRemoving(subject, ClusterStatus.fetch(connection));
+  private boolean isActive(ClusterStatus status) {
+    return status.nodes().stream()
+        .anyMatch(it -> it.id().equals(subject) && it.standing().equals("active"));
   }
 
   private void post(ClusterConnection connection, String pathSuffix) throws IOException {

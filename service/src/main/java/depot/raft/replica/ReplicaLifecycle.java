@@ -2,6 +2,7 @@ package depot.raft.replica;
 
 import depot.raft.FailureStreak;
 import depot.raft.FenceCommand;
+import depot.raft.FenceRecord;
 import depot.raft.FenceRegistry;
 import depot.raft.ProcessStart;
 import depot.raft.RaftMember;
@@ -9,6 +10,7 @@ import depot.raft.RaftReply;
 import depot.raft.Replica;
 import depot.raft.ReplicaStatus;
 import depot.raft.StateMachine;
+import depot.raft.WitnessRecord;
 import depot.raft.ratis.LogSender;
 import depot.raft.ratis.RatisInternals;
 import depot.raft.ratis.RatisStateMachineAdapter;
@@ -322,17 +324,40 @@ public final class ReplicaLifecycle implements Replica {
   private StoredReplica setAside(String reason) throws IOException, InterruptedException {
     LOG.error("{}: {}", replicaDir.group(), reason);
     handle.publishUnreadable();
-    // One that is left from this replica's own joining must not end the wait.
-    invitation = null;
-    if (new StoredReplica(replicaDir).isUnused()) {
+    var stored = new StoredReplica(replicaDir);
+    if (stored.isUnused()) {
       LOG.warn("{}: it holds no command, and starts again as an empty one", replicaDir.group());
       replicaDir.delete();
     } else {
+      noteOutvoted(reason);
+      recordLoss(stored.log().last());
       replicaDir.setAsideAsDiffering();
     }
+    // One that is left from this replica's own joining must not end the wait.
+    invitation = null;
     waitWhileSetAside();
     outvoted = false;
     return inspect(Duration.ZERO);
+  }
+
+  /// The group has gone on without an entry that it had committed, and only this disk may show
+  /// that.
+  private void recordLoss(LogPosition last) throws InterruptedException {
+    var lost = WitnessRecord.marking(last.term(), last.index());
+    while (fences.filter(it -> !wasGivenUpOnRecord(it) && !it.recordLoss(lost)).isPresent()) {
+      handle.show(
+          new ReplicaRecovery.Blocked(
+              ReplicaStatus.Phase.WAITING,
+              "waiting for the catalog, to record that entries were lost"));
+      awaitWakeup(Timing.Replicas.MAX_RETRY_DELAY);
+    }
+  }
+
+  /// A group with a witness records what it gives up with a lost node. An operator who has accepted
+  /// that need not do so again.
+  private boolean wasGivenUpOnRecord(FenceRegistry registry) {
+    return registry.confirmsLost(ratisServer.self.id())
+        && registry.submit(new FenceCommand.Read()).filter(FenceRecord::adopted).isPresent();
   }
 
   /// Its peers meanwhile count this as a faulty disk, and do not wait for it. Once it has been

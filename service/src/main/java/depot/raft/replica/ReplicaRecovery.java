@@ -146,7 +146,7 @@ final class ReplicaRecovery {
               : "the catalog, to learn whether a member is fenced");
     }
     Optional<Outcome> differing =
-        gate.members().includes(self) || inviter.isPresent() ? compareLogs(gate) : Optional.empty();
+        compareLogs(gate, gate.members().includes(self) || inviter.isPresent());
     if (differing.isPresent()) {
       return differing.get();
     }
@@ -258,7 +258,12 @@ final class ReplicaRecovery {
 
   /// Present if this replica must not go on: it is outvoted, or would copy from one that differs.
   /// One that holds no command gives way without a majority, if no peer is left to take its side.
-  private Optional<Outcome> compareLogs(RestartGate gate) throws IOException {
+  ///
+  /// @param belongs if not, it can still be outvoted: the group may have forgotten that it added it
+  private Optional<Outcome> compareLogs(RestartGate gate, boolean belongs) throws IOException {
+    if (!belongs && stored.isUnused()) {
+      return Optional.empty();
+    }
     LogComparison.Result result =
         new LogComparison(
                 ratisServer.peerClient,
@@ -275,7 +280,7 @@ final class ReplicaRecovery {
             .toList();
     Optional<LogComparison.Difference> withSource =
         result.differences().stream()
-            .filter(it -> it.peers().stream().anyMatch(ahead::contains))
+            .filter(it -> belongs && it.peers().stream().anyMatch(ahead::contains))
             .findFirst();
     if (result.outvoted().isPresent()) {
       return Optional.of(new Outvoted(result.outvoted().get().describe()));

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import depot.KnownBug;
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.FormatLevels;
@@ -536,10 +535,7 @@ class PartitionHostTest {
 
     assertThat(exporter.page(0, 1, new double[0])).isEqualTo(new DropExporter.Outcome.Silent());
 
-    KnownBug.expectFailure(
-        "IC5",
-        "AtomicLong(3)",
-        () -> assertThat(timedOut).as("calls that ran to their timeout").hasValue(0));
+    assertThat(timedOut).as("calls that ran to their timeout").hasValue(0);
   }
 
   /// An unavailable version is followed by a pin, which would wait as long again.

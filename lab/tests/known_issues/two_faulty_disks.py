@@ -1,0 +1,110 @@
+"""Losses beyond the fault model, which should at least be noticed."""
+import shutil
+import signal
+
+from cases import mended, open_bug
+from cluster import Node, alike, depot, formed, kill, members, places, start, until
+
+LOSS_IS_NOTICED = "a plan is refused for the loss"
+
+
+def copy_disk(node: Node) -> None:
+    node.process.send_signal(signal.SIGSTOP)
+    shutil.copytree(node.dir, node.dir.with_suffix(".copy"))
+    node.process.send_signal(signal.SIGCONT)
+
+
+def put_back(node: Node) -> None:
+    shutil.rmtree(node.dir)
+    node.dir.with_suffix(".copy").rename(node.dir)
+
+
+def describe_plan(node: Node, saved: int) -> str:
+    def ask() -> str:
+        code, plan = node.plan(k=3, seconds=0)
+        if code == 201:
+            return f"a complete plan has {plan['drops']} of {saved} drops"
+        return LOSS_IS_NOTICED if "saved changes were lost" in str(plan) else ""
+    return until(ask) or "there is no plan"
+
+
+@mended("TF3", LOSS_IS_NOTICED)
+def beside_an_omitted_replica() -> str:
+    """Two replicas save a batch beside an omitted one, and die at once. One disk is emptied, and the other put back."""
+    nodes = formed(alike(5, 1, "--repair-after", 3600), catalog_size=5)
+    holders = members(nodes[0].settled(catalog_size=5)["partitions"][0])
+    emptied, old, omitted = (node for node in nodes if node.id in holders)
+    other = next(node for node in nodes if node.id not in holders)
+    other.save(0, "first", places(10))
+    kill([omitted])
+    assert until(lambda: f"it omits {omitted.id}" in str(other.status()))
+    other.save(0, "second", places(10, 1))
+    copy_disk(old)
+    other.save(0, "third", places(10, 2))
+    kill([emptied, old])
+    shutil.rmtree(emptied.dir)
+    put_back(old)
+    start([emptied, old, omitted])
+    other.save(0, "fourth", places(10, 3))
+    return describe_plan(other, 40)
+
+
+def forget_a_newcomer(leaver: str) -> list[Node]:
+    """While n2 is down, n3 joins a cluster of three, replaces a member, and helps to save a batch. All stop, and n0 is put back."""
+    nodes = formed(alike(3, 1, "--repair-after", 3600))
+    first = nodes[0]
+    first.save(0, "first", places(10))
+    kill(nodes[2:])
+    for node in nodes[:2]:
+        copy_disk(node)
+    newcomer = Node(3, "--repair-after", 3600)
+    newcomer.start()
+    assert until(lambda: len(first.status().get("nodes", [])) == 4)
+    first.insist("POST", f"/v1/admin/nodes/{leaver}/drain")
+    assert until(lambda: (status := first.status()) and leaver not in members(status["catalog"]) + members(status["partitions"][0]))
+    first.save(0, "second", places(10, 1))
+    kill([*nodes, newcomer])
+    put_back(first)
+    return [*nodes, newcomer]
+
+
+def go_on_with_the_replaced_member() -> tuple[Node, Node]:
+    old, replaced, behind, newcomer = forget_a_newcomer("n1")
+    put_back(replaced)
+    start([old, replaced, behind])
+    return old, newcomer
+
+
+def go_on_beside_a_lost_member() -> tuple[Node, Node]:
+    old, lost, behind, newcomer = forget_a_newcomer("n2")
+    start([old, behind])
+    assert all(until(node.status) for node in (old, behind))
+    depot("admin", "lost", lost.id, "--accept-risk", "--url", old.url)
+    return old, newcomer
+
+
+def after_the_return(old: Node, newcomer: Node) -> str:
+    old.save(0, "third", places(10, 2))
+    newcomer.start()
+    until(lambda: old.status().get("missing"), 60)
+    return describe_plan(old, 30)
+
+
+@open_bug("KL1", "a complete plan has 10 of 20 drops")
+def replaced_member_on_an_old_disk() -> str:
+    return describe_plan(go_on_with_the_replaced_member()[0], 20)
+
+
+@open_bug("KL1b", "a complete plan has 10 of 20 drops")
+def lost_member_beside_an_old_disk() -> str:
+    return describe_plan(go_on_beside_a_lost_member()[0], 20)
+
+
+@mended("KL1-return", LOSS_IS_NOTICED)
+def newcomer_returns_to_the_replaced_member() -> str:
+    return after_the_return(*go_on_with_the_replaced_member())
+
+
+@mended("KL1b-return", LOSS_IS_NOTICED)
+def newcomer_returns_beside_a_lost_member() -> str:
+    return after_the_return(*go_on_beside_a_lost_member())
