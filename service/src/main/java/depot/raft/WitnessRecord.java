@@ -11,7 +11,7 @@ import java.util.Optional;
 /// @param adopted whether every member has been seen to follow these rules
 /// @param term the highest in which it has stood in
 /// @param serial of the latest mark by that term's leader
-/// @param omitted the member that a leader may leave out with no mark
+/// @param omitted the member that a leader may leave out with no mark, while the registry is down
 public record WitnessRecord(
     boolean adopted,
     long term,
@@ -20,6 +20,11 @@ public record WitnessRecord(
     long markIndex,
     Optional<String> omitted) {
   public static final WitnessRecord FIRST = new WitnessRecord(false, 0, 0, 0, -1, Optional.empty());
+
+  /// As if a witness had seen only this committed entry.
+  public static WitnessRecord marking(long term, long index) {
+    return new WitnessRecord(false, term, 0, term, index, Optional.empty());
+  }
 
   /// Whether a log that ends there holds the mark, by Raft's order of logs.
   public boolean isReachedBy(long lastTerm, long lastIndex) {
