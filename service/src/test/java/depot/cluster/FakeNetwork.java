@@ -58,6 +58,8 @@ public final class FakeNetwork implements ClusterMap {
   /// Pairs of nodes between which every call is lost.
   public final Set<Set<String>> cutLinks = ConcurrentHashMap.newKeySet();
 
+  public final AtomicInteger exchangesAnswered = new AtomicInteger();
+
   /// The handlers that are running.
   public final AtomicInteger underWay = new AtomicInteger();
 
@@ -103,6 +105,11 @@ public final class FakeNetwork implements ClusterMap {
 
       @Override
       public void doubt() {}
+
+      @Override
+      public long exchangesAnswered() {
+        return exchangesAnswered.get();
+      }
 
       @Override
       public boolean recordErasure(long erasure) {

@@ -63,13 +63,13 @@ public final class PlanArchive {
   private final PlanBodyClient bodies;
   private final UnlistedBodies unlisted;
   private final PlanRepair repair;
+  private final EarlierPlans earlierPlans;
   private final long unnamedLimitBytes;
 
   /// Nearly every read is of the latest plan.
   private volatile @Nullable CachedFront lastRead;
 
   private volatile boolean level3Begun;
-  private volatile Predicate<Plan> unfitStart = _ -> false;
 
   /// @param unnamedLimitBytes beyond this, the oldest plans without a name expire
   public PlanArchive(
@@ -83,6 +83,7 @@ public final class PlanArchive {
     this.repair = new PlanRepair(topology, chain, store, bodies, unlisted, System::nanoTime);
     this.unnamedLimitBytes = unnamedLimitBytes;
     this.peers = peers;
+    this.earlierPlans = new EarlierPlans(this, chain, bodies);
     peers.serve(AGE, (time, _) -> chain.ageOf(time).map(Duration::toNanos).orElse(-1L));
   }
 
@@ -222,6 +223,13 @@ public final class PlanArchive {
     return true;
   }
 
+  /// From now on, no user's plan for this request is published under that name.
+  public void refuseName(String request, String name) throws ArchiveUnavailableException {
+    if (topology.map().formatLevel() >= FormatLevels.RELEASE_0_3) {
+      chain.submit(new PlanChainCommand.RefuseName(request, name), Timing.CLIENT_COMMIT);
+    }
+  }
+
   /// Up to `limit` plans with ids below `id`, the newest first.
   public PlanChainReply before(long id, @Nullable String name, int limit)
       throws ArchiveUnavailableException {
@@ -325,59 +333,18 @@ public final class PlanArchive {
         .published(listing.id(), listing.publishedAt());
   }
 
-  /// The plan from which a question warm-starts, and takes the ids of its sites, if there is one
-  /// and it is not lost for good.
+  /// See [EarlierPlans#find].
   public Optional<Plan> earlier(Question question) throws ArchiveUnavailableException {
-    return earlier(question, Timing.Archive.WARM_START_TIMEOUT);
+    return earlierPlans.find(question, Timing.Archive.WARM_START_TIMEOUT);
   }
 
-  /// @param timeout for finding it, and again for reading it
-  public Optional<Plan> earlier(Question question, Duration timeout)
-      throws ArchiveUnavailableException {
-    String level4Subject = Level4Subject.of(question);
-    if (!hasNumbering()) {
-      return readFound(new PlanChainCommand.Earlier(level4Subject, question.name()), timeout);
-    }
-    String series = chain.seriesOf(question, timeout);
-    var others = new ArrayList<Long>();
-    while (true) {
-      Optional<Plan> found =
-          readFound(
-              new PlanChainCommand.EarlierInSeries(series, level4Subject, question.name(), others),
-              timeout);
-      if (found.isEmpty() || found.get().question().isOfSameSeries(question)) {
-        return found;
-      }
-      others.add(found.get().id());
-    }
-  }
-
-  /// Above the site ids of the question's deleted plans; or 0 once the catalog counts the ids.
-  public long leastNewSiteId(Question question, Duration timeout)
-      throws ArchiveUnavailableException {
-    return hasNumbering()
-        ? 0
-        : DeletedSiteIds.read(chain, Level4Subject.of(question), timeout).nextSiteId();
-  }
-
-  private Optional<Plan> readFound(PlanChainCommand search, Duration timeout)
-      throws ArchiveUnavailableException {
-    List<PlanListing> found = chain.submit(search, timeout).listings();
-    try {
-      return found.isEmpty()
-          ? Optional.empty()
-          : Optional.of(read(found.getFirst(), timeout)).filter(unfitStart.negate());
-    } catch (ArchiveUnavailableException e) {
-      if (isLost(found.getFirst())) {
-        return Optional.empty();
-      }
-      throw e;
-    }
+  public EarlierPlans earlierPlans() {
+    return earlierPlans;
   }
 
   /// From now on, this node takes no such plan for an [earlier][#earlier] one.
   public void neverStartFrom(Predicate<Plan> unfit) {
-    unfitStart = unfit;
+    earlierPlans.neverStartFrom(unfit);
   }
 
   public ArchiveBackup backup() {

@@ -171,6 +171,10 @@ public final class PlanChain implements CatalogTable {
         reserveName(reservation);
         yield found(Stream.empty());
       }
+      case PlanChainCommand.RefuseName(String request, String name) -> {
+        notes.refuseName(request, name, elapsedNanos);
+        yield found(Stream.empty());
+      }
       case PlanChainCommand.Delete(long id) -> found(delete(id).stream());
       case PlanChainCommand.Earlier(String subject, String name) ->
           earlier(name, it -> it.header().subject().equals(subject));
@@ -322,14 +326,17 @@ public final class PlanChain implements CatalogTable {
     Coverage raised = cut.restrictedTo(cut.differingFrom(reserve.pinned()).partitions());
     List<PlanListing> answer =
         notes.isClosed(ticket.request()) ? answerTo(ticket.request()).stream().toList() : List.of();
-    return reply(0, answer, TicketState.RESERVED, raised, null)
-        .withClosed(notes.isClosed(ticket.request()));
+    return about(ticket.request(), reply(0, answer, TicketState.RESERVED, raised, null));
   }
 
   private PlanChainReply stateOf(PublicationTicket ticket) {
     TicketState state = queue.find(ticket).isPresent() ? TicketState.RESERVED : TicketState.ABSENT;
-    return reply(0, answerTo(ticket.request()).stream().toList(), state, Coverage.NONE, null)
-        .withClosed(notes.isClosed(ticket.request()));
+    List<PlanListing> answer = answerTo(ticket.request()).stream().toList();
+    return about(ticket.request(), reply(0, answer, state, Coverage.NONE, null));
+  }
+
+  private PlanChainReply about(String request, PlanChainReply reply) {
+    return reply.forRequest(notes.isClosed(request), namesReservedAgainst(request));
   }
 
   private void publish(PlanChainCommand.Publish publish, LeaderTime time) {
@@ -361,7 +368,7 @@ public final class PlanChain implements CatalogTable {
     return answerTo(header.request()).isEmpty()
         && publish.ticket().ageIfValid(now).isPresent()
         && !notes.mayBeClosed(header.request(), askedAtNanos)
-        && !(publish.requester() == Requester.USER && isReserved(header.name()))
+        && !(publish.requester() == Requester.USER && hasReservedName(header))
         && (numbering == null || PlanSeries.isName(header.subject()))
         && (header.scoped() || publish.versions().length >= requiredPartitions)
         && !lowersAVersion(publish.versions())
@@ -424,8 +431,16 @@ public final class PlanChain implements CatalogTable {
     }
   }
 
-  private boolean isReserved(@Nullable String name) {
-    return name != null && scheduleNames.containsValue(name);
+  private boolean hasReservedName(PlanHeader header) {
+    return header.name() != null && namesReservedAgainst(header.request()).contains(header.name());
+  }
+
+  private List<String> namesReservedAgainst(String request) {
+    return Stream.concat(
+            scheduleNames.values().stream(), Stream.ofNullable(notes.nameRefusedTo(request)))
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   private boolean lowersAVersion(long[] versions) {
@@ -505,8 +520,9 @@ public final class PlanChain implements CatalogTable {
       notes.put(trace.request(), trace.note());
     }
     List<PlanListing> answer = answerTo(trace.request()).stream().toList();
-    return reply(0, answer, TicketState.ABSENT, Coverage.NONE, notes.get(trace.request()))
-        .withClosed(notes.isClosed(trace.request()));
+    return about(
+        trace.request(),
+        reply(0, answer, TicketState.ABSENT, Coverage.NONE, notes.get(trace.request())));
   }
 
   private PlanChainReply close(PlanChainCommand.Close close) {

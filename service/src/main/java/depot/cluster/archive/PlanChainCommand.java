@@ -108,6 +108,21 @@ sealed interface PlanChainCommand {
     }
   }
 
+  /// Keeps a name reserved against one request, whatever becomes of the schedule. The request is
+  /// not closed, since an administrator may be asking under the same id.
+  @JsonTypeName("refuse-name")
+  record RefuseName(String request, String name) implements PlanChainCommand {
+    public RefuseName {
+      Objects.requireNonNull(request, "request");
+      Objects.requireNonNull(name, "name");
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_3;
+    }
+  }
+
   /// Removes a plan from the chain.
   @JsonTypeName("delete-plan")
   record Delete(long id) implements PlanChainCommand {}

@@ -15,7 +15,8 @@ import tools.jackson.databind.annotation.JsonSerialize;
 ///
 /// @param newestId of all plans, or 0 before the first
 /// @param time of the catalog's leader, from before this reply was made
-/// @param scheduleNames the names that are reserved for the schedule, in order
+/// @param scheduleNames the names that are reserved for the schedule, in order. For a command about
+///   a request, also one that it was [refused][PlanChainCommand.RefuseName]
 /// @param latestId for a search for the latest plan, its id even if it is gone; otherwise 0
 /// @param ticket for a command with a ticket, its state afterwards
 /// @param raised for a reservation, the partitions that it has at newer versions than were pinned
@@ -49,11 +50,11 @@ public record PlanChainReply(
     QUEUE_FULL
   }
 
-  PlanChainReply withClosed(boolean isClosed) {
+  PlanChainReply forRequest(boolean isClosed, List<String> reservedNames) {
     return new PlanChainReply(
         newestId,
         time,
-        scheduleNames,
+        reservedNames,
         latestId,
         listings,
         ticket,

@@ -30,6 +30,10 @@ final class RequestNotes {
   /// that it gets for taking the request over.
   static final Duration AGE_MARGIN = Duration.ofSeconds(30);
 
+  /// With a request's id, the key of a final note that is the name which it was refused. No client
+  /// can give an id with a null character.
+  private static final String REFUSED_NAME_PREFIX = "\0name refused to ";
+
   private static final Pattern NAMED_DROP = Pattern.compile("the drop at \\[.* from the nearest");
 
   /// The question in a note, in base64, as the package `jobs` writes it.
@@ -159,6 +163,14 @@ final class RequestNotes {
         }
       }
     }
+  }
+
+  void refuseName(String request, String name, long nowNanos) {
+    close(REFUSED_NAME_PREFIX + request, name, nowNanos);
+  }
+
+  @Nullable String nameRefusedTo(String request) {
+    return get(REFUSED_NAME_PREFIX + request);
   }
 
   /// Closes a request with this note, whether or not it was closed before.

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -38,6 +39,7 @@ public final class MapCache implements Topology {
   private final Member self;
   private final RpcTransport transport;
   private final Path file;
+  private final AtomicLong exchangesAnswered = new AtomicLong();
   private final AtomicReference<@Nullable CatalogMap> map = new AtomicReference<>();
   private final AtomicBoolean refreshRequested = new AtomicBoolean(true);
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -52,7 +54,17 @@ public final class MapCache implements Topology {
     this.file = file;
     read(file).ifPresent(this::adopt);
     savedEpoch = epoch();
-    transport.serve(EXCHANGE, (offer, _) -> answer(offer));
+    transport.serve(
+        EXCHANGE,
+        (offer, _) -> {
+          exchangesAnswered.incrementAndGet();
+          return answer(offer);
+        });
+  }
+
+  @Override
+  public long exchangesAnswered() {
+    return exchangesAnswered.get();
   }
 
   /// The map that a cache saved, unless it is missing or damaged.

@@ -32,6 +32,12 @@ public interface Topology {
   /// failed to answer.
   default void refreshPartitions() {}
 
+  /// How often other nodes have called this one to exchange maps. In an idle cluster too, one does
+  /// so every few seconds.
+  default long exchangesAnswered() {
+    return 0;
+  }
+
   /// Why something that needs this format level is refused, if the cluster has not reached it. The
   /// map may only be old, so a newer one is then asked for.
   default Optional<String> objectionToFormatLevel(int needed) {

@@ -36,6 +36,7 @@ public final class BudgetedJobs implements PlanJobServer.Work {
   private final HeapWatchdog watchdog;
   private final Maps maps;
   private final PlanJobServer.Work inner;
+  private volatile Consumer<String> fullHeapListener = _ -> {};
 
   public BudgetedJobs(Maps maps, PlanJobServer.Work inner) {
     this(HeapBudget.OF_PROCESS, HeapWatchdog.OF_PROCESS, maps, inner);
@@ -56,6 +57,11 @@ public final class BudgetedJobs implements PlanJobServer.Work {
   @Override
   public Reach reach() {
     return inner.reach();
+  }
+
+  @Override
+  public void onFullHeap(Consumer<String> listener) {
+    fullHeapListener = listener;
   }
 
   @Override
@@ -89,7 +95,10 @@ public final class BudgetedJobs implements PlanJobServer.Work {
           }
           // The nightly plan is stopped last.
           HeapWatchdog.Watch watch =
-              watchdog.watch(requester == Requester.USER ? grant.bytes : 0, deadline);
+              watchdog.watch(
+                  requester == Requester.USER ? grant.bytes : 0,
+                  deadline,
+                  () -> fullHeapListener.accept(request));
           attempts =
               new Watched(
                   grant,

@@ -30,11 +30,13 @@ final class HeapWatchdog {
   final class Watch implements AutoCloseable {
     private final long bytes;
     private final Deadline asked;
+    private final Runnable onRestraint;
     private volatile boolean hurried;
     private volatile boolean stopped;
     private volatile long skippedNanos;
 
-    private Watch(long bytes, Deadline asked) {
+    private Watch(long bytes, Deadline asked, Runnable onRestraint) {
+      this.onRestraint = onRestraint;
       this.bytes = bytes;
       this.asked = asked;
     }
@@ -54,6 +56,7 @@ final class HeapWatchdog {
     }
 
     private void restrain() {
+      onRestraint.run();
       if (hurried) {
         stopped = true;
       } else {
@@ -91,8 +94,8 @@ final class HeapWatchdog {
     this.reserves = reserves;
   }
 
-  synchronized Watch watch(long estimatedBytes, Deadline deadline) {
-    var watch = new Watch(estimatedBytes, deadline);
+  synchronized Watch watch(long estimatedBytes, Deadline deadline, Runnable onRestraint) {
+    var watch = new Watch(estimatedBytes, deadline, onRestraint);
     running.add(watch);
     if (!checking) {
       checking = true;

@@ -250,7 +250,7 @@ final class PlanJobClient {
     var had = new ArrayList<>(lost);
     if (state instanceof RequestState.Working successor) {
       had.add(successor.planner());
-      planners.announce(new Takeovers.Takeover(request, had));
+      planners.announce(Takeovers.ANNOUNCE, new Takeovers.Takeover(request, had));
     }
     return state;
   }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.cluster.archive.PlanListing;
 import depot.cluster.archive.Requester;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.cluster.rpc.HeaderAndPayload;
 import depot.cluster.rpc.MessageCodec;
@@ -78,6 +79,10 @@ public final class PlanJobServer {
     default Reach reach() {
       return Reach.FULL;
     }
+
+    /// @param listener is given a request at once when the heap runs out during it. It must not
+    ///   block
+    default void onFullHeap(Consumer<String> listener) {}
   }
 
   /// The attempts at one question, which share its search. The [AttemptLoop] makes them.
@@ -255,6 +260,7 @@ public final class PlanJobServer {
   private final PlannerClient planners;
   private final Standby standby;
   private final Takeovers takeovers;
+  private final Takeovers heapWarnings;
   private final PlannerCapacity capacity;
   private final Work work;
   private final LongSupplier nanoClock;
@@ -277,6 +283,7 @@ public final class PlanJobServer {
     this.planners = new PlannerClient(topology, peers);
     this.standby = new Standby(nanoClock);
     this.takeovers = new Takeovers(nanoClock);
+    this.heapWarnings = new Takeovers(nanoClock);
     this.unpublished = new UnpublishedJobs(nanoClock);
     this.capacity = capacity;
     this.work = work;
@@ -300,6 +307,20 @@ public final class PlanJobServer {
           takeovers.note(takeover);
           return true;
         });
+    peers.serve(
+        Takeovers.WARN_OF_HEAP,
+        (warning, _) -> {
+          heapWarnings.note(warning);
+          return true;
+        });
+    work.onFullHeap(this::warnOfHeap);
+  }
+
+  /// Should this process end now, the others can tell that from a kill.
+  private void warnOfHeap(String request) {
+    if (planners.topology().map().formatLevel() >= FormatLevels.RELEASE_0_3) {
+      planners.announce(Takeovers.WARN_OF_HEAP, new Takeovers.Takeover(request, List.of(node)));
+    }
   }
 
   /// A node that is shutting down fails its plans. From now on it answers that it knows no request,
@@ -472,6 +493,17 @@ public final class PlanJobServer {
     return job;
   }
 
+  private Optional<RequestState> refusalAsLastPlanner(String request) {
+    SortedSet<String> had = takeovers.plannersOf(request);
+    SortedSet<String> warned = heapWarnings.plannersOf(request);
+    warned.remove(node);
+    had.remove(node);
+    had.addAll(warned);
+    return planners.mayExhaustTheLast(warned) || planners.mayEndTheLast(had)
+        ? Optional.of(PlanJobClient.refusalAfterLosing(had))
+        : Optional.empty();
+  }
+
   private void run(Job job, PlanJob asked) {
     RequestState end;
     try {
@@ -479,12 +511,11 @@ public final class PlanJobServer {
       job.name = question.name();
       job.k = question.k();
       job.awaitConfirmation();
-      SortedSet<String> others = takeovers.plannersOf(job.request);
-      others.remove(node);
       var context = new AttemptLoop.Context(planners, standby, capacity, work, () -> closed);
+      Optional<RequestState> refusal = refusalAsLastPlanner(job.request);
       end =
-          planners.mayEndTheLast(others)
-              ? PlanJobClient.refusalAfterLosing(others)
+          refusal.isPresent()
+              ? refusal.get()
               : new AttemptLoop(context, job, question, Standby.Key.of(job.request, asked)).run();
     } catch (InterruptedException | RuntimeException | Error e) {
       log.error("Request {} failed", job.request, e);

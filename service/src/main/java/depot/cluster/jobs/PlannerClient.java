@@ -137,26 +137,34 @@ record PlannerClient(Topology topology, Peers peers) {
   /// Whether a question may have ended the planners that had it, and at most one other is left. One
   /// of them that answers again is left too.
   boolean mayEndTheLast(Set<String> had) {
-    if (!leaveOneAtMost(had)) {
+    return haveEnded(had, ENDED_PLANNERS_TO_SPARE_THE_LAST);
+  }
+
+  /// The same for planners that said that the question had filled their heap. One is then enough.
+  boolean mayExhaustTheLast(Set<String> warned) {
+    return haveEnded(warned, 1);
+  }
+
+  private boolean haveEnded(Set<String> had, int minEnded) {
+    if (!leaveOneAtMost(had, minEnded)) {
       return false;
     }
     var ended = callAll(planner -> had.contains(planner) && refusesCalls(planner));
     return leaveOneAtMost(
-        ended.keySet().stream().filter(planner -> ended.getOrDefault(planner, false)).toList());
+        ended.keySet().stream().filter(planner -> ended.getOrDefault(planner, false)).toList(),
+        minEnded);
   }
 
-  private boolean leaveOneAtMost(Collection<String> ended) {
+  private boolean leaveOneAtMost(Collection<String> ended, int minEnded) {
     var others = new ArrayList<>(planners());
     others.removeAll(ended);
-    return ended.size() >= ENDED_PLANNERS_TO_SPARE_THE_LAST
-        && peers.detector().unsuspected(others).size() <= 1;
+    return ended.size() >= minEnded && peers.detector().unsuspected(others).size() <= 1;
   }
 
   /// Does not wait, so that a paused planner delays no takeover.
-  void announce(Takeovers.Takeover takeover) {
+  void announce(RpcMethod<Takeovers.Takeover, Boolean> method, Takeovers.Takeover takeover) {
     for (String planner : planners()) {
-      Thread.startVirtualThread(
-          () -> peers.tryCall(planner, Takeovers.ANNOUNCE, takeover, Timeouts.CALL));
+      Thread.startVirtualThread(() -> peers.tryCall(planner, method, takeover, Timeouts.CALL));
     }
   }
 

@@ -1,5 +1,6 @@
 package depot.cluster.jobs;
 
+import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.PlanChainReply;
 import depot.cluster.archive.Requester;
@@ -9,6 +10,7 @@ import depot.cluster.jobs.PlanRequests.SubmissionResult;
 import depot.runtime.Timing;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -86,7 +88,8 @@ final class RequestAdmission {
   }
 
   /// Empty if its turn to ask the catalog does not come.
-  Optional<Admission> admitInTurn(Submission submission) throws InterruptedException {
+  Optional<Admission> admitInTurn(Submission submission)
+      throws InterruptedException, ArchiveUnavailableException {
     if (!submission.repeatable() && submission.question().name() == null) {
       return Optional.of(admit(submission));
     }
@@ -97,6 +100,11 @@ final class RequestAdmission {
     }
     try {
       return Optional.of(admit(submission));
+    } catch (NotPermittedException forbidden) {
+      if (submission.refusalIsFinal()) {
+        archive.refuseName(submission.id(), Objects.requireNonNull(submission.question().name()));
+      }
+      throw forbidden;
     } finally {
       turn.release();
     }

@@ -10,11 +10,16 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
 
-/// What one planner has been told of the requests that have lost a planner. With that, the last one
-/// can refuse a question that may have ended the others, whichever node brings it.
+/// What one planner has been told of the requests that have lost a planner, or filled its heap.
+/// With that, the last one can refuse a question that may have ended the others, whichever node
+/// brings it.
 final class Takeovers {
   static final RpcMethod<Takeover, Boolean> ANNOUNCE =
       RpcMethod.of("plans.announce-takeover", Takeover.class, Boolean.class);
+
+  /// The planners named are those whose heap ran out while they worked on the request.
+  static final RpcMethod<Takeover, Boolean> WARN_OF_HEAP =
+      RpcMethod.of("plans.warn-of-heap", Takeover.class, Boolean.class);
 
   private static final int MAX_REQUESTS = 1_000;
 

@@ -34,8 +34,9 @@ import org.slf4j.LoggerFactory;
 /// [padded][TreeOperation.Pin], so they also show a path that loses only large messages, and wait
 /// for no disk.
 ///
-/// A planner that can call nobody has no witness. If its replicas still hear their peers, the fault
-/// is its own, and it counts as cut off from every partition that it cannot pin.
+/// A planner that can call nobody has no witness. If its replicas still hear their peers, or other
+/// nodes still call it, the fault is its own, and it counts as cut off from every partition that it
+/// cannot pin.
 final class CutOffDetector {
   /// Returns those of the partitions that the witness could pin.
   static final RpcMethod<int[], int[]> WITNESS_PIN =
@@ -65,6 +66,12 @@ final class CutOffDetector {
   /// Longer than a round that waits for other partitions, which are down.
   private static final Duration ANSWER_MEMORY = Duration.ofSeconds(5);
 
+  /// Longer than the time between two calls of one gossip partner.
+  private static final Duration CALLER_MEMORY = Duration.ofSeconds(15);
+
+  /// A node that has just come back may call before it answers a ping.
+  private static final double CALLER_GRACE_SECONDS = 1;
+
   private final Topology topology;
   private final Peers peers;
   private final FailureDetector failures;
@@ -76,6 +83,12 @@ final class CutOffDetector {
   private Set<Integer> downInLastRound = Set.of();
   private Deadline lackedLately = Timeouts.after(Duration.ZERO);
   private volatile Reach reach = Reach.FULL;
+
+  /// The [Topology#exchangesAnswered] as last seen; -1 unless all other nodes were suspected then.
+  private long exchangesSeen = -1;
+
+  /// Begins with the first call that came while all were suspected, and ends well after the last.
+  private Deadline calledInVain = Timeouts.after(Duration.ZERO);
 
   /// @param pin returns the partitions that answered, and puts none in doubt
   CutOffDetector(
@@ -129,6 +142,9 @@ final class CutOffDetector {
     if (reach.isCutOff()) {
       // No plan is running that would notice an outage.
       IntStream.range(0, topology.map().partitions()).forEach(doubted::add);
+    }
+    if (doubted.isEmpty() && lackedLately.passed()) {
+      forgetCallers();
     }
     Reach found = doubted.isEmpty() && lackedLately.passed() ? Reach.FULL : examine(doubted);
     if (found.isCutOff() && !reach.isCutOff()) {
@@ -193,8 +209,26 @@ final class CutOffDetector {
   }
 
   private boolean isMute() {
-    return others(topology.map().members()).allMatch(node -> failures.isSuspected(node.id()))
-        && hearsPeers.getAsBoolean();
+    if (!others(topology.map().members()).allMatch(node -> failures.isSuspected(node.id()))) {
+      forgetCallers();
+      return false;
+    }
+    return isStillCalled() || hearsPeers.getAsBoolean();
+  }
+
+  private boolean isStillCalled() {
+    long exchanges = topology.exchangesAnswered();
+    if (exchangesSeen >= 0 && exchanges > exchangesSeen) {
+      double elapsed = calledInVain.passed() ? 0 : calledInVain.secondsElapsed();
+      calledInVain = Timeouts.after(CALLER_MEMORY).begunAgo(elapsed).extendedBy(elapsed);
+    }
+    exchangesSeen = exchanges;
+    return !calledInVain.passed() && calledInVain.secondsElapsed() > CALLER_GRACE_SECONDS;
+  }
+
+  private void forgetCallers() {
+    exchangesSeen = -1;
+    calledInVain = Timeouts.after(Duration.ZERO);
   }
 
   /// Returns as soon as all the partitions are pinned.

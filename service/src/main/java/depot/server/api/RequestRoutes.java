@@ -197,7 +197,7 @@ public record RequestRoutes(
     Deadline received = Timeouts.after(Duration.ZERO);
     Question question = question(body);
     String request = idOf(call, question);
-    boolean repeatable = call.header(KEY_HEADER).isPresent();
+    boolean repeatable = keyOf(call).isPresent();
     return new PlanRequests.Submission(
         request,
         repeatable,
@@ -245,10 +245,15 @@ public record RequestRoutes(
     return question;
   }
 
+  /// An empty key, quoted or not, is what a script sends for a variable that is not set.
+  private static Optional<String> keyOf(HttpCall call) {
+    return call.header(KEY_HEADER).filter(key -> !key.isBlank() && !key.equals("\"\""));
+  }
+
   /// The question is part of the id, so a key that is used again cannot fetch the answer to another
   /// question.
   private String idOf(HttpCall call, Question question) {
-    return call.header(KEY_HEADER)
+    return keyOf(call)
         .map(key -> key + new String(QuestionJson.write(question), UTF_8))
         .map(text -> UUID.nameUUIDFromBytes(text.getBytes(UTF_8)))
         .orElseGet(randomIds)

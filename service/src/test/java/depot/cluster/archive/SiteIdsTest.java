@@ -404,7 +404,8 @@ class SiteIdsTest {
 
   private Plan plan(int node, Question question) throws IOException {
     PlanArchive archive = archives.get(node);
-    Plan earlier = question.startsWarm() ? archive.earlier(question, MINUTE).orElse(null) : null;
+    Plan earlier =
+        question.startsWarm() ? archive.earlierPlans().find(question, MINUTE).orElse(null) : null;
     var drops = new LocalDropSource(Space.EUCLIDEAN_2, partitions, ForkJoinPool.commonPool());
     ArchivePublisher publisher = archive.publisherFor(UUID.randomUUID().toString(), Requester.USER);
     // At a tenth of the speed, a slow machine refuses nothing.

@@ -9,7 +9,9 @@ import depot.planner.DraftHandover;
 import depot.query.HeapBudget;
 import depot.search.Deadline;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -21,6 +23,7 @@ class BudgetedJobsTest {
 
   private final HeapBudget budget = new HeapBudget(96 * MIB);
   private final AtomicBoolean ranOut = new AtomicBoolean();
+  private final List<String> warnings = new CopyOnWriteArrayList<>();
 
   @Test
   void aQuestionThatCannotFitIsRefusedWithTheHeapThatItNeeds() {
@@ -62,6 +65,7 @@ class BudgetedJobsTest {
         .isInstanceOf(RequestState.Unanswerable.class)
         .asString()
         .contains("96 MB", "stopped");
+    assertThat(warnings).as("when it was hurried, and stopped").containsExactly("r", "r");
   }
 
   private RequestState ask(int k, Consumer<Deadline> search) {
@@ -77,6 +81,7 @@ class BudgetedJobsTest {
                   search.accept(deadline);
                   return Optional.of(END).filter(_ -> !deadline.cancelled().getAsBoolean());
                 });
+    jobs.onFullHeap(warnings::add);
     RequestState end;
     try (var attempts =
         jobs.begin(

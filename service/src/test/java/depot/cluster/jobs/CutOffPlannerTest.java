@@ -155,6 +155,25 @@ class CutOffPlannerTest {
     }
   }
 
+  /// A planner without replicas, behind a firewall that lets only calls to it through.
+  @Test
+  void orIfOtherNodesStillCallIt() throws Exception {
+    startNodes();
+    network.members().stream().skip(1).map(Member::id).forEach(hiddenFromFirst::add);
+    Future<RequestState> end =
+        threads.submit(() ->
+            nodes.getFirst().answer(submission(Question.of(3, 30), USER), () -> false).state());
+
+    awaitUntil(() -> {
+      network.exchangesAnswered.incrementAndGet();
+      return reachOfFirst().isCutOff();
+    });
+
+    RequestState.Unavailable refusal = refusalWhenDue(end);
+    assertThat(refusal.missing()).isEmpty();
+    assertThat(refusal.reason()).startsWith("planner n0 cannot reach");
+  }
+
   /// A limit on moves makes it wait for the earlier plan before it pins anything.
   @Test
   void andThatOfOneThatCannotReadTheEarlierPlanEither() throws Exception {

@@ -23,6 +23,7 @@ import depot.cluster.partition.Marks;
 import depot.cluster.partition.PartitionAccess;
 import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.Peers;
+import depot.cluster.rpc.Timeouts;
 import depot.cluster.tree.AggregationTree;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -39,6 +40,8 @@ import depot.search.Deadline;
 import depot.server.api.PlanRoutes;
 import depot.server.api.RequestRoutes;
 import depot.server.api.RouteFixture;
+import java.io.IOException;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -206,13 +209,29 @@ class PlanJobRunnerTest {
     loseFirstPlan();
     network.dead.add("n2");
 
-    var lookup = new EarlierPlanLookup(archives.getFirst(), QUICK, PlanPublisher.ALONE);
-    var _ = lookup.find(Deadline.after(0, System::nanoTime));
+    Plan next = planOf(answer("a", QUICK));
 
-    KnownBug.expectFailure(
-        "K38",
-        "whose ids the sites keep, cannot be read",
-        () -> assertThat(lookup.failure()).isEmpty());
+    assertThat(next.movement()).isNull();
+    assertThat(next.labels()).as("new ids").allMatch(label -> label.id() >= QUICK.k());
+  }
+
+  @Test
+  void andThoughThatNodeIsSilentAndTheQuestionHasNoSeconds() throws Exception {
+    loseFirstPlan();
+    network.paused.add("n2");
+
+    assertThat(planOf(answer("a", QUICK.withSeconds(0))).movement()).isNull();
+  }
+
+  @Test
+  void aLimitOnMovesStillNeedsThatPlan() throws Exception {
+    loseFirstPlan();
+    network.dead.add("n2");
+    var lookup =
+        new EarlierPlanLookup(archives.getFirst(), QUICK.withMaxMoved(1), PlanPublisher.ALONE);
+
+    assertThat(lookup.find(Timeouts.after(EarlierPlanLookup.MAX_WAIT_FOR_HOLDERS.plusSeconds(1))))
+        .isFalse();
   }
 
   /// Calls to a machine that is switched off end only at their timeout.
@@ -298,17 +317,7 @@ class PlanJobRunnerTest {
   void aClientThatPollsIsToldTheAgeOfAPlanWhoseEntryCommittedLate() throws Exception {
     PlanRequests node = nodeWhoseFirstPlanCommitsLate(true);
     planOf(answer("a", QUICK));
-    var drops = new LocalDropSource(Space.EUCLIDEAN_2, List.of(), ForkJoinPool.commonPool());
-    var routes =
-        new RequestRoutes(
-            node,
-            new PlanRoutes(archives.getFirst()),
-            drops,
-            600,
-            InstantSource.system(),
-            UUID::randomUUID);
-
-    try (var http = new RouteFixture(routes::addTo)) {
+    try (var http = routesOf(node)) {
       var reply =
           await()
               .atMost(Duration.ofSeconds(50))
@@ -317,6 +326,47 @@ class PlanJobRunnerTest {
       assertThat(Double.parseDouble(reply.headers().firstValue("Depot-Cut-Age").orElse("0")))
           .isGreaterThanOrEqualTo(30);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\"\""})
+  void anEmptyKeyReplaysNoPlan(String key) throws Exception {
+    try (var http = routesOf(node())) {
+      assertThat(post(http, key).headers().firstValue("Location")).contains("/v1/plans/1");
+      batches.add(batch(2));
+
+      assertThat(post(http, key).headers().firstValue("Location")).contains("/v1/plans/2");
+    }
+  }
+
+  @Test
+  void a503ThatAPlanMayFollowHasNoStateAndItsKeyGetsThatPlan() throws Exception {
+    try (var http = routesOf(node())) {
+      List<byte[]> uncommitted = stallAtTheFirstPlan();
+
+      HttpResponse<String> inDoubt = post(http, "key");
+
+      assertThat(inDoubt.statusCode()).isEqualTo(503);
+      assertThat(inDoubt.body()).contains("may still appear").doesNotContain("\"state\"");
+      commit(uncommitted.getFirst());
+      log = this::commit;
+      HttpResponse<String> again = post(http, "key");
+      assertThat(again.headers().firstValue("Location")).contains("/v1/plans/1");
+      assertThat(again.headers().firstValue("Idempotent-Replayed")).contains("true");
+    }
+  }
+
+  private static HttpResponse<String> post(RouteFixture http, String key) {
+    String question = "{\"k\": 3, \"seconds\": 600, \"factor\": 2.05}";
+    return http.postJson("/v1/plans", question, "Idempotency-Key", key).join();
+  }
+
+  private RouteFixture routesOf(PlanRequests node) throws IOException {
+    var drops = new LocalDropSource(Space.EUCLIDEAN_2, List.of(), ForkJoinPool.commonPool());
+    var plans = new PlanRoutes(archives.getFirst());
+    return new RouteFixture(
+        new RequestRoutes(node, plans, drops, 600, InstantSource.system(), UUID::randomUUID)
+            ::addTo);
   }
 
   @Test
@@ -539,8 +589,8 @@ class PlanJobRunnerTest {
     assertThat(archives.getFirst().leaderTime(Duration.ZERO)).isPresent();
   }
 
-  @Test
-  void aRequestWhoseEntryIsUncommittedIsNotCalledRefused() throws Exception {
+  /// The question's time ends while the catalog is silent. Returns the plans' uncommitted entries.
+  private List<byte[]> stallAtTheFirstPlan() {
     var uncommitted = new CopyOnWriteArrayList<byte[]>();
     log =
         command -> {
@@ -550,6 +600,12 @@ class PlanJobRunnerTest {
           }
           return uncommitted.isEmpty() ? commit(command) : Optional.empty();
         };
+    return uncommitted;
+  }
+
+  @Test
+  void aRequestWhoseEntryIsUncommittedIsNotCalledRefused() throws Exception {
+    List<byte[]> uncommitted = stallAtTheFirstPlan();
     RequestState end = answer("a", QUICK);
     assertThat(JsonCodec.decode(JsonCodec.encode(end), RequestState.class).mayHavePlan()).isTrue();
 

@@ -144,6 +144,36 @@ class PlanRequestsTest {
   }
 
   @Test
+  void aLateCopyIsStillForbiddenANameThatHasBecomeFree() throws Exception {
+    archives.getFirst().reserveName("n0", "nightly", () -> true);
+    Question named = LONG.withName("nightly");
+    var copy = new PlanRequests.Submission("a", true, named, USER, 0, true);
+    assertThatThrownBy(() -> nodes.get(4).start(copy)).isInstanceOf(NotPermittedException.class);
+
+    archives.getFirst().reserveName("n0", null, () -> true);
+
+    assertThatThrownBy(() -> nodes.get(3).start(copy)).isInstanceOf(NotPermittedException.class);
+    // As if its look-up had timed out.
+    PlanPublisher late = archives.getFirst().publisherFor("a", USER);
+    assertThat(late.publish(SamplePlans.issuedBy(late, SamplePlans.at("nightly", 1)))).isEmpty();
+    assertThat(late.lastFailure()).contains("is reserved");
+    assertThat(start(4, "b", named)).isInstanceOf(RequestState.Working.class);
+  }
+
+  @Test
+  void aUserWhoIsForbiddenANameDoesNotEndAnAdministratorsRequestUnderTheSameKey() throws Exception {
+    archives.getFirst().reserveName("n0", "nightly", () -> true);
+    Question named = LONG.withName("nightly");
+    var ofUser = new PlanRequests.Submission("a", true, named, USER, 0, true);
+    assertThatThrownBy(() -> nodes.get(4).start(ofUser)).isInstanceOf(NotPermittedException.class);
+
+    var allowed = new PlanRequests.Submission("a", true, named, ADMINISTRATOR, 0, true);
+
+    assertThat(nodes.get(4).start(allowed).state()).isInstanceOf(RequestState.Working.class);
+    assertThat(archives.getFirst().trace("a", null).closed()).isFalse();
+  }
+
+  @Test
   void aWithdrawalThatAPlannerMissesIsAnnouncedToTheDataNodes() throws Exception {
     start(4, "a", LONG);
     network.dead.add("n0");

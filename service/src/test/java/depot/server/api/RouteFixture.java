@@ -47,6 +47,18 @@ public final class RouteFixture implements AutoCloseable {
         HttpResponse.BodyHandlers.ofString());
   }
 
+  /// @param headers names and values in turn
+  public CompletableFuture<HttpResponse<String>> postJson(
+      String path, String body, String... headers) {
+    return client.sendAsync(
+        request(path)
+            .header("Content-Type", "application/json")
+            .headers(headers)
+            .POST(HttpRequest.BodyPublishers.ofString(body))
+            .build(),
+        HttpResponse.BodyHandlers.ofString());
+  }
+
   private HttpRequest.Builder request(String path) {
     return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.port() + path));
   }

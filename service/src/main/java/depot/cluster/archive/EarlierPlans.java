@@ -1,0 +1,92 @@
+package depot.cluster.archive;
+
+import depot.plan.Plan;
+import depot.plan.Question;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/// Finds the last plan of a question's [series][PlanSeries].
+public final class EarlierPlans {
+  /// The catalog lists the plan, and only nodes that are down can have it.
+  public static final class HoldersDownException extends ArchiveUnavailableException {
+    private HoldersDownException(String message) {
+      super(message);
+    }
+  }
+
+  private final PlanArchive archive;
+  private final PlanChainClient chain;
+  private final PlanBodyClient bodies;
+  private volatile Predicate<Plan> unfitStart = _ -> false;
+
+  EarlierPlans(PlanArchive archive, PlanChainClient chain, PlanBodyClient bodies) {
+    this.archive = archive;
+    this.chain = chain;
+    this.bodies = bodies;
+  }
+
+  /// The plan from which a question warm-starts, and takes the ids of its sites, if there is one
+  /// and it is not lost for good.
+  ///
+  /// @param timeout for finding it, and again for reading it
+  public Optional<Plan> find(Question question, Duration timeout)
+      throws ArchiveUnavailableException {
+    String level4Subject = Level4Subject.of(question);
+    if (!archive.hasNumbering()) {
+      return readFound(new PlanChainCommand.Earlier(level4Subject, question.name()), timeout);
+    }
+    String series = chain.seriesOf(question, timeout);
+    var others = new ArrayList<Long>();
+    while (true) {
+      Optional<Plan> found =
+          readFound(
+              new PlanChainCommand.EarlierInSeries(series, level4Subject, question.name(), others),
+              timeout);
+      if (found.isEmpty() || found.get().question().isOfSameSeries(question)) {
+        return found;
+      }
+      others.add(found.get().id());
+    }
+  }
+
+  /// Above the site ids of the question's deleted plans; or 0 once the catalog counts the ids.
+  public long leastNewSiteId(Question question, Duration timeout)
+      throws ArchiveUnavailableException {
+    return archive.hasNumbering()
+        ? 0
+        : DeletedSiteIds.read(chain, Level4Subject.of(question), timeout).nextSiteId();
+  }
+
+  void neverStartFrom(Predicate<Plan> unfit) {
+    unfitStart = unfit;
+  }
+
+  private Optional<Plan> readFound(PlanChainCommand search, Duration timeout)
+      throws ArchiveUnavailableException {
+    PlanListing found = chain.submit(search, timeout).first().orElse(null);
+    if (found == null) {
+      return Optional.empty();
+    }
+    try {
+      // First, since a read would wait for each of them.
+      requireLiveHolder(found);
+      return Optional.of(archive.read(found, timeout)).filter(unfitStart.negate());
+    } catch (ArchiveUnavailableException e) {
+      if (archive.isLost(found)) {
+        return Optional.empty();
+      }
+      requireLiveHolder(found);
+      throw e;
+    }
+  }
+
+  private void requireLiveHolder(PlanListing plan) throws HoldersDownException {
+    if (bodies.isOnlyOnFailedNodes(plan)) {
+      throw new HoldersDownException(
+          "of the nodes that hold plan %s, %s, none that answers has it. See 'depot status'"
+              .formatted(plan.id(), plan.holders()));
+    }
+  }
+}
