@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /// Reads the whole archive for a backup, and brings a backup's plans back under their ids. From any
 /// node. It needs format level 5.
@@ -115,6 +116,7 @@ public final class ArchiveBackup {
       Optional<PlanListing> saved =
           bodies
               .save(body, header.body(), PlanBodyClient.Staging.NONE)
+              .map(PlanBodyClient.Saved::holders)
               .map(holders ->
                   new PlanListing(entry.id(), entry.publishedAt(), header, holders, false));
       if (saved.isPresent()
@@ -126,6 +128,19 @@ public final class ArchiveBackup {
     throw new ArchiveUnavailableException(
         "plan %s could not be saved on two machines in time; see 'depot status'"
             .formatted(entry.id()));
+  }
+
+  /// A plan of this cluster that has one of a backup's ids, as one can that was being published
+  /// when the restore began.
+  public Optional<Long> planInPlaceOf(List<Entry> entries, Ids ids)
+      throws ArchiveUnavailableException {
+    Map<Long, String> requests =
+        entries.stream().collect(Collectors.toMap(Entry::id, Entry::request));
+    return archive.listAll(Timing.CLIENT_COMMIT).stream()
+        .filter(it ->
+            it.id() <= ids.newestPlan() && !it.header().request().equals(requests.get(it.id())))
+        .map(PlanListing::id)
+        .findFirst();
   }
 
   /// Call it after the last plan. Later plans and sites get ids above any that the backup's cluster

@@ -4,6 +4,7 @@ import depot.cluster.archive.PlanChainReply.TicketState;
 import depot.cluster.catalog.LeaderTime;
 import depot.cluster.membership.MissingPartitions;
 import depot.cluster.rpc.RpcTransport;
+import depot.cluster.tree.OpenLoadTotals;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Plan;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedSet;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,6 +66,8 @@ public final class ArchivePublisher implements PlanPublisher {
   /// Leaves room for the rest of the call that carries a body.
   private static final int MAX_BODY_BYTES = RpcTransport.MAX_MESSAGE_BYTES - (64 << 10);
 
+  private static final int MAX_OPEN_LOADS_IF_TOO_LARGE = 1_000;
+
   private static final String NO_CATALOG =
       "the catalog has no leader that answers. See 'depot status', start the nodes that are down,"
           + " and ask again";
@@ -95,6 +99,7 @@ public final class ArchivePublisher implements PlanPublisher {
   private String lastFailure = NO_CATALOG;
   private boolean duplicate;
   private boolean inDoubt;
+  private CompletableFuture<Void> lateCopies = CompletableFuture.allOf();
   private Optional<PlanListing> listing = Optional.empty();
 
   /// @param awaited from when the request was asked until its client may be told that it has failed
@@ -239,8 +244,12 @@ public final class ArchivePublisher implements PlanPublisher {
           "its cut could not be compared with the catalog's records in time. See 'depot status',"
               + " and ask again");
     }
-    if (requester == Requester.SCHEDULE && !found.restoring().isEmpty()) {
-      // Not even as a partial plan: a date has only one.
+    // A restore skips ids only after its plans are back. Until then, a plan would take one of
+    // theirs.
+    boolean idIsTaken =
+        !found.records().restoring().isEmpty() && !IdCeilings.areReachedBy(chain.newestSeen());
+    // Nor is the schedule's published as a partial plan: a date has only one.
+    if (idIsTaken || (requester == Requester.SCHEDULE && !found.restoring().isEmpty())) {
       String reason = found.causesAmong(found.restoring()).getLast().detail();
       finalRefusal = new PlanOutcome.Unavailable(reason, List.copyOf(found.restoring()));
       return fail(reason);
@@ -265,17 +274,13 @@ public final class ArchivePublisher implements PlanPublisher {
     try {
       PlanBody body = PlanBody.of(plan);
       if (body.bytes().length > MAX_BODY_BYTES) {
-        int openLoads = plan.coverage().openLoads().size();
+        plan = withFewerOpenLoads(plan);
+        body = PlanBody.of(plan);
+      }
+      if (body.bytes().length > MAX_BODY_BYTES) {
         return failForGood(
-            ("the plan has %s bytes, and the limit is %s. Ask for fewer sites, depots, columns or"
-                    + " values of k%s")
-                .formatted(
-                    body.bytes().length,
-                    MAX_BODY_BYTES,
-                    openLoads == 0
-                        ? ""
-                        : ", or finish or close the %s open loads that it lists: see 'depot loads'"
-                            .formatted(openLoads)));
+            "the plan has %s bytes, and the limit is %s. Ask for fewer sites, depots, columns or values of k"
+                .formatted(body.bytes().length, MAX_BODY_BYTES));
       }
       PlanHeader header =
           idsUncounted || !archive.hasNumbering()
@@ -289,25 +294,30 @@ public final class ArchivePublisher implements PlanPublisher {
       }
       savedBodies++;
       log.debug("Saving a body of {} bytes", body.bytes().length);
-      List<String> holders = bodies.save(body, header.body(), staged).orElse(null);
-      if (holders == null) {
+      PlanBodyClient.Saved saved = bodies.save(body, header.body(), staged).orElse(null);
+      if (saved == null) {
         log.warn("Too few machines saved the plan for request {}", request);
         return fail(
             "too few machines could save it. See 'depot status' for nodes that are down or have"
                 + " full disks, and ask again");
       }
-      return list(
-          plan,
-          new PlanChainCommand.Publish(
-              header,
-              requester,
-              current,
-              versionsOf(plan.coverage(), plan.missing()),
-              holders,
-              newestSeen,
-              unnamedLimitBytes,
-              (long) (1e9 * awaited.secondsElapsed()),
-              compared));
+      Optional<Plan> published =
+          list(
+              plan,
+              new PlanChainCommand.Publish(
+                  header,
+                  requester,
+                  current,
+                  versionsOf(plan.coverage(), plan.missing()),
+                  saved.holders(),
+                  newestSeen,
+                  unnamedLimitBytes,
+                  (long) (1e9 * awaited.secondsElapsed()),
+                  compared));
+      listing
+          .filter(_ -> !duplicate)
+          .ifPresent(it -> lateCopies = saved.listLateCopies(it, newestSeen, this::tell));
+      return published;
     } catch (ArchiveUnavailableException e) {
       log.warn("The plan for request {} may not be published: {}", request, e.getMessage());
       inDoubt = true;
@@ -316,6 +326,16 @@ public final class ArchivePublisher implements PlanPublisher {
       Thread.currentThread().interrupt();
       return Optional.empty();
     }
+  }
+
+  private static Plan withFewerOpenLoads(Plan plan) {
+    Coverage cut = plan.coverage();
+    return plan.toBuilder()
+        .coverage(
+            cut.withOpenLoads(OpenLoadTotals.beyond(MAX_OPEN_LOADS_IF_TOO_LARGE, cut.openLoads())))
+        .smallerPlans(
+            plan.smallerPlans().stream().map(ArchivePublisher::withFewerOpenLoads).toList())
+        .build();
   }
 
   /// Does not wait: if the catalog never hears of it, those behind will evict the reservation.
@@ -374,6 +394,11 @@ public final class ArchivePublisher implements PlanPublisher {
   /// Whether the [#listing] is that of a plan which the request had already.
   public boolean wasDuplicate() {
     return duplicate;
+  }
+
+  /// Returns once each copy that was still on its way at the publication is listed, or has failed.
+  void awaitLateCopies() {
+    lateCopies.join();
   }
 
   /// By partition, with -1 for one that is not covered.
@@ -483,7 +508,7 @@ public final class ArchivePublisher implements PlanPublisher {
     try {
       chain.submit(command, Timing.Membership.BACKGROUND_COMMIT);
     } catch (ArchiveUnavailableException _) {
-      // At worst the reservation is evicted, which costs its planner another pin.
+      // At worst a reservation is evicted, which costs another pin, or a copy awaits repair.
     }
   }
 }

@@ -25,6 +25,11 @@ record IdCeilings(long plan, long site) {
   /// What a cluster may have issued after the last id that is known of it, as time on the clock.
   private static final Duration UNSEEN_IDS = Duration.ofDays(1);
 
+  /// Whether a chain's ids have been skipped to any ceiling.
+  static boolean areReachedBy(long newestPlan) {
+    return newestPlan >= at(ORIGIN).plan();
+  }
+
   /// For a clock that is behind that of an earlier restore, after which this plan id was reached.
   static IdCeilings beyond(long planId) {
     return at(ORIGIN.plusMillis(planId / PLANS_PER_MILLI).plus(UNSEEN_IDS));

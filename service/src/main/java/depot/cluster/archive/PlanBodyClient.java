@@ -26,12 +26,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -43,6 +45,9 @@ import java.util.stream.Stream;
 final class PlanBodyClient {
   /// Two make a body saved; the third lets it be read while any two machines are away.
   static final int COPIES = 3;
+
+  /// The third copy mostly follows the second at once, and then needs no commit of its own.
+  private static final Duration LAST_COPY_WAIT = Duration.ofMillis(50);
 
   private static final int MAX_CANDIDATES = 12;
   private static final MessageCodec<PlanBody> BODY =
@@ -87,6 +92,28 @@ final class PlanBodyClient {
     boolean hasReached(String node, String key) {
       CompletableFuture<Boolean> arrival = arrivals.get(node);
       return arrival != null && digest.join().equals(PlanBody.digestOfBack(key)) && arrival.join();
+    }
+  }
+
+  private record Receipt(Member node, boolean saved) {}
+
+  /// A body that is saved. Only nodes that have it may be listed as its holders: one that has not
+  /// heard of it could not tell that it is not ready.
+  ///
+  /// @param finalHolders the same, and then those whose copies were still on their way and arrived
+  record Saved(List<String> holders, CompletableFuture<List<String>> finalHolders) {
+    /// Lists the late copies too, without waiting. If that fails, the next round of repair does.
+    ///
+    /// @param newestSeen the newest plan from before the body was saved
+    CompletableFuture<Void> listLateCopies(
+        PlanListing plan, long newestSeen, Consumer<PlanChainCommand> chain) {
+      return finalHolders.thenAcceptAsync(
+          all -> {
+            if (all.size() > holders.size()) {
+              chain.accept(new PlanChainCommand.Move(plan.id(), 0, all, newestSeen));
+            }
+          },
+          Thread::startVirtualThread);
     }
   }
 
@@ -181,14 +208,12 @@ final class PlanBodyClient {
   }
 
   /// Saves a body on enough machines, turning to a further node when one fails or is slow. The
-  /// remaining copies may still be on their way. Returns the holders, or nothing if too few took
-  /// it.
+  /// remaining copies may still be on their way. Empty if too few took it.
   ///
   /// With three zones or more the saved copies must span two. With two zones they need not if the
   /// other is silent, or its loss would stop every plan.
-  Optional<List<String>> save(PlanBody body, String key, Staging staged)
-      throws InterruptedException {
-    record Receipt(Member node, boolean saved) {}
+  Optional<Saved> save(PlanBody body, String key, Staging staged) throws InterruptedException {
+
     int needed = topology.map().copiesToSave();
     int zones = needed > 1 ? zonesOf(topology.map()).size() : 1;
     var candidates = new ArrayList<>(candidates(List.of(), _ -> true));
@@ -227,12 +252,36 @@ final class PlanBodyClient {
     while (saved.size() + inFlight.size() < COPIES && !candidates.isEmpty()) {
       startNext.run();
     }
+    Function<Duration, List<String>> holdersAfter =
+        wait -> {
+          awaitReceipts(receipts, inFlight, saved, Timeouts.after(wait));
+          return ZoneSpread.interleave(saved, List.of()).stream()
+              .map(Member::id)
+              .limit(COPIES)
+              .sorted(Comparator.comparingInt(preferred::indexOf))
+              .toList();
+        };
+    List<String> holders = holdersAfter.apply(LAST_COPY_WAIT);
+    Duration rest = Timeouts.slowTransfer(body.bytes().length);
     return Optional.of(
-        Stream.concat(ZoneSpread.interleave(saved, List.of()).stream(), inFlight.stream())
-            .map(Member::id)
-            .limit(COPIES)
-            .sorted(Comparator.comparingInt(preferred::indexOf))
-            .toList());
+        new Saved(
+            holders,
+            CompletableFuture.supplyAsync(
+                () -> holdersAfter.apply(rest), Thread::startVirtualThread)));
+  }
+
+  private static void awaitReceipts(
+      BlockingQueue<Receipt> receipts, List<Member> inFlight, List<Member> saved, Deadline limit) {
+    try {
+      while (saved.size() < COPIES && !inFlight.isEmpty() && !limit.passed()) {
+        Receipt receipt = receipts.poll(limit.timeLeft().toNanos(), TimeUnit.NANOSECONDS);
+        if (receipt != null && inFlight.remove(receipt.node()) && receipt.saved()) {
+          saved.add(receipt.node());
+        }
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /// The zones of the nodes that can be given a body.

@@ -199,7 +199,7 @@ sealed interface PlanChainCommand {
   }
 
   /// Lists a plan of a backup under its old id, unless the chain has reached that id. So the oldest
-  /// comes first, while every partition is missing and no other plan can be published.
+  /// comes first, while no other plan is published.
   ///
   /// @param savingBegan before its body was saved. It is refused once [UnlistedBodies] may have
   ///   deleted that

@@ -78,7 +78,7 @@ final class ClusterRestore {
 
   private void restore(int count) throws IOException, InterruptedException {
     int restored = contents.partitions().size();
-    // With every partition missing, no new plan can take the id of an old one.
+    // From here until the backup's plans are back, no new plan is published.
     requireNotAbandoned(records.markRestoring(IntStream.range(0, count).boxed().toList()));
     // All are opened first: from then on a partition holds other batches back until it is restored.
     InParallel.forEachBelow(
@@ -150,6 +150,17 @@ final class ClusterRestore {
         cluster.archive().restore(plan.entry(), plan.body().read(cluster.store()));
       }
       counter.run();
+    }
+    Optional<Long> stranger =
+        cluster
+            .archive()
+            .planInPlaceOf(
+                contents.plans().stream().map(BackupContents.StoredPlan::entry).toList(),
+                contents.ids());
+    if (stranger.isPresent()) {
+      throw new BackupRefusedException(
+          "plan %s was published here as the restore began, and has the id of a plan of the backup; restore into a new cluster"
+              .formatted(stranger.get()));
     }
     cluster.archive().restore(contents.ids(), index.restoredPlanId().orElse(0L));
   }

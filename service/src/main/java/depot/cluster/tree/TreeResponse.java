@@ -55,6 +55,9 @@ record TreeResponse<R>(
     }
   }
 
+  /// So many fit a message, with the longest ids.
+  private static final int MAX_OPEN_LOADS = 100_000;
+
   TreeResponse(CoveredResult<R> covered, Map<Integer, String> servedBy, long bytesMoved) {
     this(covered, servedBy, bytesMoved, Optional.empty(), Set.of());
   }
@@ -86,7 +89,7 @@ record TreeResponse<R>(
     return HeaderAndPayload.of(
         new Header(
             partitions,
-            covered.coverage().openLoads(),
+            OpenLoadTotals.beyond(MAX_OPEN_LOADS, covered.coverage().openLoads()),
             bytesMoved,
             failed,
             slowest,

@@ -8,10 +8,14 @@ import depot.server.http.HttpCall;
 import depot.server.http.Permission;
 import depot.store.LoadQuery;
 import depot.store.RestoreId;
+import java.io.ByteArrayOutputStream;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.json.JsonMapper;
 
 /// What one caller may learn of loads. The rows of a small load can be guessed from its hashes, of
 /// which its default id is one. So a caller that may not see drops gets those hashes only if it has
@@ -86,6 +90,36 @@ record LoadPrivacy(Optional<Aliases> aliases, boolean sendsRows) {
         .map(load -> new OpenLoad(load.partition(), shownId(load), load.rows(), load.savedRows()))
         .sorted(order())
         .toList();
+  }
+
+  /// A plan's JSON, with what may be shown of its open loads and those of its smaller plans. The
+  /// rest is copied, since a tree of a large plan would take many times its size.
+  byte[] shownInPlan(byte[] json) {
+    if (aliases.isEmpty()) {
+      return json;
+    }
+    var shown = new ByteArrayOutputStream();
+    int copied = 0;
+    try (JsonParser parser = JsonMapper.shared().createParser(json)) {
+      while (parser.nextToken() != null) {
+        if (parser.hasToken(JsonToken.START_ARRAY) && "openLoads".equals(parser.currentName())) {
+          int start = (int) parser.currentTokenLocation().getByteOffset();
+          int end = (int) parser.skipChildren().currentLocation().getByteOffset();
+          var loads =
+              List.of(JsonMapper.shared().readValue(json, start, end - start, OpenLoad[].class));
+          if (loads.stream().anyMatch(this::hidesId)) {
+            shown.write(json, copied, start - copied);
+            shown.writeBytes(JsonMapper.shared().writeValueAsBytes(shown(loads)));
+            copied = end;
+          }
+        }
+      }
+    }
+    if (copied == 0) {
+      return json;
+    }
+    shown.write(json, copied, json.length - copied);
+    return shown.toByteArray();
   }
 
   /// Why a load was not opened or closed, which may name another load or its hash.

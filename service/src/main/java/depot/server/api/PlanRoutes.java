@@ -85,8 +85,8 @@ public final class PlanRoutes {
   public void addTo(Router router) {
     router
         .get("/v1/plans", orUnavailable(this::list))
-        .get("/v1/plans/latest", read(this::latest, this::show))
-        .get("/v1/plans/{id}", read(this::find, this::show))
+        .get("/v1/plans/latest", plan(this::latest))
+        .get("/v1/plans/{id}", plan(this::find))
         .delete("/v1/plans/{id}", orUnavailable(this::delete))
         .get(
             "/v1/plans/{id}/certificate.csv",
@@ -103,6 +103,12 @@ public final class PlanRoutes {
                 render(plan -> HttpReply.of(200, "text/csv", SiteFormats.curve(plan)))))
         .get("/v1/plans/{id}/sites.csv", file("sites.csv", render(PlanRoutes::sites)))
         .get("/v1/plans/{id}/sites.geojson", file("sites.geojson", render(PlanRoutes::geoJson)));
+  }
+
+  private Router.Route plan(Lookup lookup) {
+    return call ->
+        read(lookup, (plan, k, timeout) -> show(plan, k, LoadPrivacy.of(call), timeout))
+            .answer(call);
   }
 
   /// A file of the plan with an id, or of the latest. The latest changes between calls, so the
@@ -144,7 +150,8 @@ public final class PlanRoutes {
 
   /// The answer to a question. Any number of clients may wait for one plan, and each gets a copy.
   /// Those have memory of their own, so that readers cannot keep a finished plan from being sent.
-  HttpReply created(PlanListing listing, boolean forAdministrator, Duration timeout)
+  HttpReply created(
+      PlanListing listing, boolean forAdministrator, LoadPrivacy privacy, Duration timeout)
       throws Exception {
     Deadline deadline = Timeouts.after(timeout);
     String path = pathOf(listing.id());
@@ -153,7 +160,7 @@ public final class PlanRoutes {
         .tryWithReservation(
             bytes <= MAX_UNCHARGED_ANSWER_BYTES ? 0 : ANSWER_HEAP_MULTIPLE * bytes,
             timeout,
-            () -> json(201, listing, deadline.timeLeft()).withHeader("Location", path))
+            () -> json(201, listing, privacy, deadline.timeLeft()).withHeader("Location", path))
         .orElseThrow(() ->
             new ArchiveUnavailableException(
                 "plan %s is published, but this node is busy sending other plans. Ask again for %s"
@@ -330,7 +337,8 @@ public final class PlanRoutes {
     return HttpReply.of(200, "application/geo+json", SiteFormats.geoJson(plan));
   }
 
-  HttpReply show(PlanListing listing, Optional<Long> k, Duration timeout) throws Exception {
+  HttpReply show(PlanListing listing, Optional<Long> k, LoadPrivacy privacy, Duration timeout)
+      throws Exception {
     if (k.isPresent()) {
       // From the whole body: without its certificate, a plan would be written as having no discs.
       return memoryLimit.withReservation(
@@ -338,16 +346,17 @@ public final class PlanRoutes {
           () -> {
             ObjectNode tree = PlanJson.toTree(chosen(archive.read(listing, timeout), k));
             tree.remove("publishedAt");
-            return published(200, listing, PlanJson.write(tree));
+            return published(200, listing, privacy.shownInPlan(PlanJson.write(tree)));
           });
     }
     return memoryLimit.withReservation(
-        PLAN_HEAP_MULTIPLE * listing.header().frontBytes(), () -> json(200, listing, timeout));
+        PLAN_HEAP_MULTIPLE * listing.header().frontBytes(),
+        () -> json(200, listing, privacy, timeout));
   }
 
-  private HttpReply json(int status, PlanListing listing, Duration timeout)
+  private HttpReply json(int status, PlanListing listing, LoadPrivacy privacy, Duration timeout)
       throws ArchiveUnavailableException {
-    return published(status, listing, archive.readJson(listing, timeout));
+    return published(status, listing, privacy.shownInPlan(archive.readJson(listing, timeout)));
   }
 
   /// A cache could show a client an older plan after a newer one, so none may keep the reply.

@@ -92,7 +92,9 @@ public record RequestRoutes(
     if (end.state() instanceof RequestState.Published(PlanListing plan, _)) {
       Duration timeLeft =
           PlanRequests.replyLimit(asked, submission.question().seconds()).timeLeft();
-      return plans.created(plan, call.isAdministrator(), timeLeft).markedAsReplay(end.replayed());
+      return plans
+          .created(plan, call.isAdministrator(), LoadPrivacy.of(call), timeLeft)
+          .markedAsReplay(end.replayed());
     }
     throw refusal(end.state());
   }

@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.Member;
-import depot.planner.PlanPublisher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -170,9 +169,10 @@ class DelayedMoveTest {
   private void publish(String node, int plans) {
     for (int plan = 0; plan < plans; plan++) {
       String name = "plan-" + published++;
-      PlanPublisher publisher = archive(node).publisherFor(name, Requester.USER);
+      ArchivePublisher publisher = archive(node).publisherFor(name, Requester.USER);
       assertThat(publisher.publish(SamplePlans.issuedBy(publisher, SamplePlans.at(name, 1, 1))))
           .isPresent();
+      publisher.awaitLateCopies();
     }
   }
 

@@ -9,11 +9,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import depot.KnownBug;
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.Member;
 import depot.formats.PlanSize;
 import depot.plan.Coverage;
+import depot.plan.OpenLoad;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.planner.PlanPublisher;
@@ -38,6 +38,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -135,10 +136,18 @@ class PlanArchiveTest {
   void aPlanCostsOneCommitAndItsReservationAnother() {
     PlanPublisher first = publisher(0, "first", Requester.USER);
     assertThat(first.publish(issuedBy(first, at(null, 1, 1)))).isPresent();
-    assertThat(submitted).hasSize(1);
+    assertThat(awaitedCommands()).hasSize(1);
 
     assertThat(publish(at(null, 2, 1))).isPresent();
-    assertThat(submitted).hasSize(3);
+    assertThat(awaitedCommands()).hasSize(3);
+  }
+
+  /// No plan waits for the move that lists a late third copy.
+  private List<String> awaitedCommands() {
+    return submitted.stream()
+        .map(it -> new String(it, UTF_8))
+        .filter(it -> !it.contains("move-body"))
+        .toList();
   }
 
   @Test
@@ -341,18 +350,21 @@ class PlanArchiveTest {
 
   /// As an earlier release allowed, or unfinished retractions.
   @Test
-  void openLoadsBeyondTheirShareDoNotMakeAPlanTooLarge() {
+  void openLoadsBeyondTheirShareDoNotMakeAPlanTooLarge() throws IOException {
     PlanPublisher publisher = publisher(0, "a", Requester.USER);
     Plan plan = SamplePlans.withOpenLoads(40, Integer.MAX_VALUE);
 
     Optional<Long> id = publisher.publish(issuedBy(publisher, plan)).map(Plan::id);
 
-    KnownBug.expectFailure(
-        "RQ15",
-        "close the 163840 open loads",
-        () ->
-            assertThat(id.isPresent() ? "published" : publisher.lastFailure())
-                .isEqualTo("published"));
+    assertThat(id).as(publisher.lastFailure()).isPresent();
+    Plan read = archives.getLast().read(latest(), Duration.ofMinutes(1));
+    assertThat(unsavedRows(read)).hasSize(40).isEqualTo(unsavedRows(plan));
+  }
+
+  private static Map<Integer, Long> unsavedRows(Plan plan) {
+    return plan.coverage().openLoads().stream()
+        .collect(
+            Collectors.toMap(OpenLoad::partition, it -> it.rows() - it.savedRows(), Long::sum));
   }
 
   @Test
@@ -576,7 +588,12 @@ class PlanArchiveTest {
   }
 
   private Optional<Plan> publish(int node, String request, Plan plan) {
-    return publish(publisher(node, request, Requester.USER), plan, () -> {});
+    ArchivePublisher publisher = archives.get(node).publisherFor(request, Requester.USER);
+    Optional<Plan> published = publish(publisher, plan, () -> {});
+    if (network.paused.isEmpty()) {
+      publisher.awaitLateCopies();
+    }
+    return published;
   }
 
   private Optional<Plan> publish(Requester requester, Plan plan) {

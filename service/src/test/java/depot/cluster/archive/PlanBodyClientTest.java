@@ -48,7 +48,10 @@ class PlanBodyClientTest {
             .toList();
     PlanBody body = PlanBody.of(SamplePlans.at("plan", 1, 1));
     Optional<List<String>> holders =
-        clients.getFirst().save(body, body.key(), PlanBodyClient.Staging.NONE);
+        clients
+            .getFirst()
+            .save(body, body.key(), PlanBodyClient.Staging.NONE)
+            .map(saved -> saved.finalHolders().join());
     for (String node : holders.orElse(List.of())) {
       if (!List.of(deadZones).contains(network.member(node).orElseThrow().zone())) {
         await()

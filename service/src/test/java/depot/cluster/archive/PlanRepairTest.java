@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import depot.KnownBug;
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.Member;
@@ -165,25 +164,25 @@ class PlanRepairTest {
 
   /// The third copy is still on its way when the plan is listed.
   @Test
-  void aNodeThatHasNotHeardOfAPlanListedOnItIsNotReady() throws IOException {
+  void aPlanIsNotListedOnAReadyNodeThatHasNotHeardOfIt() throws IOException {
     network.paused.add("n2");
     try {
       PlanPublisher publisher = archive("n0").publisherFor("later", Requester.USER);
       assertThat(publisher.publish(SamplePlans.issuedBy(publisher, at("later", 1, 1)))).isPresent();
-      assertThat(listings().getFirst().holders()).contains("n2");
-
-      KnownBug.expectFailure(
-          "KL11",
-          "to contain a value but it was empty",
-          () -> assertThat(archive("n2").problem()).as("it lacks the plan").isPresent());
+      assertThat(archive("n2").problem()).isEmpty();
+      assertThat(listings().getFirst().holders()).containsExactly("n0", "n1");
     } finally {
       network.paused.clear();
     }
+
+    await().until(() -> listings().getFirst().holders().contains("n2"));
+    assertThat(archive("n0").countCopies(archives.keySet()).missingCopies()).isZero();
   }
 
   private void publish(String planner, String name) {
-    PlanPublisher publisher = archive(planner).publisherFor(name, Requester.USER);
+    ArchivePublisher publisher = archive(planner).publisherFor(name, Requester.USER);
     assertThat(publisher.publish(SamplePlans.issuedBy(publisher, at(name, 1, 1)))).isPresent();
+    publisher.awaitLateCopies();
     await().pollInterval(Duration.ofMillis(5)).until(() -> network.underWay.get() == 0);
   }
 
@@ -346,9 +345,10 @@ class PlanRepairTest {
 
   private void publish(int from, int to) throws IOException {
     for (int plan = from; plan < to; plan++) {
-      PlanPublisher publisher = archive("n0").publisherFor("request-" + plan, Requester.USER);
+      ArchivePublisher publisher = archive("n0").publisherFor("request-" + plan, Requester.USER);
       assertThat(publisher.publish(SamplePlans.issuedBy(publisher, at("plan-" + plan, 1, 1))))
           .isPresent();
+      publisher.awaitLateCopies();
     }
   }
 

@@ -414,6 +414,7 @@ class SiteIdsTest {
         new Planner(drops, publisher, InstantSource.system(), 0)
             .answer(question.withThreads(1), deadline, earlier, _ -> {});
     assertThat(outcome).isInstanceOf(PlanOutcome.Issued.class);
+    publisher.awaitLateCopies();
     return ((PlanOutcome.Issued) outcome).plan();
   }
 

@@ -70,7 +70,7 @@ class StagedBacksTest {
   }
 
   private List<String> nodesSentTheWholeBody(PlanBodyClient.Staging staged) throws Exception {
-    for (String node : planner.save(BODY, BODY.key(), staged).orElseThrow()) {
+    for (String node : planner.save(BODY, BODY.key(), staged).orElseThrow().finalHolders().join()) {
       await()
           .untilAsserted(() ->
               assertThat(directory.resolve(node).resolve(BODY.key()))

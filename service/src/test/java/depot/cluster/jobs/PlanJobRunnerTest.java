@@ -11,6 +11,7 @@ import static org.awaitility.Awaitility.await;
 
 import depot.KnownBug;
 import depot.cluster.FakeNetwork;
+import depot.cluster.archive.ArchiveBackup;
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.FakeCatalog;
 import depot.cluster.archive.PlanArchive;
@@ -45,9 +46,11 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -78,6 +81,8 @@ class PlanJobRunnerTest {
   private static final Question QUICK = Question.of(3, 600).withFactor(2.05);
 
   private static final String PLANS = "plans";
+  private static final ArchiveBackup.Ids IDS_OF_A_BACKUP =
+      new ArchiveBackup.Ids(3, 9, Map.of(), Optional.empty());
 
   @TempDir Path directory;
   private final FakeNetwork network = new FakeNetwork(3, 1);
@@ -194,6 +199,33 @@ class PlanJobRunnerTest {
     archives.getLast().close("a", JsonMapper.shared().writeValueAsString(note));
 
     assertThat(answer("a", QUICK)).isInstanceOf(RequestState.Unavailable.class);
+  }
+
+  /// The restore does not know of the plan's partition, as if that was added after it began.
+  @Test
+  void noPlanTakesAnIdThatARestoreHasYetToBringBack() throws Exception {
+    commit(
+        "{\"command\":\"records\",\"records\":{\"action\":\"begin-restore\",\"partitions\":[1]}}"
+            .getBytes(UTF_8));
+
+    assertThat(answer("a", QUICK))
+        .isInstanceOf(RequestState.Unavailable.class)
+        .asString()
+        .contains("a restore has not finished");
+
+    archives.getFirst().backup().restore(IDS_OF_A_BACKUP, 0);
+    assertThat(planOf(answer("b", QUICK)).id()).isGreaterThan(IDS_OF_A_BACKUP.newestPlan());
+  }
+
+  @Test
+  void aRestoreFindsAPlanThatTookOneOfItsIdsAsItBegan() throws Exception {
+    planOf(answer("a", QUICK));
+    ArchiveBackup backup = archives.getFirst().backup();
+    var same = new ArchiveBackup.Entry(1, Instant.EPOCH, "a", "");
+    var other = new ArchiveBackup.Entry(1, Instant.EPOCH, "old", "");
+
+    assertThat(backup.planInPlaceOf(List.of(same), IDS_OF_A_BACKUP)).isEmpty();
+    assertThat(backup.planInPlaceOf(List.of(other), IDS_OF_A_BACKUP)).contains(1L);
   }
 
   @Test

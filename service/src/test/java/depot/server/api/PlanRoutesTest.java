@@ -10,6 +10,9 @@ import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.PlanListing;
 import depot.cluster.archive.Requester;
 import depot.cluster.archive.SamplePlans;
+import depot.plan.OpenLoad;
+import depot.plan.Plan;
+import depot.server.http.Aliases;
 import depot.server.http.ProblemException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,6 +27,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 class PlanRoutesTest {
+  private static final LoadPrivacy SEES_ALL = new LoadPrivacy(Optional.empty(), true);
+
   @TempDir Path directory;
 
   @Test
@@ -72,23 +77,64 @@ class PlanRoutesTest {
     PlanListing listing = publisher.listing().orElseThrow();
     var routes = new PlanRoutes(archives.getFirst());
     Duration ample = Duration.ofMinutes(1);
-    var unread = new ArrayList<>(List.of(routes.created(listing, false, ample)));
+    var unread = new ArrayList<>(List.of(routes.created(listing, false, SEES_ALL, ample)));
     int copiesIn64MiB = (64 << 20) / unread.getFirst().body().length;
 
     assertThatThrownBy(
             () -> {
               while (unread.size() <= copiesIn64MiB) {
-                unread.add(routes.created(listing, false, Duration.ZERO));
+                unread.add(routes.created(listing, false, SEES_ALL, Duration.ZERO));
               }
             })
         .hasMessageContaining("/v1/plans/" + listing.id());
-    assertThat(routes.created(listing, true, ample).status()).as("an administrator").isEqualTo(201);
-    var waiting = new FutureTask<>(() -> routes.created(listing, false, ample));
+    assertThat(routes.created(listing, true, SEES_ALL, ample).status())
+        .as("an administrator")
+        .isEqualTo(201);
+    var waiting = new FutureTask<>(() -> routes.created(listing, false, SEES_ALL, ample));
     Thread.startVirtualThread(waiting);
     unread.forEach(reply -> reply.whenSent().run());
     assertThat(waiting.get().status()).isEqualTo(201);
     network.members().forEach(member -> network.dead.add(member.id()));
     await().until(() -> network.underWay.get() == 0);
+  }
+
+  @Test
+  void aPlanShowsTheHashOfASmallOpenLoadOnlyToThoseWhoMaySeeDrops() throws Exception {
+    var network = new FakeNetwork(1, 1);
+    network.keepSingleCopies();
+    var archive =
+        new PlanArchive(
+            network.topologyOf("n0"), network.peersOf("n0"), new FakeCatalog(), directory, 0);
+    String small = "ab".repeat(16);
+    String large = "cd".repeat(16);
+    Plan plan = SamplePlans.at(null, 1);
+    var loads =
+        List.of(
+            new OpenLoad(0, small, 2, 1),
+            new OpenLoad(0, large, 500, 1),
+            new OpenLoad(0, "März", 2, 1));
+    var publisher = archive.publisherFor("a", Requester.USER);
+    var _ =
+        publisher.publish(
+            SamplePlans.issuedBy(
+                publisher,
+                plan.toBuilder().coverage(plan.coverage().withOpenLoads(loads)).build()));
+    PlanListing listing = publisher.listing().orElseThrow();
+    var routes = new PlanRoutes(archive);
+    var aliases = new Aliases("secret");
+    var reader = new LoadPrivacy(Optional.of(aliases), false);
+    Duration ample = Duration.ofMinutes(1);
+
+    for (var reply :
+        List.of(
+            routes.created(listing, false, reader, ample),
+            routes.show(listing, Optional.empty(), reader, ample),
+            routes.show(listing, Optional.of(1L), reader, ample))) {
+      assertThat(
+              JsonMapper.shared().readTree(reply.body()).path("openLoads").findValuesAsString("id"))
+          .containsExactly("März", large, aliases.of(small));
+    }
+    assertThat(show(routes, listing, Optional.empty()).toString()).contains(small);
   }
 
   @Test
@@ -99,6 +145,7 @@ class PlanRoutesTest {
 
   private static JsonNode show(PlanRoutes routes, PlanListing listing, Optional<Long> k)
       throws Exception {
-    return JsonMapper.shared().readTree(routes.show(listing, k, Duration.ofMinutes(1)).body());
+    return JsonMapper.shared()
+        .readTree(routes.show(listing, k, SEES_ALL, Duration.ofMinutes(1)).body());
   }
 }
