@@ -8,7 +8,7 @@
 
 **Fix.** A process that has ended refuses connections, while a machine that is paused, cut off or without power is silent. A question is not given to the last planner if two that had it refuse connections.
 
-**No fix for two planners.** The first end that a question causes looks exactly like a `kill -9`, after which [the standby must take over](../decisions/standby-planner.md). With two planners, that is the last.
+**Two planners.** [Without a warning](#a-question-that-fills-the-heap), the first end that a question causes looks exactly like a `kill -9`, after which [the standby must take over](../decisions/standby-planner.md). With two planners, that is the last.
 
 **Cost.** With three planners, a request gets a 503 if its first two are stopped or killed in turn and neither is back. Before, the third answered it.
 
@@ -27,3 +27,14 @@ After that hour the last planner takes it: those two look the same as two that t
 
 **A bug of this fix.** A planner that had had the request never counted as left, even when it was back. With four planners, two down and one restarted, both that ran could refuse the request for an hour.
 Only those whose processes have ended are now taken off the count (`PlannerClientTest`).
+
+## A question that fills the heap
+
+**Fix.** The only known way for a question to end a planner is to fill its heap, and the watchdog mostly sees that first. It now tells the other planners at once. If that process then ends, the last planner refuses the question, even as one of two.
+A kill comes with no such warning, and is taken over as before.
+
+**Still open.** A process that ends with no warning, as on one very large array, looks like a kill. The expected failure, `aQuestionThatHasEndedOneOfTwoPlannersIsNotGivenToTheOther`, is step for step a kill whose takeover is promised.
+
+**Cost.** One call to each planner when a heap runs out, from format level 6. A planner that is killed just after that is not taken over by the last.
+
+**Tests.** `AsynchronousDeadlineTest.aQuestionThatHasFilledTheHeapOfOneOfTwoPlannersAndEndedItIsNotGivenToTheOther`.

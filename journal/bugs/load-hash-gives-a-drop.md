@@ -15,3 +15,5 @@ Hiding every load's hash would have stopped each command of 0.2.0 from resuming 
 **Cost.** A command of 0.2.0 with the ingest token refuses to send again a load of up to 100 rows that has a `--load`. Up to two more reads for such a load. Whoever may save rows can still test a guess by sending it, since rows must count once. A larger load can be guessed if all its rows but one or two are known, or repeat one place.
 
 **Tests.** `DisclosuresIT.noReplyHasTheHashOfASmallLoad` and `theIngestTokenKeepsItsGuards`.
+
+**In plans.** A plan's `openLoads` still had such an id. It now gets the same alias as it is sent, which costs one pass over its JSON for those tokens (`PlanRoutesTest.aPlanShowsTheHashOfASmallOpenLoadOnlyToThoseWhoMaySeeDrops`).

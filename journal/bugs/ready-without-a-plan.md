@@ -13,12 +13,14 @@ so steady planning does not make it flap, and readiness still uses no network.
 
 **Cost.** A node that cannot store bodies is unready after each attempt, until its next round, even if the plan was listed elsewhere.
 
-**What remains.** A plan is listed once two nodes have it, and names a third to which it is on its way. Until that node hears from someone, nothing on it differs from before the plan. A holder tells it within one round, of 5 s, and the status counts the copy as missing.
+**The third copy.** A plan was listed once two nodes had it, and named a third to which it was on its way. Until that node heard of it, it was ready without a plan that was listed on it.
+Now only nodes that have confirmed their copies are listed. The planner waits up to 50 ms for the third, and otherwise adds it by a second commit when it confirms. If the planner dies first, the next round of repair does.
+That costs a plan up to 50 ms beside a slow or paused node. It does not make the third copy come sooner: the status counts it as missing meanwhile, as before.
 
 | Option | Why not |
 |---|---|
 | Ask the catalog at each probe | A probe needs no token, and would cost a commit. Every node would be unready during an election there, and the third holder after every plan |
-| Wait for the third copy | One paused node would delay every plan |
-| List two holders, and add the third later | A second commit for each plan, and the same gap in the copies under another name |
+| Wait for the third copy without a limit | One paused node would delay every plan |
+| Tell the third node before its body comes | It would be unready during every plan |
 
-**Tests.** `PlanRepairTest.aNodeThatLacksAPlanListedSinceItsLastRoundIsNotReady`, `PlanRepairTest.aNodeThatFailsToStoreItsFirstPlanIsNotReady`, `PlanRepairTest.nodesStayReadyWhilePlansArePublished`.
+**Tests.** `PlanRepairTest.aNodeThatLacksAPlanListedSinceItsLastRoundIsNotReady`, `PlanRepairTest.aNodeThatFailsToStoreItsFirstPlanIsNotReady`, `PlanRepairTest.nodesStayReadyWhilePlansArePublished`, `PlanRepairTest.aPlanIsNotListedOnAReadyNodeThatHasNotHeardOfIt`.

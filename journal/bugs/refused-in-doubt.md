@@ -13,4 +13,4 @@ Such a 503 has no `state`, and says that a plan may still appear, and that the s
 
 **Cost.** One more read of the catalog before such a 503, and an optional field in a planner's reply. A planner of 0.2.0 does not send it, so the old answer can occur during an upgrade.
 
-**Tests.** `PlanJobRunnerTest.aRequestWhoseEntryIsUncommittedIsNotCalledRefused` and `PlanRequestsTest.theNodeThatIsAskedRefusesOnItsOwnTimerWhateverHangs`.
+**Tests.** `PlanJobRunnerTest.aRequestWhoseEntryIsUncommittedIsNotCalledRefused`, `PlanJobRunnerTest.a503ThatAPlanMayFollowHasNoStateAndItsKeyGetsThatPlan` over HTTP, and `PlanRequestsTest.theNodeThatIsAskedRefusesOnItsOwnTimerWhateverHangs`.
