@@ -11,6 +11,7 @@ import static org.awaitility.Awaitility.await;
 
 import depot.KnownBug;
 import depot.cluster.FakeNetwork;
+import depot.cluster.archive.ArchiveBackup;
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.FakeCatalog;
 import depot.cluster.archive.PlanArchive;
@@ -23,6 +24,7 @@ import depot.cluster.partition.Marks;
 import depot.cluster.partition.PartitionAccess;
 import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.Peers;
+import depot.cluster.rpc.Timeouts;
 import depot.cluster.tree.AggregationTree;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -39,12 +41,16 @@ import depot.search.Deadline;
 import depot.server.api.PlanRoutes;
 import depot.server.api.RequestRoutes;
 import depot.server.api.RouteFixture;
+import java.io.IOException;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -75,6 +81,8 @@ class PlanJobRunnerTest {
   private static final Question QUICK = Question.of(3, 600).withFactor(2.05);
 
   private static final String PLANS = "plans";
+  private static final ArchiveBackup.Ids IDS_OF_A_BACKUP =
+      new ArchiveBackup.Ids(3, 9, Map.of(), Optional.empty());
 
   @TempDir Path directory;
   private final FakeNetwork network = new FakeNetwork(3, 1);
@@ -193,6 +201,33 @@ class PlanJobRunnerTest {
     assertThat(answer("a", QUICK)).isInstanceOf(RequestState.Unavailable.class);
   }
 
+  /// The restore does not know of the plan's partition, as if that was added after it began.
+  @Test
+  void noPlanTakesAnIdThatARestoreHasYetToBringBack() throws Exception {
+    commit(
+        "{\"command\":\"records\",\"records\":{\"action\":\"begin-restore\",\"partitions\":[1]}}"
+            .getBytes(UTF_8));
+
+    assertThat(answer("a", QUICK))
+        .isInstanceOf(RequestState.Unavailable.class)
+        .asString()
+        .contains("a restore has not finished");
+
+    archives.getFirst().backup().restore(IDS_OF_A_BACKUP, 0);
+    assertThat(planOf(answer("b", QUICK)).id()).isGreaterThan(IDS_OF_A_BACKUP.newestPlan());
+  }
+
+  @Test
+  void aRestoreFindsAPlanThatTookOneOfItsIdsAsItBegan() throws Exception {
+    planOf(answer("a", QUICK));
+    ArchiveBackup backup = archives.getFirst().backup();
+    var same = new ArchiveBackup.Entry(1, Instant.EPOCH, "a", "");
+    var other = new ArchiveBackup.Entry(1, Instant.EPOCH, "old", "");
+
+    assertThat(backup.planInPlaceOf(List.of(same), IDS_OF_A_BACKUP)).isEmpty();
+    assertThat(backup.planInPlaceOf(List.of(other), IDS_OF_A_BACKUP)).contains(1L);
+  }
+
   @Test
   void anEarlierPlanThatIsLostForGoodIsNotWaitedFor() throws Exception {
     loseFirstPlan();
@@ -206,13 +241,29 @@ class PlanJobRunnerTest {
     loseFirstPlan();
     network.dead.add("n2");
 
-    var lookup = new EarlierPlanLookup(archives.getFirst(), QUICK, PlanPublisher.ALONE);
-    var _ = lookup.find(Deadline.after(0, System::nanoTime));
+    Plan next = planOf(answer("a", QUICK));
 
-    KnownBug.expectFailure(
-        "K38",
-        "whose ids the sites keep, cannot be read",
-        () -> assertThat(lookup.failure()).isEmpty());
+    assertThat(next.movement()).isNull();
+    assertThat(next.labels()).as("new ids").allMatch(label -> label.id() >= QUICK.k());
+  }
+
+  @Test
+  void andThoughThatNodeIsSilentAndTheQuestionHasNoSeconds() throws Exception {
+    loseFirstPlan();
+    network.paused.add("n2");
+
+    assertThat(planOf(answer("a", QUICK.withSeconds(0))).movement()).isNull();
+  }
+
+  @Test
+  void aLimitOnMovesStillNeedsThatPlan() throws Exception {
+    loseFirstPlan();
+    network.dead.add("n2");
+    var lookup =
+        new EarlierPlanLookup(archives.getFirst(), QUICK.withMaxMoved(1), PlanPublisher.ALONE);
+
+    assertThat(lookup.find(Timeouts.after(EarlierPlanLookup.MAX_WAIT_FOR_HOLDERS.plusSeconds(1))))
+        .isFalse();
   }
 
   /// Calls to a machine that is switched off end only at their timeout.
@@ -298,17 +349,7 @@ class PlanJobRunnerTest {
   void aClientThatPollsIsToldTheAgeOfAPlanWhoseEntryCommittedLate() throws Exception {
     PlanRequests node = nodeWhoseFirstPlanCommitsLate(true);
     planOf(answer("a", QUICK));
-    var drops = new LocalDropSource(Space.EUCLIDEAN_2, List.of(), ForkJoinPool.commonPool());
-    var routes =
-        new RequestRoutes(
-            node,
-            new PlanRoutes(archives.getFirst()),
-            drops,
-            600,
-            InstantSource.system(),
-            UUID::randomUUID);
-
-    try (var http = new RouteFixture(routes::addTo)) {
+    try (var http = routesOf(node)) {
       var reply =
           await()
               .atMost(Duration.ofSeconds(50))
@@ -317,6 +358,47 @@ class PlanJobRunnerTest {
       assertThat(Double.parseDouble(reply.headers().firstValue("Depot-Cut-Age").orElse("0")))
           .isGreaterThanOrEqualTo(30);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\"\""})
+  void anEmptyKeyReplaysNoPlan(String key) throws Exception {
+    try (var http = routesOf(node())) {
+      assertThat(post(http, key).headers().firstValue("Location")).contains("/v1/plans/1");
+      batches.add(batch(2));
+
+      assertThat(post(http, key).headers().firstValue("Location")).contains("/v1/plans/2");
+    }
+  }
+
+  @Test
+  void a503ThatAPlanMayFollowHasNoStateAndItsKeyGetsThatPlan() throws Exception {
+    try (var http = routesOf(node())) {
+      List<byte[]> uncommitted = stallAtTheFirstPlan();
+
+      HttpResponse<String> inDoubt = post(http, "key");
+
+      assertThat(inDoubt.statusCode()).isEqualTo(503);
+      assertThat(inDoubt.body()).contains("may still appear").doesNotContain("\"state\"");
+      commit(uncommitted.getFirst());
+      log = this::commit;
+      HttpResponse<String> again = post(http, "key");
+      assertThat(again.headers().firstValue("Location")).contains("/v1/plans/1");
+      assertThat(again.headers().firstValue("Idempotent-Replayed")).contains("true");
+    }
+  }
+
+  private static HttpResponse<String> post(RouteFixture http, String key) {
+    String question = "{\"k\": 3, \"seconds\": 600, \"factor\": 2.05}";
+    return http.postJson("/v1/plans", question, "Idempotency-Key", key).join();
+  }
+
+  private RouteFixture routesOf(PlanRequests node) throws IOException {
+    var drops = new LocalDropSource(Space.EUCLIDEAN_2, List.of(), ForkJoinPool.commonPool());
+    var plans = new PlanRoutes(archives.getFirst());
+    return new RouteFixture(
+        new RequestRoutes(node, plans, drops, 600, InstantSource.system(), UUID::randomUUID)
+            ::addTo);
   }
 
   @Test
@@ -539,8 +621,8 @@ class PlanJobRunnerTest {
     assertThat(archives.getFirst().leaderTime(Duration.ZERO)).isPresent();
   }
 
-  @Test
-  void aRequestWhoseEntryIsUncommittedIsNotCalledRefused() throws Exception {
+  /// The question's time ends while the catalog is silent. Returns the plans' uncommitted entries.
+  private List<byte[]> stallAtTheFirstPlan() {
     var uncommitted = new CopyOnWriteArrayList<byte[]>();
     log =
         command -> {
@@ -550,6 +632,12 @@ class PlanJobRunnerTest {
           }
           return uncommitted.isEmpty() ? commit(command) : Optional.empty();
         };
+    return uncommitted;
+  }
+
+  @Test
+  void aRequestWhoseEntryIsUncommittedIsNotCalledRefused() throws Exception {
+    List<byte[]> uncommitted = stallAtTheFirstPlan();
     RequestState end = answer("a", QUICK);
     assertThat(JsonCodec.decode(JsonCodec.encode(end), RequestState.class).mayHavePlan()).isTrue();
 
