@@ -17,7 +17,7 @@ from urllib.parse import quote, urlencode
 
 import numpy as np
 
-from depot import _area, _points
+from depot import _area, _points, _readings
 from depot._errors import DepotError
 from depot._http import CONDITIONAL, Connection
 from depot._plan import Plan, Progress, site_records, warn_of_misplaced_depots
@@ -30,6 +30,7 @@ _CODE_HEADER = re.compile(
 _BATCH_ROWS = 65_536
 _BATCHES_IN_FLIGHT = 8
 _LOAD_ID_HEX_DIGITS = 32
+_SAMPLED_ROWS = 32
 _LEVEL_OF_COLUMNS = 5
 _ROAD_BLOCK_BYTES = 4 << 20
 _BULK_TIMEOUT_SECONDS = 60.0
@@ -125,7 +126,8 @@ class Cluster:
         if days.any():
             self._require_unexpired(partition, load, sha256, _points.first_date(days))
         own = {"partition": partition, "id": load, "rows": len(array), "savedRows": int}
-        opened = self._connection.json("PUT", path, manifest, CONDITIONAL, expect=own)
+        evidence = self._compare_with_old_loads(partition, load, drops, array) if by_hash else {}
+        opened = self._connection.json("PUT", path, {**manifest, **evidence}, CONDITIONAL, expect=own)
         if opened["savedRows"] == len(array):
             return 0
         batch_rows = opened["batchRows"]
@@ -169,6 +171,36 @@ class Cluster:
         """One page of a partition's loads."""
         query = urlencode({"partition": partition, **filters})
         return self._connection.json("GET", "/v1/loads?" + query, expect={"loads": list})["loads"]
+
+    def _compare_with_old_loads(self, partition: int, load: str, drops: Any, array: np.ndarray) -> "dict[str, Any]":
+        """Refuses another reading of a load without fingerprints, as release 0.2.0 saved them.
+
+        Returns the members of an opening with which the cluster finds one that has other digits.
+        """
+        old: list[dict[str, Any]] = []
+        after = ""
+        while page := self._loads(partition, after=f"{partition}:{after}"):
+            old += filter(_may_lack_fingerprints, page)
+            after = page[-1]["id"]
+        if not old or self._loads(partition, id=load):
+            return {}
+        sizes = {it["rows"] for it in old}
+        matched = set()
+        for repeats in _readings.repeats(drops, len(array), {it.get("period") for it in old}):
+            if (rows := int(repeats.sum())) not in sizes:
+                continue
+            matched.add(rows)
+            places = _points.default_id(np.repeat(array, repeats, axis=0))
+            same = [] if places == load else self._loads(partition, sha256=places)
+            if other := next(filter(_may_lack_fingerprints, same), None):
+                detail = (
+                    f"these are the rows of load {other['id']!r} of partition {partition}, read with other counts,"
+                    " weights or dates, so they would count twice; nothing was sent. If they are new deliveries,"
+                    " give a new id as load="
+                )
+                raise DepotError(detail, 409, {"detail": detail})
+        sample = array[:: max(1, len(array) // _SAMPLED_ROWS)][:_SAMPLED_ROWS]
+        return {"sample": {"rows": sorted(matched), "coordinates": sample.ravel().tolist()}} if matched else {}
 
     def _require_in_area(self, partition: int, load: str, array: np.ndarray, area: "dict[str, Any]") -> None:
         """Otherwise the batches inside the area would be saved, and the load never finish."""
@@ -362,6 +394,12 @@ class Cluster:
                 known = self._newest_versions.get(it["partition"], 0)
                 self._newest_versions[it["partition"]] = max(known, it["version"])
         return plan
+
+
+def _may_lack_fingerprints(load: "dict[str, Any]") -> bool:
+    """Whether it claims rows under a default id and no other name, or this token cannot tell."""
+    bare = re.fullmatch("[0-9a-f]{32}", load["id"]) and set(load.get("fingerprints", ())) <= {load["id"]}
+    return bool(bare or not load["sha256"].strip("0")) and (load["savedRows"] > 0 or load["state"] == "open")
 
 
 def _require_current(plan_id: int, cut_began: float) -> None:

@@ -36,7 +36,7 @@ _FIRST_DAY = (datetime.date(1971, 1, 1) - _EPOCH).days
 _LAST_DAY = (datetime.date(2099, 12, 31) - _EPOCH).days
 _MAX_DAYS_AHEAD = 366
 _ISO_DATE = re.compile(r"(\d{4}-\d\d-\d\d)([T ]\d\d.*)?")
-_GAPS = {"", "None", "nan", "NaT", "<NA>", "--"}
+GAPS = {"", "None", "nan", "NaT", "<NA>", "--"}
 
 MEDIA_TYPE = "application/vnd.depot.drops"
 
@@ -176,7 +176,7 @@ def to_thousandths(drops: Any, weights: Any, rows: int, on_objection=_refuse) ->
     meant = (exact * 2**_MAX_MEANT_BINARY_PLACES % 1 == 0) | (np.abs(given - exact) * _UNIT >= 0.5)
     rounded = single & meant & (not declared)
     scaled = np.rint(given * _UNIT)
-    allowed = _is_whole(given * _UNIT) & (scaled > 0) & (scaled <= _MAX_THOUSANDTHS)
+    allowed = are_weights(given)
     rule = "is not a number from 0.001 to 400,000,000,000 with at most three decimals"
     if not allowed.all():
         raise ValueError(f"the weight of row {int(np.argmin(allowed))} {rule}")
@@ -188,6 +188,11 @@ def to_thousandths(drops: Any, weights: Any, rows: int, on_objection=_refuse) ->
             " sent. Give weights in a larger unit, or use more partitions"
         )
     return scaled.astype(np.int64)
+
+
+def are_weights(numbers: np.ndarray) -> np.ndarray:
+    scaled = np.rint(numbers * _UNIT)
+    return np.logical_and(_is_whole(numbers * _UNIT), (scaled > 0) & (scaled <= _MAX_THOUSANDTHS))
 
 
 def _is_whole(values: np.ndarray) -> np.ndarray:
@@ -237,16 +242,21 @@ def far_future(days: np.ndarray) -> Optional[str]:
     return f"the date of row {row}, {first_date(days[row : row + 1])}, is over a year from today"
 
 
+def are_in_period(days: np.ndarray, period: Optional[str]) -> np.ndarray:
+    """With no period, whether they are days that a drop may have."""
+    first, last = (_FIRST_DAY, _LAST_DAY) if period is None else to_days(None, period.partition("..")[::2], 2)
+    return np.logical_and(days >= first, days <= last)
+
+
 def require_in_period(days: np.ndarray, period: str) -> None:
-    first, last = to_days(None, str(period).partition("..")[::2], 2)
-    outside = (days != 0) & ((days < first) | (days > last))
+    outside = (days != 0) & ~are_in_period(days, str(period))
     if outside.any():
         raise ValueError(f"the date of row {int(np.argmax(outside))} is outside the period {period}")
 
 
 def _date_text(value: Any) -> str:
     text = str(value).strip()
-    if text in _GAPS:
+    if text in GAPS:
         return "NaT"
     if not (match := _ISO_DATE.fullmatch(text)):
         raise ValueError(f"{text!r} is not a date such as 2026-12-31; convert it, as with pandas.to_datetime")

@@ -8,6 +8,7 @@ import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.load.Load;
 import depot.load.LoadManifest;
+import depot.load.LoadSample;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
@@ -48,16 +49,26 @@ public final class LoadClient {
   ///
   /// @throws ClusterException with status 409 if the id belongs to other rows
   public Load open(int partition, LoadManifest manifest) throws IOException {
-    return openAt(path(partition, manifest.id()), manifest);
+    return openAt(path(partition, manifest.id()), LoadJson.write(manifest));
+  }
+
+  /// The same, but a new load is also refused if a sample of its rows shows that it repeats one
+  /// that release 0.2.0 saved.
+  public Load open(int partition, LoadManifest manifest, LoadSample sample) throws IOException {
+    return openAt(
+        path(partition, manifest.id()),
+        LoadJson.write(manifest).set("sample", LoadJson.write(sample)));
   }
 
   /// The same with the admin token, which cannot save the load's batches, but can retract them.
   public Load openToRetract(int partition, LoadManifest manifest) throws IOException {
-    return openAt(path(partition, manifest.id()).replaceFirst("/v1/", "/v1/admin/"), manifest);
+    return openAt(
+        path(partition, manifest.id()).replaceFirst("/v1/", "/v1/admin/"),
+        LoadJson.write(manifest));
   }
 
-  private Load openAt(String path, LoadManifest manifest) throws IOException {
-    byte[] body = JsonMapper.shared().writeValueAsBytes(LoadJson.write(manifest));
+  private Load openAt(String path, JsonNode opening) throws IOException {
+    byte[] body = JsonMapper.shared().writeValueAsBytes(opening);
     return load(ApiRequest.of("PUT", path, JSON, body).conditional());
   }
 

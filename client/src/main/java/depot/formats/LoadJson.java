@@ -1,8 +1,12 @@
 package depot.formats;
 
+import depot.geometry.Points;
+import depot.geometry.Space;
 import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.load.LoadPeriod;
+import depot.load.LoadSample;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -13,7 +17,16 @@ import tools.jackson.databind.node.ObjectNode;
 /// A load as the API and a backup give it.
 public final class LoadJson {
   private static final List<String> MANIFEST_MEMBERS =
-      List.of("id", "rows", "batchRows", "sha256", "restore", "period", "parts", "fingerprints");
+      List.of(
+          "id",
+          "rows",
+          "batchRows",
+          "sha256",
+          "restore",
+          "period",
+          "parts",
+          "fingerprints",
+          "sample");
 
   /// A load as it was listed may be sent back as its own manifest.
   private static final List<String> LISTED_MEMBERS =
@@ -86,6 +99,36 @@ public final class LoadJson {
       }
     }
     return readManifest(id, json);
+  }
+
+  /// The member `sample` of an opening.
+  public static ObjectNode write(LoadSample sample) {
+    ObjectNode json = JsonMapper.shared().createObjectNode();
+    sample.rows().forEach(json.putArray("rows")::add);
+    Arrays.stream(sample.places().coordinates()).forEach(json.putArray("coordinates")::add);
+    return json;
+  }
+
+  /// @throws IllegalArgumentException if the opening has one that is malformed
+  public static Optional<LoadSample> readSample(JsonNode opening, Space space) {
+    if (!opening.hasNonNull("sample")) {
+      return Optional.empty();
+    }
+    JsonNode rows = opening.path("sample").path("rows");
+    JsonNode coordinates = opening.path("sample").path("coordinates");
+    if (!rows.isArray()
+        || !rows.valueStream().allMatch(JsonNode::canConvertToLong)
+        || !coordinates.isArray()
+        || coordinates.size() % space.axes() != 0
+        || !coordinates.valueStream().allMatch(JsonNode::isNumber)) {
+      throw new IllegalArgumentException(
+          "a sample has a list of whole numbers in rows, and %s coordinates for each place"
+              .formatted(space.axes()));
+    }
+    return Optional.of(
+        new LoadSample(
+            rows.valueStream().map(JsonNode::asLong).toList(),
+            Points.of(space, coordinates.valueStream().mapToDouble(JsonNode::asDouble).toArray())));
   }
 
   private static LoadManifest readManifest(String id, JsonNode json) {

@@ -118,6 +118,11 @@ public record LoadManifest(
     return sha256.equals(WITHHELD_HASH);
   }
 
+  /// Whether it has a default id and nothing else to be known by, as release 0.2.0 opened loads.
+  public boolean lacksFingerprints() {
+    return isHash(id) && fingerprints.stream().allMatch(id::equals);
+  }
+
   /// Whether a text has the form of a default id, as parts and fingerprints do.
   public static boolean isHash(String text) {
     return text.matches("[0-9a-f]{32}");

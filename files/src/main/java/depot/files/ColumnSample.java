@@ -5,6 +5,7 @@ import depot.formats.ColumnHeader;
 import depot.formats.ColumnMapping;
 import depot.formats.CsvBlockReader;
 import depot.formats.DateFormat;
+import depot.formats.DateSource;
 import depot.formats.RowRules;
 import depot.formats.RowText;
 import depot.geometry.Days;
@@ -92,6 +93,20 @@ public final class ColumnSample {
                 > column.getValue().size())
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /// Each way to read most of a column as dates: as usual, and then under a `--date-format`.
+  public List<DateSource> possibleDates() {
+    var sources = new ArrayList<DateSource>();
+    for (String name : columnsOfDates()) {
+      sources.add(DateSource.of(Optional.of(name), Optional.empty(), Optional.empty()));
+    }
+    valuesByName.forEach((name, values) -> {
+      for (String pattern : DatePatterns.fitting(values)) {
+        sources.add(DateSource.of(Optional.of(name), Optional.of(pattern), Optional.empty()));
+      }
+    });
+    return sources;
   }
 
   /// The first of the [#columnsOfDates].

@@ -33,6 +33,7 @@ import depot.server.api.BackupRoutes;
 import depot.server.api.ExpiryRoutes;
 import depot.server.api.GrowthRoutes;
 import depot.server.api.LoadRoutes;
+import depot.server.api.LoadSampleCheck;
 import depot.server.api.PartitionRoutes;
 import depot.server.api.ProbeRoutes;
 import depot.server.api.RecordRoutes;
@@ -115,7 +116,13 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             policy.allowedArea(),
             planning.calendar()::atLatest);
     allowedAreaDigest = policy.allowedAreaDigest();
-    loadRoutes = new LoadRoutes(topology, partitions, partitionRoutes, recordRoutes);
+    loadRoutes =
+        new LoadRoutes(
+            topology,
+            partitions,
+            partitionRoutes,
+            recordRoutes,
+            new LoadSampleCheck(planning::drops));
     LossCheck.serve(peers, partitions);
     policy.planRetention().ifPresent(retention -> planning.expireNamedPlans(retention));
     policy

@@ -31,6 +31,7 @@ import depot.cluster.rpc.Peers;
 import depot.cluster.tree.AggregationTree;
 import depot.cluster.tree.Reach;
 import depot.plan.ByRoad;
+import depot.query.DropSource;
 import depot.runtime.PeriodicTask;
 import depot.runtime.Threads;
 import depot.runtime.Timing;
@@ -174,6 +175,10 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
     } catch (ArchiveUnavailableException e) {
       log.debug("The partitions' versions were not recorded: {}", e.getMessage());
     }
+  }
+
+  DropSource drops() {
+    return tree.drops();
   }
 
   RecordCheck records() {

@@ -12,9 +12,11 @@ import depot.files.DropFiles;
 import depot.formats.BadInputException;
 import depot.formats.RowRules.Edition;
 import depot.geometry.Drops;
+import depot.geometry.Points;
 import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.load.LoadPeriod;
+import depot.load.LoadSample;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.LocalDate;
@@ -133,11 +135,20 @@ final class FileLoads {
         withFewerOptions.getOrDefault(file, List.of()).stream());
   }
 
-  /// What a part's load is opened with.
-  LoadManifest openingOf(FilePart part) {
-    return givenId.isPresent()
-        ? manifestOf(part)
-        : manifestOf(part).withFingerprints(namesOf(readingsOf(part.file()).limit(2), part));
+  /// Opens a part's load, with all that may show it to repeat another.
+  Load open(FilePart part, LoadClient client) throws IOException {
+    if (givenId.isPresent()) {
+      return client.open(part.partition(), manifestOf(part));
+    }
+    LoadManifest manifest =
+        manifestOf(part).withFingerprints(namesOf(readingsOf(part.file()).limit(2), part));
+    if (earlier.withoutFingerprints(part.partition()).stream()
+        .noneMatch(it -> it.rows() == manifest.rows())) {
+      return client.open(part.partition(), manifest);
+    }
+    Points places = Objects.requireNonNull(scans.get(part.file())).sample(part.partition());
+    return client.open(
+        part.partition(), manifest, new LoadSample(List.of(manifest.rows()), places));
   }
 
   /// The other ids under which a release that kept no fingerprints may have saved a part.

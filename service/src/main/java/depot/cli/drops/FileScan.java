@@ -8,9 +8,11 @@ import depot.files.DropFiles;
 import depot.formats.BadInputException;
 import depot.geometry.Days;
 import depot.geometry.Drops;
+import depot.geometry.Points;
 import depot.geometry.Weights;
 import depot.load.LoadManifest;
 import depot.load.LoadPeriod;
+import depot.load.LoadSample;
 import depot.store.Digest;
 import java.time.LocalDate;
 import java.util.Arrays;
@@ -42,6 +44,7 @@ final class FileScan {
   private final Map<Integer, Long> thousandthsByPartition = new HashMap<>();
 
   private final Map<Integer, Integer> firstDayByPartition = new HashMap<>();
+  private final Map<Integer, Points> samples = new HashMap<>();
   private final Fingerprints fingerprinter = new Fingerprints();
   private Map<Integer, List<String>> fingerprints = Map.of();
   private volatile boolean hasColumns;
@@ -65,6 +68,7 @@ final class FileScan {
                 .formatted(partition, Weights.MAX / Weights.UNIT));
       }
       hashers.computeIfAbsent(partition, _ -> new RowHasher()).add(rows);
+      samples.computeIfAbsent(partition, _ -> sampleOf(rows.places()));
       if (rows.isDated()) {
         IntStream.range(0, rows.size())
             .map(rows::day)
@@ -73,6 +77,16 @@ final class FileScan {
             .ifPresent(day -> firstDayByPartition.merge(partition, day, Math::min));
       }
     });
+  }
+
+  private static Points sampleOf(Points places) {
+    int size = Math.min(places.size(), LoadSample.MAX_PLACES);
+    return places.select(IntStream.range(0, size).map(i -> i * (places.size() / size)).toArray());
+  }
+
+  /// A few of its places in a partition.
+  Points sample(int partition) {
+    return Objects.requireNonNull(samples.get(partition));
   }
 
   /// The earliest date of its rows in a partition.

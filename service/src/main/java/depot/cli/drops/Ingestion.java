@@ -225,7 +225,7 @@ final class Ingestion {
             return;
           }
           try {
-            Load load = client.open(part.partition(), files.openingOf(part));
+            Load load = files.open(part, client);
             if (!load.hasAllRows()) {
               unfinished.put(part, load);
             }

@@ -46,9 +46,9 @@ record OtherReadings(
     boolean planar,
     LoadClient client) {
   /// Each takes a reading of the file.
-  private static final int MAX_GUESSES = 24;
+  private static final int MAX_GUESSES = 64;
 
-  /// An earlier reading is taken to have set aside at most so many rows, beyond the usual 1%.
+  /// An earlier reading is taken to have set aside at most so many rows, beyond half of all.
   private static final int FEW_REJECTS = 10;
 
   /// The files that the cluster has as an earlier release read them, and whose rules those were.
@@ -123,12 +123,7 @@ record OtherReadings(
   /// @param rows those of the file in this partition, as it is read now
   Set<String> idsWithMoreOptions(DropFile file, int partition, long rows, int threads)
       throws IOException {
-    List<LoadManifest> saved =
-        client.listAll(OptionalInt.of(partition)).stream()
-            .map(Load::manifest)
-            .filter(it ->
-                it.lacksHashes() || (it.fingerprints().isEmpty() && LoadManifest.isHash(it.id())))
-            .toList();
+    List<LoadManifest> saved = withoutFingerprints(partition);
     if (saved.isEmpty()) {
       return Set.of();
     }
@@ -151,10 +146,18 @@ record OtherReadings(
     return ids;
   }
 
-  /// The periods of the loads that have so many rows, but for a few.
+  /// A partition's loads that lack fingerprints, or whose fingerprints this token may not see.
+  List<LoadManifest> withoutFingerprints(int partition) throws IOException {
+    return client.listAll(OptionalInt.of(partition)).stream()
+        .map(Load::manifest)
+        .filter(it -> it.lacksHashes() || it.lacksFingerprints())
+        .toList();
+  }
+
+  /// The periods of the loads that have so many rows, but for those that may have been set aside.
   private static Set<Optional<LoadPeriod>> periodsNear(long rows, List<LoadManifest> saved) {
     return saved.stream()
-        .filter(other -> other.rows() <= rows && rows - other.rows() <= FEW_REJECTS + rows / 100)
+        .filter(other -> other.rows() <= rows && rows - other.rows() <= FEW_REJECTS + rows / 2)
         .map(LoadManifest::period)
         .collect(Collectors.toCollection(LinkedHashSet::new));
   }
@@ -194,8 +197,7 @@ record OtherReadings(
     attempt.accept(plain);
     sample.columnsOfNumbers().forEach(name -> attempt.accept(plain.withWeight(Optional.of(name))));
     for (ColumnMapping weighted : List.copyOf(byId.values())) {
-      for (String name : sample.columnsOfDates()) {
-        var dates = DateSource.of(Optional.of(name), Optional.empty(), Optional.empty());
+      for (DateSource dates : sample.possibleDates()) {
         periods.forEach(period -> attempt.accept(weighted.withDates(dates.within(period))));
       }
     }

@@ -11,6 +11,7 @@ import depot.cluster.partition.PartitionReply;
 import depot.formats.LoadJson;
 import depot.load.Load;
 import depot.load.LoadManifest;
+import depot.load.LoadSample;
 import depot.runtime.Timing;
 import depot.server.http.HttpCall;
 import depot.server.http.HttpReply;
@@ -59,9 +60,15 @@ public final class LoadRoutes {
   private final PartitionHost host;
   private final PartitionRoutes batches;
   private final RecordRoutes records;
+  private final LoadSampleCheck samples;
 
   public LoadRoutes(
-      Topology topology, PartitionHost host, PartitionRoutes batches, RecordRoutes records) {
+      Topology topology,
+      PartitionHost host,
+      PartitionRoutes batches,
+      RecordRoutes records,
+      LoadSampleCheck samples) {
+    this.samples = samples;
     this.records = records;
     this.topology = topology;
     this.host = host;
@@ -82,9 +89,11 @@ public final class LoadRoutes {
   private HttpReply open(HttpCall call) throws InterruptedException {
     int partition = batches.partition(call);
     call.requireOnlyParameters();
+    JsonNode opening = parse(() -> json(call, MAX_MANIFEST_BYTES));
     LoadManifest manifest =
-        fingerprinted(
-            parse(() -> LoadJson.readOpening(idOrAliased(call), json(call, MAX_MANIFEST_BYTES))));
+        fingerprinted(parse(() -> LoadJson.readOpening(idOrAliased(call), opening)));
+    parse(() -> LoadJson.readSample(opening, topology.map().space()))
+        .ifPresent(sample -> requireNoRepeat(call, partition, manifest, sample));
     if (manifest.restore()) {
       requireAdministrator(call);
     }
@@ -105,6 +114,32 @@ public final class LoadRoutes {
     }
     Load opened = loads(partition, answer).getFirst();
     return HttpReply.json(200, LoadJson.write(LoadPrivacy.of(call).shown(opened, id(call), true)));
+  }
+
+  /// A load that has been opened before keeps its answer.
+  private void requireNoRepeat(
+      HttpCall call, int partition, LoadManifest manifest, LoadSample sample) {
+    Optional<Load> earlier;
+    List<Load> page = List.of();
+    do {
+      page =
+          page(
+              call,
+              partition,
+              new LoadQuery("", "", "", page.isEmpty() ? "" : page.getLast().id()));
+      earlier =
+          page.stream()
+              .filter(sample::mayBeOf)
+              .filter(it -> !it.manifest().hasSamePlacesAs(manifest))
+              .findFirst();
+    } while (earlier.isEmpty() && !page.isEmpty());
+    LoadPrivacy privacy = LoadPrivacy.of(call);
+    Optional<String> objection =
+        earlier.flatMap(load -> samples.objection(sample, load, privacy.aliases().isEmpty()));
+    if (objection.isPresent()
+        && page(call, partition, new LoadQuery("", manifest.id(), "", "")).isEmpty()) {
+      throw new ProblemException(409, privacy.shownRefusal(objection.get(), id(call)));
+    }
   }
 
   /// A load that is named by its hash is compared with the others, whichever client opens it.

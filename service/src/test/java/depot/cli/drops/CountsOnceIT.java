@@ -1,6 +1,5 @@
 package depot.cli.drops;
 
-import static depot.KnownBug.expectFailure;
 import static depot.cli.CommandRun.depot;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -190,9 +189,27 @@ class CountsOnceIT {
             "--date-format=dd|MM|yy",
             "--load=" + defaultId(good, byColumn))
         .exits(0);
-    run("ingest", all, byColumn);
-    long drops = held();
-    expectFailure("TG4", "but was: 3L", () -> assertThat(drops).isOne());
+    assertThat(run("ingest", all, byColumn).exits(1).err()).contains("count twice");
+    assertThat(held()).isOne();
+  }
+
+  /// The Java client opens a load as release 0.2.0 did.
+  @ParameterizedTest
+  @EnumSource(names = {"COMMAND", "PYTHON"})
+  void aLoadWithoutFingerprintsIsFoundToOtherDigits(Client client) throws Exception {
+    double[] exact = new Random(3).doubles(200, 10, 60).toArray();
+    exact[1] = 180;
+    var saved = new Points(Space.GEO, exact);
+    send(Client.JAVA, saved);
+    double[] parsed = exact.clone();
+    Arrays.setAll(parsed, i -> i % 5 == 0 ? Math.nextUp(exact[i]) : exact[i]);
+
+    assertThat(send(client, new Points(Space.GEO, parsed))).contains("to other digits");
+    assertThat(held()).isEqualTo(100);
+
+    send(client, saved.select(new Random(4).ints(100, 0, 100).toArray()));
+    send(client, new Points(Space.GEO, new Random(5).doubles(200, 10, 60).toArray()));
+    assertThat(held()).as("after returning customers, and new ones").isEqualTo(300);
   }
 
   /// Rounding the first latitude to ten decimals moves it by a micrometre, and to another float.
