@@ -121,9 +121,10 @@ public final class FailureDetector {
   /// The same for a call that is slow. A node that has just answered another call needs no ping.
   public void probeIfQuiet(String node) {
     Long repliedNanos = lastReplyNanos.get(node);
+    Duration quietAfter = Starvation.OF_PROCESS.stretch(stretch(Timeouts.PING_AFTER));
     if (repliedNanos == null
         || nanoClock.getAsLong() - repliedNanos
-            >= Starvation.OF_PROCESS.stretch(Timeouts.PING_AFTER).toNanos()) {
+            >= Math.min(quietAfter.toNanos(), Timeouts.CALL.toNanos())) {
       probe(node);
     }
   }

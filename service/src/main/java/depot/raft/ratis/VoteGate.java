@@ -15,7 +15,10 @@ import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterrupt
 /// the candidate has a majority of all its [Voters] and, in a group with a witness, the vote of
 /// every member or that of the witness.
 final class VoteGate {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
+  private static final long MIN_POLL_NANOS = Duration.ofMillis(2).toNanos();
+
+  /// Each poll reads the log, so polls grow rarer as the wait goes on.
+  private static final int ELAPSED_PER_POLL = 8;
 
   private final RatisStateMachineAdapter adapter;
   private final AtomicLong askedTerm = new AtomicLong();
@@ -70,7 +73,10 @@ final class VoteGate {
                 request.getCandidateLastEntry().getIndex()),
             attempt);
       }
-      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+      long pauseNanos = (System.nanoTime() - sinceNanos) / ELAPSED_PER_POLL;
+      Uninterruptibles.sleepUninterruptibly(
+          Duration.ofNanos(
+              Math.clamp(pauseNanos, MIN_POLL_NANOS, Timing.Raft.WITNESS_AFTER.toNanos())));
     }
     if (isCandidateIn(term)) {
       timeout.noteElected(attempt);

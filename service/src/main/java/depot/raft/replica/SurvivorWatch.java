@@ -92,8 +92,15 @@ final class SurvivorWatch {
       ledAtNanos = System.nanoTime();
       return;
     }
+    // Where live peers are slow, these calls would delay the election. A peer may then be silent
+    // for
+    // longer, and half of that extra time is left without a probe.
+    Duration pause =
+        ratisServer.peerClient.adaptiveTimeout().fenceAfter().minus(Timing.Replicas.FENCE_AFTER);
     for (String peer : others) {
-      keeper.start(probing.computeIfAbsent(peer, _ -> new AtomicBoolean()), () -> probe(peer));
+      if (silenceOf(peer).compareTo(pause) >= 0) {
+        keeper.start(probing.computeIfAbsent(peer, _ -> new AtomicBoolean()), () -> probe(peer));
+      }
     }
     keeper.start(checking, this::check);
   }
@@ -121,11 +128,9 @@ final class SurvivorWatch {
     GroupMembers members = replica.members();
     List<String> others = keeper.others(members);
     List<String> silent = others.stream().filter(it -> silenceOf(it).compareTo(limit) > 0).toList();
-    Optional<LogPosition> last = replica.lastEntryIfSettled();
+    Optional<LogPosition> last = silent.isEmpty() ? Optional.empty() : replica.lastEntryIfSettled();
     Optional<FenceRecord> record =
-        silent.isEmpty() || last.isEmpty()
-            ? Optional.empty()
-            : keeper.submit(new FenceCommand.Read());
+        last.isEmpty() ? Optional.empty() : keeper.submit(new FenceCommand.Read());
     if (record.isEmpty()) {
       return;
     }

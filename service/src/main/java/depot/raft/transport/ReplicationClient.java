@@ -16,6 +16,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.ChannelCredentials;
+import org.apache.ratis.thirdparty.io.grpc.ConnectivityState;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
 import org.apache.ratis.thirdparty.io.grpc.Status;
@@ -28,6 +29,7 @@ import org.apache.ratis.thirdparty.io.netty.channel.socket.nio.NioSocketChannel;
 
 /// Calls peers by id, over one connection each.
 public final class ReplicationClient implements AutoCloseable {
+  private static final Duration HANDSHAKE_TIMEOUT = Timing.Raft.DEAD_CONNECTION.multipliedBy(5);
 
   private final RaftMember self;
   private final Replication.Settings settings;
@@ -59,6 +61,7 @@ public final class ReplicationClient implements AutoCloseable {
           NettyChannelBuilder.forTarget(address, encryption)
               .eventLoopGroup(network.loop())
               .withOption(ChannelOption.ALLOCATOR, network.buffers())
+              .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) deadAfter().toMillis())
               .channelType(NioSocketChannel.class)
               .proxyDetector(_ -> null)
               .disableRetry()
@@ -92,8 +95,19 @@ public final class ReplicationClient implements AutoCloseable {
       return (failure == Status.Code.UNAVAILABLE
               && sinceReplyNanos > Timing.Raft.RECONNECT_AFTER.toNanos())
           || (failure == Status.Code.DEADLINE_EXCEEDED
-              && sinceReplyNanos
-                  > adaptiveTimeout.stretchForFailover(Timing.Raft.DEAD_CONNECTION).toNanos());
+              && sinceReplyNanos > deadAfter().toNanos()
+              && !isShakingHands(sinceReplyNanos));
+    }
+
+    /// A peer that has accepted the connection may be starting on a starved machine, where another
+    /// handshake would only queue behind this one. An unaccepted one has failed by now.
+    private boolean isShakingHands(long sinceReplyNanos) {
+      return channel.getState(false) == ConnectivityState.CONNECTING
+          && sinceReplyNanos < HANDSHAKE_TIMEOUT.toNanos();
+    }
+
+    private Duration deadAfter() {
+      return adaptiveTimeout.stretchForFailover(Timing.Raft.DEAD_CONNECTION);
     }
   }
 

@@ -197,7 +197,13 @@ class SeedsTest {
   }
 
   private SeedGreeter greeter(MapCache cache) {
-    return new SeedGreeter(transport(cache.self().id()), cache, SEEDS, new Random(1));
+    return new SeedGreeter(
+        transport(cache.self().id()),
+        cache,
+        SEEDS,
+        new Random(1),
+        () -> false,
+        Thread::startVirtualThread);
   }
 
   private static Member member(String node) {

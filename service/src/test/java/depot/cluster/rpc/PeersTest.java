@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -69,6 +70,39 @@ class PeersTest {
     timedOut.complete("lost");
     lost.join();
     assertThat(detector.hasFailed("n1")).isFalse();
+  }
+
+  @Test
+  void whereLiveNodesAreSlowOneThatHasJustRepliedIsNotPinged() throws InterruptedException {
+    var nanos = new AtomicLong();
+    var pings = new LinkedBlockingQueue<Thread>();
+    var held = new CompletableFuture<String>();
+    FailureDetector.Pinger slow =
+        (node, _) -> {
+          if (node.equals("n2")) {
+            var _ = held.join();
+          }
+          nanos.addAndGet(Duration.ofMillis(1_400).toNanos());
+          pings.add(Thread.currentThread());
+        };
+    var detector = new FailureDetector("n0", slow, nanos::get);
+    for (int stall = 0; stall < 3; stall++) {
+      nanos.addAndGet(Duration.ofSeconds(2).toNanos());
+      detector.probe("n1");
+      pings.take().join();
+    }
+    detector.noteReply("n2");
+    nanos.addAndGet(Duration.ofMillis(550).toNanos());
+
+    detector.probeIfQuiet("n2");
+
+    // A ping that is under way shows as a suspicion.
+    nanos.addAndGet(Duration.ofSeconds(2).toNanos());
+    assertThat(detector.isSuspected("n2")).isFalse();
+    detector.probeIfQuiet("n2");
+    nanos.addAndGet(Duration.ofSeconds(2).toNanos());
+    assertThat(detector.isSuspected("n2")).isTrue();
+    held.complete("answered");
   }
 
   @Test
