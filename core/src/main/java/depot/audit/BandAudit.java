@@ -28,6 +28,9 @@ public final class BandAudit {
   private final KdTree tree;
   private final NearestNeighbourIndex nearest;
 
+  /// A drop that ties counts for the same site as in this.
+  private final AuditRequest tally;
+
   /// A drop with a shorter chord than the first is surely below the band, and one with a longer
   /// chord than the second is surely beyond it.
   private final double innerChord;
@@ -43,7 +46,8 @@ public final class BandAudit {
     this.space = sites.space();
     this.low = low;
     this.high = high;
-    this.vectors = Vectors.of(sites);
+    this.tally = AuditRequest.beyond(sites, high);
+    this.vectors = tally.vectors();
     this.tree = new KdTree(vectors);
     this.nearest = new NearestNeighbourIndex(sites, tree);
     this.innerChord = space.toChord(low) / Slack.CHORD_SUM - 4 * space.embeddingError();
@@ -120,7 +124,12 @@ public final class BandAudit {
       }
       if (distance > high) {
         found.accept(
-            new DistanceBins.Bin(BINS + site, leaf.count(place), leaf.weight(place), 0, 0));
+            new DistanceBins.Bin(
+                BINS + tally.siteOf(places, place, site),
+                leaf.count(place),
+                leaf.weight(place),
+                0,
+                0));
       } else if (distance >= low) {
         int bin =
             distance == high ? BINS - 1 : (int) ((distance - low) / (high - low) * (BINS - 1));

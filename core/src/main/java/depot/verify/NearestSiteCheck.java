@@ -82,7 +82,7 @@ final class NearestSiteCheck implements RuleCheck {
         nearest =
             drops.weights()[place] == counts[place] * Weights.UNIT
                 ? thoseThatClaim(nearest, toSite[place])
-                : firstOf(nearest, places, place);
+                : firstOf(nearest, places, place, Comparator.naturalOrder());
       }
       counter.add(nearest, toSite[place], counts[place], drops.weights()[place]);
     }
@@ -96,11 +96,11 @@ final class NearestSiteCheck implements RuleCheck {
 
   /// Whether some sharing of tied weights gives a plan's figures is a question of subset sums. So a
   /// weighted drop must go where the planner's rule sends it.
-  private int[] firstOf(int[] tied, Points places, int place) {
+  int[] firstOf(int[] tied, Points places, int place, Comparator<Integer> order) {
     Comparator<Integer> byRule =
         Comparator.comparingDouble(site -> places.tieBreaker(place, plan.sites(), site));
     return new int[] {
-      IntStream.of(tied).boxed().min(byRule.thenComparing(site -> site)).orElseThrow()
+      IntStream.of(tied).boxed().min(byRule.thenComparing(order)).orElseThrow()
     };
   }
 

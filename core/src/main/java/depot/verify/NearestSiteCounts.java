@@ -57,10 +57,14 @@ final class NearestSiteCounts {
     return nearest[site] < low && high < radii[site];
   }
 
-  void writeShare(DataOutput out) throws IOException {
+  Map<List<Integer>, Group> groups() {
     var groups = new HashMap<List<Integer>, Group>();
     addTo(groups);
-    write(groups, out);
+    return groups;
+  }
+
+  void writeShare(DataOutput out) throws IOException {
+    write(groups(), out);
   }
 
   static void write(Map<List<Integer>, Group> groups, DataOutput out) throws IOException {

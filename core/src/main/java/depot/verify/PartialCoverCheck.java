@@ -1,5 +1,6 @@
 package depot.verify;
 
+import depot.geometry.Points;
 import depot.geometry.Weights;
 import depot.plan.PartialCover;
 import depot.plan.Plan;
@@ -9,11 +10,12 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /// Checks a plan under [PartialCover]: that its radius is the least that leaves out no more than is
 /// allowed, what it says lies beyond, its sites' statistics, and its certificate of boxes.
@@ -23,9 +25,14 @@ final class PartialCoverCheck implements RuleCheck {
   private final NearestSiteCheck nearest;
   private final BoxCertificateCheck certificate;
 
-  /// The drops beyond the radius. Those within rounding of it may also go to one more site, after
-  /// the last, which stands for being covered.
+  /// The drops beyond the radius. Those of weight 1 within rounding of it may also go to one more
+  /// site, after the last, which stands for being covered.
   private final NearestSiteCounts beyond;
+
+  /// The same, if weighted drops that tie go by the [KdTreeOrder].
+  private final NearestSiteCounts beyondInTreeOrder;
+
+  private final KdTreeOrder treeOrder;
 
   private final LongAdder total = new LongAdder();
 
@@ -40,6 +47,8 @@ final class PartialCoverCheck implements RuleCheck {
     this.nearest = new NearestSiteCheck(plan);
     this.certificate = new BoxCertificateCheck(plan, null);
     this.beyond = new NearestSiteCounts(plan.sites().size());
+    this.beyondInTreeOrder = new NearestSiteCounts(plan.sites().size());
+    this.treeOrder = new KdTreeOrder(plan.sites());
   }
 
   @Override
@@ -50,23 +59,33 @@ final class PartialCoverCheck implements RuleCheck {
         drops,
         (place, sites, distance) -> {
           if (VerificationErrors.isAtMostRoundedUp(plan.radius(), distance)) {
-            addFar(sites, distance, drops.counts()[place], drops.weights()[place]);
+            addFar(drops, place, sites, distance);
           }
         });
   }
 
-  private synchronized void addFar(int[] sites, double distance, long count, long weight) {
+  private synchronized void addFar(DropsInScope drops, int place, int[] sites, double distance) {
+    long count = drops.counts()[place];
+    long weight = drops.weights()[place];
+    boolean isWeighted = weight != count * Weights.UNIT;
     atOrBeyond.add(weight);
-    if (!VerificationErrors.isAtLeast(plan.radius(), distance)) {
-      beyond.add(sites, distance, count, weight);
-      return;
+    if (VerificationErrors.isAtLeast(plan.radius(), distance)) {
+      farthestCovered = Math.max(farthestCovered, distance);
+      if (!isWeighted && distance > 0 && VerificationErrors.isAtLeast(distance, plan.radius())) {
+        sites = Arrays.copyOf(sites, sites.length + 1);
+        sites[sites.length - 1] = plan.sites().size();
+      } else if (distance <= plan.radius()) {
+        return;
+      }
     }
-    farthestCovered = Math.max(farthestCovered, distance);
-    if (distance > 0 && VerificationErrors.isAtLeast(distance, plan.radius())) {
-      int[] orCovered = Arrays.copyOf(sites, sites.length + 1);
-      orCovered[sites.length] = plan.sites().size();
-      beyond.add(orCovered, distance, count, weight);
+    int[] inTreeOrder = sites;
+    if (isWeighted && sites.length > 1) {
+      Points places = drops.places();
+      inTreeOrder = nearest.firstOf(sites, places, place, treeOrder.from(places, place));
+      sites = nearest.firstOf(sites, places, place, Comparator.naturalOrder());
     }
+    beyond.add(sites, distance, count, weight);
+    beyondInTreeOrder.add(inTreeOrder, distance, count, weight);
   }
 
   @Override
@@ -74,6 +93,7 @@ final class PartialCoverCheck implements RuleCheck {
     nearest.writeShare(out);
     certificate.writeShare(out);
     beyond.writeShare(out);
+    beyondInTreeOrder.writeShare(out);
     out.writeLong(total.sum());
     out.writeLong(atOrBeyond.sum());
     out.writeDouble(farthestCovered);
@@ -84,6 +104,7 @@ final class PartialCoverCheck implements RuleCheck {
     nearest.readShare(in);
     certificate.readShare(in);
     beyond.readShare(in);
+    beyondInTreeOrder.readShare(in);
     total.add(in.readLong());
     atOrBeyond.add(in.readLong());
     farthestCovered = Math.max(farthestCovered, in.readDouble());
@@ -102,10 +123,8 @@ final class PartialCoverCheck implements RuleCheck {
   @Override
   public synchronized void report(VerificationErrors errors) {
     long allowed = allowed(rule, total.sum());
-    var groups = new HashMap<List<Integer>, NearestSiteCounts.Group>();
-    beyond.addTo(groups);
     long surelyBeyond =
-        groups.entrySet().stream()
+        beyond.groups().entrySet().stream()
             .filter(group -> !group.getKey().contains(plan.sites().size()))
             .mapToLong(group -> group.getValue().weight())
             .sum();
@@ -124,7 +143,7 @@ final class PartialCoverCheck implements RuleCheck {
     nearest.reportStatistics(nearest.radius(), errors);
     plan.details(PartialCover.Outcome.class)
         .ifPresentOrElse(
-            stated -> checkOutcome(stated, groups, errors),
+            stated -> checkOutcome(stated, errors),
             () -> errors.require(false, "the plan does not say what lies beyond its radius"));
     certificate.report(allowed, errors);
   }
@@ -139,13 +158,21 @@ final class PartialCoverCheck implements RuleCheck {
             .longValueExact();
   }
 
-  private void checkOutcome(
-      PartialCover.Outcome stated,
-      Map<List<Integer>, NearestSiteCounts.Group> groups,
-      VerificationErrors errors) {
+  private void checkOutcome(PartialCover.Outcome stated, VerificationErrors errors) {
     errors.require(
         !stated.factorGuaranteed(),
         "the plan says that a factor was guaranteed, but none is under a cover");
+    var inTreeOrder = new VerificationErrors();
+    checkBeyond(stated, beyondInTreeOrder.groups(), inTreeOrder);
+    if (!inTreeOrder.lines().isEmpty()) {
+      checkBeyond(stated, beyond.groups(), errors);
+    }
+  }
+
+  private void checkBeyond(
+      PartialCover.Outcome stated,
+      Map<List<Integer>, NearestSiteCounts.Group> groups,
+      VerificationErrors errors) {
     var drops = new long[plan.sites().size() + 1];
     var weights = new long[drops.length];
     long previous = Long.MAX_VALUE;
@@ -169,33 +196,35 @@ final class PartialCoverCheck implements RuleCheck {
       previous = weight;
     }
     errors.require(
-        isADivision(drops, stated.beyond().drops(), groups, NearestSiteCounts.Group::drops),
+        isADivision(drops, stated.beyond().drops(), groups),
         "the drops beyond the radius do not number %s, or are not nearest to the sites that the plan names",
         stated.beyond().drops());
     errors.require(
-        isADivision(
-            weights,
-            thousandths(stated.beyond().weight()),
-            groups,
-            NearestSiteCounts.Group::weight),
+        SiteStatisticsCheck.addUpTo(weights, thousandths(stated.beyond().weight()))
+            && IntStream.range(0, plan.sites().size())
+                .allMatch(site ->
+                    weights[site] - drops[site] * Weights.UNIT
+                        == excess(groups.get(List.of(site)))),
         "the drops beyond the radius do not weigh %s, or are not nearest to the sites that the plan names",
         stated.beyond().weight());
   }
 
-  /// Whether some way of breaking the ties gives each site its stated amount, and those their sum.
+  /// What a site's own drops weigh beyond their number. Tied drops add nothing to that.
+  private static long excess(NearestSiteCounts.@Nullable Group own) {
+    return own == null ? 0 : own.weight() - own.drops() * Weights.UNIT;
+  }
+
+  /// Whether some way of breaking the ties gives each site its stated drops, and those their sum.
   private static boolean isADivision(
-      long[] bySite,
-      long sum,
-      Map<List<Integer>, NearestSiteCounts.Group> groups,
-      ToLongFunction<NearestSiteCounts.Group> amount) {
-    long seen = groups.values().stream().mapToLong(amount).sum();
+      long[] bySite, long sum, Map<List<Integer>, NearestSiteCounts.Group> groups) {
+    long seen = groups.values().stream().mapToLong(NearestSiteCounts.Group::drops).sum();
     if (sum > seen || !SiteStatisticsCheck.addUpTo(bySite, sum)) {
       return false;
     }
     bySite[bySite.length - 1] = seen - sum;
     var assignment = new TieAssignment(bySite);
     return groups.entrySet().stream()
-        .allMatch(group -> assignment.place(group.getKey(), amount.applyAsLong(group.getValue())));
+        .allMatch(group -> assignment.place(group.getKey(), group.getValue().drops()));
   }
 
   /// Negative if it is no weight.

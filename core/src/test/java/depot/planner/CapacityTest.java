@@ -21,14 +21,12 @@ import depot.plan.ServiceRules;
 import depot.plan.SiteColumns;
 import depot.plan.Siting;
 import depot.search.schedule.WorkClock;
-import depot.verify.Verifier;
 import depot.workload.Workload;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -159,9 +157,8 @@ class CapacityTest {
         drops.saveDuringNextSearch(late);
         Plan plan = PartialCoverTest.ask(drops, question, drops.clock, null);
 
-        var verifier = new Verifier(plan);
-        verifier.accept(0, COUNTRY.concat(late));
-        assertThat(verifier.finish(Set.of(0), 1).faults()).isEmpty();
+        Plan committed = plan.published(1, plan.issuedAt().plusMillis(1));
+        assertThat(KCenter.verify(committed, COUNTRY.concat(late))).isEmpty();
         assertThat(plan.radius())
             .as("%s, %s", late, question.rules())
             .isLessThan(late.size() == 50 ? 0.6 : 1);

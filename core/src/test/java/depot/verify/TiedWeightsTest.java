@@ -6,6 +6,7 @@ import depot.KCenter;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.plan.PartialCover;
 import depot.plan.Plan;
 import depot.plan.Question;
 import java.util.List;
@@ -37,6 +38,10 @@ class TiedWeightsTest {
               .solve(space.axes() == 2 ? question.withCover(0.2) : question);
 
       assertThat(KCenter.verify(plan, drops)).as("seed %s", seed).isEmpty();
+      plan.details(PartialCover.Outcome.class)
+          .ifPresent(cover ->
+              assertThat(cover.beyond().sites())
+                  .allMatch(near -> plan.statistics().radii()[near.site()] > plan.radius()));
     }
   }
 

@@ -3,7 +3,6 @@ package depot.cli.plans;
 import static depot.cli.CommandRun.depot;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,7 +59,6 @@ class ForgedWeightsTest {
         .contains("Not checked: the capacity is from the mean");
   }
 
-  /// A known issue: 0.2.0 broke these ties by no rule, and its plans must still verify.
   @Test
   void aFalseSplitBeyondACoversRadiusIsRejected() throws IOException {
     Path drops = write("0.csv", "x,y,kg\n0,9,10\n0,-9,20\n-2,0,50\n2,0,50\n");
@@ -74,7 +72,7 @@ class ForgedWeightsTest {
 
     var run = depot("verify", out(), drops);
 
-    KnownBug.expectFailure("K23", "but was: 0", () -> run.exits(1));
+    assertThat(run.exits(1).out()).contains("the drops beyond the radius do not weigh 30, or");
   }
 
   private String rejection(ObjectNode forged, Path drops) throws IOException {
