@@ -8,6 +8,11 @@ final class BoxTree {
   /// A box is the least x, y and z, and then the greatest.
   static final int BOX_INTS = 6;
 
+  /// A test of the two positions at an offset.
+  interface BoxTest {
+    boolean holds(int[] boxes, int at);
+  }
+
   /// A search for what is nearest to a place.
   interface Search {
     /// Nothing at a greater squared distance matters.

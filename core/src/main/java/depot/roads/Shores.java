@@ -9,6 +9,9 @@ final class Shores {
 
   private static final int MARGIN_CENTIMETRES = 100;
 
+  /// The view from above is along an axis, which may be up to 55° from the vertical.
+  private static final int MAX_SQUARED_FORESHORTENING = 3;
+
   private final BoxTree tree;
   private final IntFunction<StopPages.Page> pages;
 
@@ -29,45 +32,73 @@ final class Shores {
     }
     int[] middle = {(from[0] + to[0]) / 2, (from[1] + to[1]) / 2, (from[2] + to[2]) / 2};
     long reach = (long) ((0.5 + SAG_PER_LENGTH) * Math.sqrt((double) square)) + MARGIN_CENTIMETRES;
-    return tree.anyLeaf(
+    return anyPiece(
         middle,
         reach * reach,
-        index -> {
-          StopPages.Page page = pages.apply(index);
-          return page.tree.anyLeaf(
-              middle, reach * reach, leaf -> enters(leg, page.positions, leaf));
+        (ends, at) -> {
+          boolean enters = leg.enters(ends, at);
+          if (enters) {
+            System.arraycopy(ends, at, lastCrossed, 0, 6);
+          }
+          return enters;
         });
   }
 
-  /// Whether the legs to all of a box cross the same piece as the last. Its shadow is convex.
-  boolean lastPieceHides(int[] from, int[] boxes, int at) {
-    Leg leg = Leg.of(from, new int[3]);
-    for (int corner = 0; corner < 4; corner++) {
-      leg.to[leg.x] = boxes[at + leg.x + 3 * (corner & 1)];
-      leg.to[leg.y] = boxes[at + leg.y + 3 * (corner >> 1)];
-      if (!entersLast(leg)) {
-        return false;
+  /// Tells the boxes to all of which the legs from a place enter water. It misses some.
+  ///
+  /// @param maxSquare of the longest leg
+  BoxTree.BoxTest hiddenFrom(int[] place, long maxSquare) {
+    Leg view = Leg.of(place, place);
+    int x = view.x;
+    int y = view.y;
+    long ownX = place[x];
+    long ownY = place[y];
+    var horizon =
+        new Horizon((square, action) ->
+            anyPiece(
+                place,
+                Math.min(maxSquare, MAX_SQUARED_FORESHORTENING * square),
+                (ends, at) -> {
+                  action.accept(
+                      ends[at + x] - ownX,
+                      ends[at + y] - ownY,
+                      ends[at + 3 + x] - ownX,
+                      ends[at + 3 + y] - ownY);
+                  return false;
+                }));
+    return (boxes, at) ->
+        horizon.hides(
+            boxes[at + x] - ownX,
+            boxes[at + y] - ownY,
+            boxes[at + 3 + x] - ownX,
+            boxes[at + 3 + y] - ownY);
+  }
+
+  /// Tests the two ends of each piece within a squared distance, and of some others.
+  private boolean anyPiece(int[] centre, long square, BoxTree.BoxTest test) {
+    return tree.anyLeaf(
+        centre,
+        square,
+        index -> {
+          StopPages.Page page = pages.apply(index);
+          return page.tree.anyLeaf(centre, square, leaf -> anyInLeaf(page.positions, leaf, test));
+        });
+  }
+
+  private static boolean anyInLeaf(int[] ends, int leaf, BoxTree.BoxTest test) {
+    int first = 3 * StopPages.STOPS_PER_LEAF * leaf;
+    int end = Math.min(ends.length, first + 3 * StopPages.STOPS_PER_LEAF);
+    for (int at = first; at < end; at += 6) {
+      if (test.holds(ends, at)) {
+        return true;
       }
     }
-    return true;
+    return false;
   }
 
   private boolean entersLast(Leg leg) {
     int up = 3 - leg.x - leg.y;
     return (lastCrossed[up] > 0) == (leg.from[up] > 0) && leg.enters(lastCrossed, 0);
-  }
-
-  private boolean enters(Leg leg, int[] ends, int leaf) {
-    int first = 3 * StopPages.STOPS_PER_LEAF * leaf;
-    for (int at = first;
-        at < Math.min(ends.length, first + 3 * StopPages.STOPS_PER_LEAF);
-        at += 6) {
-      if (leg.enters(ends, at)) {
-        System.arraycopy(ends, at, lastCrossed, 0, 6);
-        return true;
-      }
-    }
-    return false;
   }
 
   /// @param x with `y`, the axes of a view from above

@@ -93,6 +93,7 @@ public final class StopPages {
     /// Null in the first search for a place, whose result seldom lies across water.
     private @Nullable Shores avoided;
 
+    private BoxTree.BoxTest hidden = (_, _) -> false;
     private int nearestPage;
     private int nearestLeaf;
     private int nearest;
@@ -110,6 +111,7 @@ public final class StopPages {
 
     private void search(@Nullable Shores toAvoid) {
       avoided = toAvoid;
+      hidden = toAvoid == null ? (_, _) -> false : toAvoid.hiddenFrom(place, maxSquare);
       nearest = CUT_OFF;
       square = maxSquare;
       System.arraycopy(place, 0, nearestPosition, 0, 3);
@@ -151,7 +153,7 @@ public final class StopPages {
 
       @Override
       public boolean excludes(int[] boxes, int at) {
-        return avoided != null && avoided.lastPieceHides(place, boxes, at);
+        return hidden.holds(boxes, at);
       }
 
       @Override

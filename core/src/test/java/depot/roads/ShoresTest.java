@@ -72,6 +72,44 @@ class ShoresTest {
         .containsExactly(StopIndex.OFF_MAP, 0);
   }
 
+  /// Each search among the shores reads their page once.
+  @ParameterizedTest
+  @CsvSource({"1, 1", "36, 44", "-70, 5"})
+  void aDropOnAnIslandDoesNotTryEveryStopOfTheMainland(double latitude, double longitude) {
+    var roads = new RoadMaps.Builder();
+    Points stops = places(latitude - 0.05, longitude - 0.05, 5_000);
+    for (int stop = 0; stop < stops.size(); stop++) {
+      double[] at = stops.at(stop);
+      if (Math.hypot(at[0] - latitude, at[1] - longitude) > 0.02) {
+        roads.addVertex(at[0], at[1], true);
+      }
+    }
+    for (int piece = 0; piece < 400; piece++) {
+      double from = Math.TAU * piece / 400;
+      double to = Math.TAU * ((piece + 1) % 400) / 400;
+      roads.addShore(
+          latitude + 0.005 * Math.sin(from),
+          longitude + 0.005 * Math.cos(from),
+          latitude + 0.005 * Math.sin(to),
+          longitude + 0.005 * Math.cos(to));
+    }
+    List<StopPages.Page> pages = roads.build(_ -> {}).stopIndex().pages();
+    var reads = new int[2];
+    var index =
+        new StopPages(
+            pages.stream().map(StopPages.Page::box).toList(),
+            1,
+            5_000,
+            page -> {
+              reads[page]++;
+              return pages.get(page);
+            });
+
+    assertThat(index.new Snapper().snap(new double[] {latitude + 0.001, longitude}, 0))
+        .isEqualTo(StopIndex.OFF_MAP);
+    assertThat(reads[1]).isLessThan(100);
+  }
+
   private Points places(double latitude, double longitude, int count) {
     var coordinates = new double[2 * count];
     for (int at = 0; at < coordinates.length; at += 2) {
