@@ -62,7 +62,7 @@ public final class OsmRoads {
     Profile car = new Profile("car").setCustomModel(GHUtility.loadCustomModelFromJar("car.json"));
     // GraphHopper wants a directory, though it is told to store nothing.
     Path unused = Files.createTempDirectory("depot-roads");
-    var hopper = new GraphHopper();
+    var hopper = new OsmImport();
     try {
       hopper
           .setStoreOnFlush(false)

@@ -38,6 +38,8 @@ final class VanAccessParser extends CarAccessParser {
 
   VanAccessParser(EncodedValueLookup lookup, PMap properties) {
     super(lookup, properties);
+    restrictedValues.remove("delivery");
+    allowedValues.add("delivery");
     // As a value of access, another class means that class alone.
     restrictedValues.addAll(
         List.of(
@@ -76,7 +78,9 @@ final class VanAccessParser extends CarAccessParser {
         Stream.of(node.getTag("barrier", "").split("; *", -1))
             .allMatch(
                 kind -> OPEN_BARRIERS.contains(kind) || kind.matches("(?!wicket).*(gate|door)"));
+    // Access is a matter of law, and opens no lock.
     return super.isBarrier(node)
+        || node.hasTag("locked", "yes")
         || Stream.of(node.getFirstValue(restrictionKeys).split("; *", -1))
             .allMatch(restrictedValues::contains)
         || (!opens && !allowedValues.contains(node.getFirstValue(restrictionKeys)));
