@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /// The columns of a file of drops, each with its first values that are not blank.
 public final class ColumnSample {
@@ -23,7 +24,7 @@ public final class ColumnSample {
   private static final Pattern NUMBER = Pattern.compile("\\d+([.,]\\d+)?");
   private static final Pattern COUNT = Pattern.compile("\\d+([ ',.]\\d{3})*(\\.0+)?");
   private static final Pattern NAME_OF_DATES =
-      Pattern.compile("(?i).*(date|datum|day|time|epoch|[_ ]at$|(^|_)(ts|dt)$).*");
+      Pattern.compile("(?i).*(date|datum|day|time|epoch|([_ ]|ed)(at|on)$|ed$|(^|_)(ts|dt)$).*");
 
   private final Map<String, List<String>> valuesByName = new LinkedHashMap<>();
 
@@ -109,16 +110,27 @@ public final class ColumnSample {
     return sources;
   }
 
-  /// The first of the [#columnsOfDates].
+  /// The first of the [#columnsOfDates], or else one whose dates need a `--date-format`. Many a
+  /// code fits some format, so that takes a month's name, or a column's name that says so.
   public Optional<String> columnOfDates() {
-    return columnsOfDates().stream().findFirst();
+    Stream<String> formatted =
+        valuesByName.entrySet().stream()
+            .filter(column ->
+                DatePatterns.fitting(column.getValue()).stream()
+                    .anyMatch(pattern ->
+                        pattern.contains("MMM")
+                            || NAME_OF_DATES.matcher(column.getKey()).matches()))
+            .map(Map.Entry::getKey);
+    return Stream.concat(columnsOfDates().stream(), formatted).findFirst();
   }
 
   /// The columns of which most values are dates. A bare number may be an id or a postcode, so it is
   /// a date only under a name that says so. A directory such as `day=2026-03-04` is a column too.
   public List<String> columnsOfDates() {
     var columns = new LinkedHashMap<>(valuesByName);
-    file.valuesInPath().forEach((name, value) -> columns.putIfAbsent(name, value.isEmpty() ? List.of() : List.of(value)));
+    file.valuesInPath()
+        .forEach((name, value) ->
+            columns.putIfAbsent(name, value.isEmpty() ? List.of() : List.of(value)));
     return columns.entrySet().stream()
         .filter(column -> {
           boolean named = NAME_OF_DATES.matcher(column.getKey()).matches();

@@ -126,7 +126,7 @@ record GeoParquet(String name, String system, boolean unknown, boolean angular) 
     return column.fieldPath().elements().getFirst();
   }
 
-  private static JsonNode metadata(ParquetFileReader file, String key) {
+  static JsonNode metadata(ParquetFileReader file, String key) {
     String json = file.getFileMetaData().keyValueMetadata().getOrDefault(key, "{}");
     return JsonValue.parse(json.getBytes(UTF_8)).node();
   }

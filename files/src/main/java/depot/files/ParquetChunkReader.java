@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Parquet and GeoParquet. Only the columns that matter are read, and Hardwood decodes them ahead
@@ -62,6 +63,7 @@ final class ParquetChunkReader implements ChunkReader {
   private final HardwoodContext decoders;
   private final ParquetFileReader reader;
   private final ParquetProjection schema;
+  private final Optional<PandasRangeIndex> index;
   private final List<String> textNames;
   private final Set<String> coordinateNames;
   private final String referenceSystem;
@@ -79,8 +81,13 @@ final class ParquetChunkReader implements ChunkReader {
     this.schema =
         ParquetProjection.of(
             file.toString(), reader, options.columns(), options.rules(), options.keepText());
+    this.index = options.keepText() ? PandasRangeIndex.of(reader) : Optional.empty();
     this.textNames =
-        RowText.distinctNames(schema.textFields().stream().map(ParquetField::name).toList());
+        RowText.distinctNames(
+            Stream.concat(
+                    schema.textFields().stream().map(ParquetField::name),
+                    index.map(PandasRangeIndex::name).stream())
+                .toList());
     this.coordinateNames = schema.header().coordinateNames();
     this.referenceSystem = schema.geometry().map(GeoParquet::system).orElse("");
     this.totalRows = reader.getFileMetaData().numRows();
@@ -234,7 +241,11 @@ final class ParquetChunkReader implements ChunkReader {
     }
     parsed.add(slots);
     if (options.keepText()) {
-      List<String> values = schema.textFields().stream().map(field -> field.textIn(row)).toList();
+      List<String> values =
+          Stream.concat(
+                  schema.textFields().stream().map(field -> field.textIn(row)),
+                  index.map(it -> it.textAt(rowsRead - 1)).stream())
+              .toList();
       parsed.addText(new RowText(textNames, values, coordinateNames));
     }
   }

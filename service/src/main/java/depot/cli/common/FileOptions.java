@@ -300,12 +300,18 @@ public final class FileOptions {
     if (coordinates.isEmpty()
         && !axes.isEmpty()
         && (own
-            || others.stream().anyMatch(file -> ColumnSample.of(file, axes).hasCoordinates()))) {
+            || others.stream()
+                .anyMatch(
+                    file -> !file.isPipe() && ColumnSample.of(file, axes).hasCoordinates()))) {
       coordinates = axes;
       samples.clear();
     }
+    // A pipe cannot be sampled. If it lacks a column, reading it says so.
     Predicate<String> isThere =
-        name -> own || others.parallelStream().anyMatch(file -> sample(file).has(name));
+        name ->
+            own
+                || others.parallelStream()
+                    .anyMatch(file -> file.isPipe() || sample(file).has(name));
     partition = givenOrNoted(partition, noted.partitionColumn(), isThere);
     count = givenOrNoted(count, noted.countColumn(), isThere);
     weight = givenOrNoted(weight, noted.weightColumn(), isThere);

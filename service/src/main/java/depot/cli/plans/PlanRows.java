@@ -1,9 +1,5 @@
 package depot.cli.plans;
 
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import depot.geometry.Weights;
-import depot.plan.Assignment;
 import depot.cli.common.FileOptions;
 import depot.cli.common.NotedColumns;
 import depot.cli.common.PipeSpool;
@@ -15,6 +11,8 @@ import depot.formats.BadInputException;
 import depot.formats.DateSource;
 import depot.geometry.Days;
 import depot.geometry.Drops;
+import depot.geometry.Weights;
+import depot.plan.Assignment;
 import depot.plan.DateWindow;
 import depot.plan.PartialCover;
 import depot.plan.Plan;
@@ -24,8 +22,16 @@ import depot.spatial.Area;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Rows that a plan may never have seen, read by the rules that made it. Rows that lack the
@@ -85,15 +91,36 @@ final class PlanRows {
       requireKnownPartitions(files);
     }
     return switch (use) {
-      case NEAREST_SITE -> files.asTables().inTurn();
-      case ASSIGNMENT -> new DropFiles(files.byPartition(), files.columns(), true, true, true);
+      case NEAREST_SITE ->
+          new DropFiles(inGivenOrder(each, paths), files.columns()).asTables().inTurn();
+      case ASSIGNMENT ->
+          new DropFiles(inGivenOrder(each, paths), files.columns(), true, true, true);
       case TOTALS -> files;
     };
   }
 
+  /// Numbers the files anew. Where partitions matter, their names or rows state them.
+  private static SortedMap<Integer, DropFile> inGivenOrder(List<DropFile> files, List<Path> paths) {
+    var positions = new HashMap<Path, Integer>();
+    paths.forEach(path -> positions.putIfAbsent(path, positions.size()));
+    var ordered = new TreeMap<Integer, DropFile>();
+    files.stream()
+        .sorted(
+            Comparator.comparingInt(file ->
+                Stream.iterate(file.path(), Objects::nonNull, Path::getParent)
+                    .map(positions::get)
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .orElse(0)))
+        .forEachOrdered(file -> ordered.put(ordered.size(), file));
+    return ordered;
+  }
+
   private void requireWeights(DropFiles files, NotedColumns noted) {
     boolean weightsAreRead = files.columns().weight().isPresent();
-    if (!weightsAreRead && statesWeights() && (noted.weightColumn() != null || !splitsUnweightedDrops())) {
+    if (!weightsAreRead
+        && statesWeights()
+        && (noted.weightColumn() != null || !splitsUnweightedDrops())) {
       throw new IllegalArgumentException(
           "the plan was made for the drops' weights; name their column with --weight-column");
     } else if (noted.countColumn() != null
@@ -114,8 +141,9 @@ final class PlanRows {
             .isPresent();
   }
 
-  /// A capacity may share a drop between sites, which gives them weights though the drops have none.
-  /// The drops still weigh as much as they number, and each box that is served whole has a whole weight.
+  /// A capacity may share a drop between sites, which gives them weights though the drops have
+  /// none. The drops still weigh as much as they number, and each box that is served whole has a
+  /// whole weight.
   private boolean splitsUnweightedDrops() {
     Optional<Assignment> assignment = plan.details(Assignment.class);
     if (assignment.isEmpty()) {
@@ -124,12 +152,16 @@ final class PlanRows {
     long[] weights = assignment.get().weights();
     int[] starts = assignment.get().boxStarts();
     BigDecimal unserved =
-        plan.details(PartialCover.Outcome.class).map(it -> it.beyond().weight()).orElse(BigDecimal.ZERO);
+        plan.details(PartialCover.Outcome.class)
+            .map(it -> it.beyond().weight())
+            .orElse(BigDecimal.ZERO);
     BigDecimal total = Weights.decimal(Arrays.stream(weights).sum()).add(unserved);
     return total.compareTo(BigDecimal.valueOf(plan.coverage().drops() - plan.dropsLeftOut())) == 0
         && (unserved.signum() > 0
             || IntStream.range(1, starts.length)
-                .allMatch(box -> Arrays.stream(weights, starts[box - 1], starts[box]).sum() % Weights.UNIT == 0));
+                .allMatch(box ->
+                    Arrays.stream(weights, starts[box - 1], starts[box]).sum() % Weights.UNIT
+                        == 0));
   }
 
   private void requireNoUnreadDates(DropFile file, ColumnSample sample) {

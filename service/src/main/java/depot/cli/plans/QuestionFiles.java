@@ -1,6 +1,5 @@
 package depot.cli.plans;
 
-import java.util.function.UnaryOperator;
 import depot.cli.common.FileOptions;
 import depot.cli.common.PlanSummaryText;
 import depot.formats.BadInputException;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 
 /// The files that are part of a question, and so are read whole.
 final class QuestionFiles {
@@ -52,7 +52,9 @@ final class QuestionFiles {
     private SiteColumns withCapacities(UnaryOperator<String> rewrite) {
       var rewritten = new LinkedHashMap<>(columns.valuesByName());
       rewritten.replaceAll((name, values) ->
-          name.strip().equalsIgnoreCase(Capacity.COLUMN) ? values.stream().map(rewrite).toList() : values);
+          name.strip().equalsIgnoreCase(Capacity.COLUMN)
+              ? values.stream().map(rewrite).toList()
+              : values);
       return new SiteColumns(rewritten);
     }
   }
@@ -168,11 +170,22 @@ final class QuestionFiles {
       String lower = name.toLowerCase(Locale.ROOT);
       boolean known =
           lower.matches("name|id") && !names.contains(lower) && !columns.containsKey(lower);
-      boolean strips = padded || lower.equals(SiteCodes.ID);
+      boolean isId = lower.equals(SiteCodes.ID);
       columns.put(
           known ? lower : name,
-          rows.stream().map(row -> strips ? row.get(written).strip() : row.get(written)).toList());
+          rows.stream()
+              .map(row ->
+                  isId ? idIn(row, written) : padded ? row.get(written).strip() : row.get(written))
+              .toList());
     }
     return new SiteColumns(columns);
+  }
+
+  /// An id may have a fraction of zero, but beside decimal commas `1.000` is a thousand.
+  private static String idIn(RowText row, String column) {
+    String id = row.get(column).strip();
+    return row.layout().decimalMark() == ',' && id.matches("[1-9]\\d{0,2}\\.000")
+        ? id.replace(".", "")
+        : id;
   }
 }

@@ -48,9 +48,12 @@ interface SiteFinder {
     RoadMap map = rule.requireMap();
     int[] stops = map.stopIndex().stops();
     SnappedPlaces snapped = map.stopIndex().snapWithLegs(sites);
-    if (Arrays.stream(snapped.stops()).anyMatch(vertex -> vertex == StopIndex.OFF_MAP)) {
-      throw new IllegalArgumentException(
-          "a site of the plan is off its road map; see 'depot verify'");
+    for (int site = 0; site < sites.size(); site++) {
+      if (snapped.stops()[site] == StopIndex.OFF_MAP) {
+        throw new IllegalArgumentException(
+            "the site at [%s, %s] is off the road map, so its trips have no time. Score the sites without it, or use a map that reaches it"
+                .formatted(sites.coordinate(site, 0), sites.coordinate(site, 1)));
+      }
     }
     DriveTimes.Nearest nearest =
         Scheduler.unlimited(threads, 0)

@@ -105,8 +105,7 @@ public final class VerifyCommand implements Callable<Integer> {
       reading.restoreColumns(files, List.of(), directory, terminal);
       if (!files.isEmpty()) {
         Collection<DropFile> each = DropFiles.of(files, reading.columns()).byPartition().values();
-        reading.restoreColumns(
-            files, each.stream().filter(file -> !file.isPipe()).toList(), directory, terminal);
+        reading.restoreColumns(files, List.copyOf(each), directory, terminal);
       }
       expected.readFiles(reading);
       try (PlanSource source =

@@ -1,6 +1,5 @@
 package depot.cli.plans;
 
-import org.jspecify.annotations.Nullable;
 import static depot.cli.CommandRun.depot;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,8 +14,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +103,12 @@ class PlanRowsTest {
     "when, 01/05/2026",
     "Datum, 1.5.2026",
     "order_date, 20260501",
+    "delivered_on, 20260501",
+    "Delivered, 46143",
+    "deliveredAt, 1777593600",
+    "date, 13052026",
+    "date, 260501",
+    "slot, 2026-May-01",
     "created_at, 1777593600"
   })
   void datesThatAreNotReadAreRefused(String column, String value) throws IOException {
@@ -128,7 +135,8 @@ class PlanRowsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"--capacity=2.25", "--capacity=2.25 --cover=90%", "--capacity=2 --cover=90%"})
+  @ValueSource(
+      strings = {"--capacity=2.25", "--capacity=2.25 --cover=90%", "--capacity=2 --cover=90%"})
   void dropsThatACapacitySplitsAreNotTakenForWeighted(String options) throws IOException {
     Path own = score("lat,lon\n" + "40.1,-100\n".repeat(4), options);
 
@@ -164,6 +172,28 @@ class PlanRowsTest {
       JsonNode written = JsonMapper.shared().readTree(second.resolve(PlanFiles.PLAN));
       assertThat(written.at("/question/fixedCapacities/0").asDouble()).isEqualTo(capacity);
     }
+  }
+
+  @Test
+  void filesAreAssignedInTheOrderGivenAndKeepTheirPartitions() throws IOException {
+    score(ROWS, "--only=0");
+    Path first = write("10.csv", "lat,lon\n41,-100\n");
+
+    assign(first, write("0.csv", "lat,lon\n40,-100\n").toString()).exits(0);
+
+    assertThat(Files.readAllLines(assigned()))
+        .containsExactly("lat,lon,site,distance,leftOut", "41,-100,,,true", "40,-100,0,0.0,false");
+  }
+
+  @Test
+  void aPipeIsVerifiedByThePlansColumns() throws Exception {
+    score(ROWS, "--count-column=n --weight-column=kg " + APRIL);
+    Path pipe = directory.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    var writing = new FutureTask<>(() -> Files.writeString(pipe, ROWS));
+    Thread.ofPlatform().daemon().start(writing);
+
+    depot("verify", plan(), pipe).exits(0);
   }
 
   @Test

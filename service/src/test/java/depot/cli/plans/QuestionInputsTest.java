@@ -59,6 +59,36 @@ class QuestionInputsTest {
     assertThat(labels(depots)).map(SiteLabel::code).containsExactly("DEP-1", "DEP-2");
   }
 
+  /// pandas wrote the index `RangeIndex(7, 11, 2, name="id")`.
+  @Test
+  void idsThatPandasKeepsOnlyInItsMetadataAreRead() throws IOException {
+    assertThat(labels(INPUTS.resolve("depots-range-index.parquet")))
+        .map(SiteLabel::id)
+        .containsExactly(7L, 9L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id", "ID", "Id", " id"})
+  void aFeaturesOwnIdHidesNoProperty(String name) throws IOException {
+    Path depots =
+        write(
+            "depots.geojson",
+            """
+            {"type": "FeatureCollection", "features": [{"type": "Feature", "id": "0",
+              "properties": {"%s": 7}, "geometry": {"type": "Point", "coordinates": [8, 49]}}]}
+            """
+                .formatted(name));
+
+    assertThat(labels(depots)).map(SiteLabel::id).containsExactly(7L);
+  }
+
+  @Test
+  void besideDecimalCommasAPointInAnIdIsNoFraction() throws IOException {
+    assertThat(labels(write("depots.csv", "lat;lon;id\n49,1;8,5;1.000\n52,1;12,5;2.000\n")))
+        .map(SiteLabel::id)
+        .containsExactly(1000L, 2000L);
+  }
+
   @Test
   void unmarkedTextInParquetIsText() throws IOException {
     assertThat(labels(INPUTS.resolve("depots-bytes.parquet"), "--capacity=column"))

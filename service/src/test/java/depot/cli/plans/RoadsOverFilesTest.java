@@ -139,9 +139,13 @@ class RoadsOverFilesTest {
   }
 
   @Test
-  void aComparisonAddsUpTimes() {
+  void aComparisonAddsUpTimes() throws IOException {
     byRoad("score", DEPOTS, DROPS, "--out", out()).exits(0);
 
+    Path straight = directory.resolve("straight");
+    Path far = Files.writeString(directory.resolve("far.csv"), "lat,lon\n10,20\n");
+    depot("score", far, DROPS, "--out", straight).exits(0);
+    byRoad("compare", straight, out(), DROPS).complains("site at [10.0, 20.0]", "off the road map");
     assertThat(byRoad("compare", out(), out(), DROPS).exits(0).out())
         .containsPattern("Total time +[\\d,]+ min");
   }
