@@ -4,8 +4,8 @@ import shutil
 import signal
 import time
 
-from cases import open_bug
-from cluster import WORK, Node, alike, batch, depot, formed, kill, places, road_grid, start, until
+from cases import mended, open_bug
+from cluster import WORK, Node, alike, batch, depot, formed, kill, places, road_grid, spawn, start, until
 
 
 def wipe(nodes):
@@ -60,7 +60,7 @@ def open_load_after_a_power_cut():
     return f"the open loads are {until(node.status).get('openLoads')}"
 
 
-@open_bug("K17", r"a complete plan has 20 of 10 drops")
+@mended("K17", r"a complete plan has 10 of 10 drops")
 def abandoned_restore():
     """A restore stops after 10 of a partition's 20 drops, and the operator abandons it. Those ten are sent again."""
     node, load = formed(alike(3, 1))[0], "/v1/partitions/0/loads/restore-" + "ab" * 16
@@ -68,7 +68,9 @@ def abandoned_restore():
     node.insist("PUT", load, {"rows": 20, "batchRows": 10, "sha256": "ab" * 32, "restore": True})
     drops = places(10)
     node.insist("PUT", f"{load}/batches/0", batch(drops))
-    depot("admin", "abandon-restore", "--accept-risk", "--url", node.url)
+    abandon = "admin", "abandon-restore", "--accept-risk", "--url", node.url
+    if spawn(*abandon).wait() != 0:
+        depot(*abandon, "--restored-drops", "discard")
     node.save(0, "first", drops)
     depot("admin", "accept-loss", "--accept-risk", "--url", node.url)
     return f"{planned(node)} of 10 drops"
@@ -88,7 +90,7 @@ def old_backup_without_its_maps():
     return f"the restore exited with 0, and its map gets {node.call('GET', '/v1/roads/grid')[0]}"
 
 
-@open_bug("RV2b", r"the plan gets 200")
+@mended("RV2b", r"the plan gets 410")
 def place_that_an_old_release_expired():
     """Under 0.2.0 a plan has a fixed depot on a drop, which then expires. The node is upgraded and purged."""
     options = "--partitions", 1, "--single-copy"

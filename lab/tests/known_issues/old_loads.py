@@ -3,6 +3,7 @@ import contextlib
 import os
 import sys
 
+from cases import mended
 from cluster import ROOT, WORK, Node, depot, kill, places, spawn, until
 
 ROWS = 400
@@ -19,6 +20,7 @@ READINGS = {
 }
 
 
+@mended("TG4", r"counted twice: \[\]")
 def sent_again() -> str:
     sys.path.insert(0, str(ROOT / "python/src"))
     import pandas as pd

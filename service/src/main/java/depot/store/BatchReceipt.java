@@ -9,8 +9,22 @@ import java.nio.ByteBuffer;
 record BatchReceipt(BatchKey batch, long version, int drops, boolean restored) {
   static final int BYTES = BatchKey.BYTES + Long.BYTES + Integer.BYTES;
 
+  /// "ORDERING" in ASCII.
+  private static final long ORDER_ID_PREFIX = 0x4F52444552494E47L;
+
   BatchReceipt(BatchKey batch, long version, int drops) {
     this(batch, version, drops, false);
+  }
+
+  /// The digest is a sum, since batches commute. A removal does not commute with them, so it has this
+  /// second receipt, whose content depends on the digest before it.
+  static BatchReceipt ofOrder(long version, Digest content) {
+    return new BatchReceipt(new BatchKey(new Digest(ORDER_ID_PREFIX, version), content), version, 0);
+  }
+
+  /// Each version has exactly one such receipt.
+  boolean madeVersion() {
+    return !restored && id().high() != ORDER_ID_PREFIX;
   }
 
   static BatchReceipt read(ByteBuffer bytes) {

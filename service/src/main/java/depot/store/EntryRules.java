@@ -6,5 +6,12 @@ public enum EntryRules {
   /// Those of format levels 1 and 2.
   ORIGINAL,
   /// Those of format level 3; see docs/operate/upgrades.md.
-  STRICT
+  STRICT,
+  /// Those of format level 6: the strict ones, and a removal puts its place in the history into the
+  /// digest.
+  ORDERED;
+
+  boolean areStrict() {
+    return this != ORIGINAL;
+  }
 }

@@ -27,6 +27,11 @@ public record ErasureScope(int partitions, boolean exact) {
     return Remover.erasureKey(id, polygons);
   }
 
+  /// What the catalog knows an erasure by.
+  public static long hashOf(BatchKey key) {
+    return key.id().high() ^ key.content().high();
+  }
+
   public static ErasureScope decode(int code) {
     return new ErasureScope(Math.floorDiv(code - 1, 2), code % 2 == 0);
   }

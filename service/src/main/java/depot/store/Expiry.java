@@ -15,6 +15,9 @@ final class Expiry {
   /// The id after each is left to the [ErasureHistory].
   private static final int IDS_PER_MONTH = 2;
 
+  /// In its receipt, in place of a count of drops: its places were recorded for the next purge.
+  static final int PLACES_RECORDED = 2;
+
   private Expiry() {}
 
   /// @param before a [month][Days#monthOf]

@@ -36,7 +36,7 @@ final class LoadTable {
 
   private Optional<String> openRestore = Optional.empty();
   private boolean anyRestore;
-  private boolean anyRetracted;
+  private long retracted;
   private long records;
   private volatile long recordsOnceComplete;
 
@@ -54,8 +54,8 @@ final class LoadTable {
     return anyRestore;
   }
 
-  boolean anyRetracted() {
-    return anyRetracted;
+  long retracted() {
+    return retracted;
   }
 
   /// Counts the senders that open loads may yet gain too, since no batch is refused for its sender.
@@ -117,7 +117,7 @@ final class LoadTable {
           "partition %s has %s open loads; finish or close some first"
               .formatted(partition, open.size()));
     }
-    if (rules == EntryRules.STRICT && records >= MAX_RECORDS) {
+    if (rules.areStrict() && records >= MAX_RECORDS) {
       throw new RefusedException(
           "partition %s has reached its limit of %s loads and senders of loads; send plain batches, or use another partition"
               .formatted(partition, MAX_RECORDS));
@@ -151,7 +151,7 @@ final class LoadTable {
 
   Load close(String id, EntryRules rules) {
     Load load = require(id);
-    if (rules == EntryRules.STRICT && load.isUnfinished()) {
+    if (rules.areStrict() && load.isUnfinished()) {
       if (load.manifest().restore()) {
         throw new RefusedException(
             "load '%s' is a restore; run 'depot restore --resume'".formatted(id));
@@ -269,7 +269,7 @@ final class LoadTable {
     boolean retracted = anyRetracted || (load.isRetracted() && savedRows == 0);
     State state = retracted ? State.RETRACTED : complete ? State.COMPLETE : State.OPEN;
     // Retracting a batch that was never saved leaves no receipt, so only the list can tell of it.
-    if (rules == EntryRules.STRICT && load.isRetracted()) {
+    if (rules.areStrict() && load.isRetracted()) {
       state = savedRows == load.savedRows() ? load.state() : State.RETRACTED;
     }
     if (!all.containsKey(load.id())) {
@@ -304,7 +304,9 @@ final class LoadTable {
     recordsOnceComplete =
         recordsOnceComplete + mostRecordsOf(load) - (before == null ? 0 : mostRecordsOf(before));
     anyRestore |= load.manifest().restore();
-    anyRetracted |= load.isRetracted();
+    if (load.isRetracted() && (before == null || !before.isRetracted())) {
+      retracted++;
+    }
     if (load.isUnfinished()) {
       open.put(load.id(), load);
     } else {

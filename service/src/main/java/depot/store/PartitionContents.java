@@ -259,7 +259,7 @@ final class PartitionContents {
 
   /// Makes the next version a run of its own.
   ///
-  /// @param receipts first the version's own, and then any that make no version
+  /// @param receipts first the version's own, and then any that come with it
   void appendRun(List<Segment> drops, List<BatchReceipt> receipts) throws IOException {
     flush();
     var range = new VersionRange(version(), version() + 1);
@@ -268,14 +268,14 @@ final class PartitionContents {
       receipts.stream().sorted(Comparator.comparing(BatchReceipt::id)).forEach(writer::add);
       addFlushedRun(writer.finish(range));
     }
-    digest += receipts.getFirst().shareOfDigest();
+    digest += receipts.stream().mapToLong(BatchReceipt::shareOfDigest).sum();
     pendingParts.forget(receipts.getFirst().id());
   }
 
   /// Makes a version that changes no drop.
-  void appendEmpty(BatchReceipt receipt) throws IOException {
-    append(receipt, Drops.of(Points.of(space)));
-    pendingParts.forget(receipt.id());
+  void appendEmpty(List<BatchReceipt> receipts) throws IOException {
+    append(receipts, Drops.of(Points.of(space)));
+    pendingParts.forget(receipts.getFirst().id());
   }
 
   /// Makes versions that change no drop, up to the one given. Backups leave their receipts out.
@@ -296,7 +296,7 @@ final class PartitionContents {
   }
 
   private void skipAs(Digest id) throws IOException {
-    appendEmpty(new BatchReceipt(new BatchKey(id, id), version() + 1, 0));
+    appendEmpty(List.of(new BatchReceipt(new BatchKey(id, id), version() + 1, 0)));
   }
 
   private static Digest disowningId(long version) {
@@ -417,17 +417,17 @@ final class PartitionContents {
         inLoad, IntStream.range(0, drops.size()).map(row -> Days.monthOf(drops.day(row))));
     requireRoomFor(drops.weight());
     var receipt = new BatchReceipt(batch, version() + 1, drops.size());
-    append(receipt, drops);
+    append(List.of(receipt), drops);
     return receipt.answer(batch);
   }
 
-  private void append(BatchReceipt receipt, Drops drops) throws IOException {
+  private void append(List<BatchReceipt> receipts, Drops drops) throws IOException {
     // A large batch gets a run of its own, so that no pin makes us keep it twice, as arrivals.
     if (drops.size() >= settings.memtableDrops()) {
       flush();
     }
-    memtable.add(drops, List.of(receipt));
-    digest += receipt.shareOfDigest();
+    memtable.add(drops, receipts);
+    digest += receipts.stream().mapToLong(BatchReceipt::shareOfDigest).sum();
     if (memtable.drops() >= settings.memtableDrops()
         || memtable.range().batches() >= settings.memtableBatches()) {
       flush();

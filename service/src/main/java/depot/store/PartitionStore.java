@@ -149,6 +149,14 @@ public final class PartitionStore implements AutoCloseable {
     return erase(id, polygons, ErasureScope.UNKNOWN, dryRun, rules);
   }
 
+  /// Notes, in an empty version, the [hashes][ErasureScope#hashOf] of erasures from before this
+  /// partition was opened. They take nothing if they are sent again.
+  public synchronized void exemptFrom(List<Long> erasures) throws IOException {
+    requireOpen();
+    notifyAll();
+    remover.exemptFrom(erasures);
+  }
+
   /// Empty unless this partition has made an erasure with the id of this [key][ErasureScope#keyOf].
   ///
   /// @throws RefusedException if a restore is under way
@@ -206,7 +214,7 @@ public final class PartitionStore implements AutoCloseable {
       long drops =
           Segment.of(unflushed).clippedTo(area).drops()
               + pending.erasureOf(area, live).map(Removal::drops).orElse(0L);
-      if (rules == EntryRules.STRICT && drops > 0) {
+      if (rules.areStrict() && drops > 0) {
         synchronized (this) {
           contents.removals.requireRoomFor(polygons);
         }
@@ -263,9 +271,9 @@ public final class PartitionStore implements AutoCloseable {
     // allowed for that only after a retraction or a restore.
     boolean inLog =
         contents.unpurged.isPresent()
-            || contents.loads.anyRetracted()
+            || contents.loads.retracted() > 0
             || contents.loads.anyRestore();
-    if (removal > 0 || (inLog && rules == EntryRules.STRICT)) {
+    if (removal > 0 || (inLog && rules.areStrict())) {
       contents.forgetPendingParts();
     }
     return removal == 0 && inLog ? REMOVED_IN_LOG_ONLY : removal;
@@ -289,6 +297,20 @@ public final class PartitionStore implements AutoCloseable {
     return closed || version > contents.version()
         ? Optional.empty()
         : Optional.of(remover.removedPlaces());
+  }
+
+  /// The version of the latest expiry that took drops and did not record their places, as below
+  /// format level 6; or 0. Empty if the version given has not been reached.
+  public synchronized Optional<Long> lastUnrecordedExpiry(long version) {
+    return closed || version > contents.version()
+        ? Optional.empty()
+        : Optional.of(
+            contents.runs.live().stream()
+                .flatMap(Expiry::receiptsIn)
+                .filter(it -> it.drops() != Expiry.PLACES_RECORDED)
+                .map(BatchReceipt::version)
+                .filter(it -> contents.removals.at(it).isPresent())
+                .reduce(0L, Math::max));
   }
 
   /// Forgets the places that were sealed up to a version. The polygons that took drops stay.
@@ -448,6 +470,27 @@ public final class PartitionStore implements AutoCloseable {
     return contents.loads.close(restoreId, EntryRules.ORIGINAL);
   }
 
+  /// Ends an unfinished restore so that no batch of its backup can count twice: it retracts the
+  /// drops, unless it has all their batch ids too.
+  ///
+  /// @throws RefusedException if it is no restore, or has only some of those ids
+  public synchronized Load discardRestore(String restoreId) throws IOException {
+    requireOpen();
+    Load load = contents.loads.require(restoreId);
+    if (load.manifest().restore() && load.isOpen() && contents.drops() > 0) {
+      if (contents.runs.live().stream()
+          .flatMap(run -> run.receipts().stream())
+          .anyMatch(BatchReceipt::restored)) {
+        requireRestored(restoreId, contents.version());
+      } else {
+        remover.retractRestore(restoreId);
+        compaction.noteRemoval();
+        notifyAll();
+      }
+    }
+    return finishRestore(restoreId, contents.version());
+  }
+
   /// The current version, for a backup. No purge ends until it is closed.
   public synchronized PartitionImage image() throws IOException {
     requireOpen();
@@ -459,6 +502,10 @@ public final class PartitionStore implements AutoCloseable {
   /// See [PartitionContents#lastRemoval].
   public synchronized long lastRemoval() {
     return contents.lastRemoval;
+  }
+
+  public synchronized long retractedLoads() {
+    return contents.loads.retracted();
   }
 
   public synchronized long lastErasure() {

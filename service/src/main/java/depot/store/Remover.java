@@ -10,6 +10,7 @@ import depot.query.PolygonCodec;
 import depot.spatial.Area;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +27,8 @@ final class Remover {
   // No UTF-8 text begins with these, and neither does the id of a load's batch or of a restore.
   private static final byte[] RETRACTION_PREFIX = {(byte) 0xFD};
   private static final byte[] ERASURE_PREFIX = {(byte) 0xFC};
+  private static final byte[] ORDER_PREFIX = {(byte) 0xF9};
+  private static final byte[] EXEMPTION_PREFIX = {(byte) 0xF8};
 
   /// Backups keep only receipts that have drops. A removal's true count is in its [Removal].
   private static final int NOMINAL_DROPS = 1;
@@ -81,7 +84,7 @@ final class Remover {
     contents.flush();
     Optional<Removal> erasure =
         contents.removals.erasureOf(new Area(space, polygons, List.of()), contents.runs.live());
-    if (rules == EntryRules.STRICT && erasure.isPresent()) {
+    if (rules.areStrict() && erasure.isPresent()) {
       contents.removals.requireRoomFor(polygons);
     }
     if (dryRun) {
@@ -90,7 +93,7 @@ final class Remover {
       record(places -> places.withErased(polygons, contents.version() + 1));
     }
     contents.lastErasure = contents.version() + 1;
-    return append(erasureKey(id, polygons), scope.encode(), erasure, List.of());
+    return append(erasureKey(id, polygons), scope.encode(), erasure, List.of(), rules);
   }
 
   /// Takes the dated drops before a month, and refuses any such from now on.
@@ -113,7 +116,7 @@ final class Remover {
       return new RemovalResult.Removed(contents.version(), dropsOf(expiry), false);
     }
     beginRecording();
-    if (rules == EntryRules.STRICT && expiry.isPresent()) {
+    if (rules.areStrict() && expiry.isPresent()) {
       PlaceFilter expired =
           dropsOf(expiry) > MAX_RECORDED_EXPIRED_DROPS
               ? PlaceFilter.EVERYTHING
@@ -122,7 +125,8 @@ final class Remover {
       record(places -> places.withRetracted(expired));
     }
     contents.expiredBefore = before;
-    return append(key, NOMINAL_DROPS, expiry, List.of());
+    return append(
+        key, rules.areStrict() ? Expiry.PLACES_RECORDED : NOMINAL_DROPS, expiry, List.of(), rules);
   }
 
   /// That of the first expiry that covered a month. Each expiry names a later one than the last.
@@ -155,11 +159,40 @@ final class Remover {
         .union(contents.unpurged.map(UnpurgedPlaces::all).orElse(RemovedPlaces.NONE));
   }
 
-  /// The answer to an erasure whose id was used before.
+  /// The answer to an erasure whose id was used before, or that is older than the partition.
   Optional<RemovalResult> repeatOfErasure(Digest id, List<Polygon> polygons, boolean dryRun) {
     contents.loads.requireNoRestore();
     BatchKey key = erasureKey(id, polygons);
+    if (contents.find(exemptionId(ErasureScope.hashOf(key))).isPresent()) {
+      return Optional.of(new RemovalResult.Removed(0, 0, false));
+    }
     return contents.find(key.id()).map(earlier -> repeat(earlier, key, dryRun));
+  }
+
+  void exemptFrom(List<Long> erasures) throws IOException {
+    contents.restoreReceipts(
+        erasures.stream()
+            .map(Remover::exemptionId)
+            .map(id -> new BackupReceipt(new BatchKey(id, id), NOMINAL_DROPS))
+            .toList());
+  }
+
+  private static Digest exemptionId(long erasure) {
+    return derive(EXEMPTION_PREFIX, new Digest(0, erasure));
+  }
+
+  /// Retracts every drop of a partition that has had nothing but the batches of a restore.
+  void retractRestore(String restoreId) throws IOException {
+    beginRecording();
+    contents.flush();
+    Digest id = retractionId(LoadBatch.batchId(restoreId, -1));
+    var _ =
+        append(
+            new BatchKey(id, id),
+            NOMINAL_DROPS,
+            Optional.of(new Removal(contents.version() + 1, 0, contents.drops(), List.of())),
+            contents.runs.live().stream().map(SortedRun::segment).toList(),
+            EntryRules.ORDERED);
   }
 
   Optional<ErasureScope.Found> scopeOfErasure(BatchKey key) {
@@ -217,7 +250,7 @@ final class Remover {
         count == 0
             ? Optional.empty()
             : Optional.of(new Removal(contents.version() + 1, since, count, List.of()));
-    return append(key, NOMINAL_DROPS, removal, List.of(left));
+    return append(key, NOMINAL_DROPS, removal, List.of(left), rules);
   }
 
   /// Only its sender vouches for a restored receipt, and a merge cannot subtract drops that are not
@@ -225,7 +258,7 @@ final class Remover {
   private Segment present(Segment drops, EntryRules rules) {
     Segment newest = Segment.of(contents.memtableUpTo(contents.version()).get());
     Segment present = contents.removals.presentIn(drops, contents.runs.live(), newest);
-    if (rules == EntryRules.STRICT && present.drops() < drops.drops()) {
+    if (rules.areStrict() && present.drops() < drops.drops()) {
       throw new RefusedException(
           "the partition lacks %s of this batch's drops, or their weights or dates, since the backup or its restore was incomplete. A retraction might take another load's drops; use 'depot erase' instead"
               .formatted(drops.drops() - present.drops()));
@@ -235,20 +268,30 @@ final class Remover {
 
   /// @param removal empty if it takes nothing; it is a version all the same
   private RemovalResult append(
-      BatchKey key, int receiptDrops, Optional<Removal> removal, List<Segment> retracted)
+      BatchKey key,
+      int receiptDrops,
+      Optional<Removal> removal,
+      List<Segment> retracted,
+      EntryRules rules)
       throws IOException {
     long version = contents.version() + 1;
     contents.lastRemoval = version;
-    var own = new BatchReceipt(key, version, receiptDrops);
+    var receipts = new ArrayList<>(List.of(new BatchReceipt(key, version, receiptDrops)));
+    if (rules == EntryRules.ORDERED) {
+      receipts.add(BatchReceipt.ofOrder(version, derive(ORDER_PREFIX, new Digest(key.content().high(), contents.digest()))));
+    }
     if (removal.isEmpty()) {
-      contents.appendEmpty(own);
+      contents.appendEmpty(receipts);
     } else {
-      var mark =
-          new BatchReceipt(
-              new BatchKey(ErasureHistory.MARK, ErasureHistory.MARK), version, NOMINAL_DROPS, true);
-      boolean marks =
-          !removal.get().erased().isEmpty() && contents.find(ErasureHistory.MARK).isEmpty();
-      contents.appendRun(retracted, marks ? List.of(own, mark) : List.of(own));
+      if (!removal.get().erased().isEmpty() && contents.find(ErasureHistory.MARK).isEmpty()) {
+        receipts.add(
+            new BatchReceipt(
+                new BatchKey(ErasureHistory.MARK, ErasureHistory.MARK),
+                version,
+                NOMINAL_DROPS,
+                true));
+      }
+      contents.appendRun(retracted, receipts);
       contents.removals.add(removal.get());
     }
     return new RemovalResult.Removed(version, dropsOf(removal), false);

@@ -1,6 +1,9 @@
 package depot.store;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /// Reads which batches and removals a run holds, from a copy that is not on this disk. It reads the
@@ -20,6 +23,21 @@ public final class RunChanges {
   }
 
   private RunChanges() {}
+
+  /// A hash of the ids, contents and versions in a run. Those of consecutive runs add up to that of
+  /// their merge.
+  public static long hashOf(Bytes file, long fileBytes) throws IOException {
+    var sum = new LongAdder();
+    forEach(
+        file,
+        fileBytes,
+        change -> {
+          var bytes = ByteBuffer.allocate(BatchKey.BYTES + Long.BYTES);
+          change.key().write(bytes.putLong(change.version()));
+          sum.add(Digest.of(List.of(bytes.array())).high());
+        });
+    return sum.sum();
+  }
 
   /// In order of id.
   public static void forEach(Bytes file, long fileBytes, Consumer<Change> sink) throws IOException {

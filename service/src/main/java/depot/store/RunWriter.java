@@ -33,7 +33,7 @@ final class RunWriter implements Segment.Sink, AutoCloseable {
   private long bodyBytes;
   private long unsyncedBytes;
   private long receipts;
-  private long restoredReceipts;
+  private long extraReceipts;
   private boolean finished;
 
   /// Once `abandoned`, writing throws [CancellationException].
@@ -57,7 +57,7 @@ final class RunWriter implements Segment.Sink, AutoCloseable {
   }
 
   void add(BatchReceipt receipt) {
-    restoredReceipts += receipt.restored() ? 1 : 0;
+    extraReceipts += receipt.madeVersion() ? 0 : 1;
     append(ReceiptTable.encodeRow(receipt, receipts++), ReceiptTable.ROW_BYTES);
   }
 
@@ -66,9 +66,9 @@ final class RunWriter implements Segment.Sink, AutoCloseable {
   }
 
   SortedRun finish(VersionRange range, byte[] arrivals) throws IOException {
-    if (receipts - restoredReceipts != range.batches()) {
+    if (receipts - extraReceipts != range.batches()) {
       throw new IllegalStateException(
-          "%s receipts for versions %s".formatted(receipts - restoredReceipts, range));
+          "%s receipts for versions %s".formatted(receipts - extraReceipts, range));
     }
     long receiptsBytes = receipts * ReceiptTable.ROW_BYTES;
     long segmentBytes = bodyBytes - receiptsBytes;

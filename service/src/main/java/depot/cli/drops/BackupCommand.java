@@ -188,6 +188,10 @@ public final class BackupCommand implements Callable<Integer> {
       List<Integer> added = IntStream.range(partitions.size(), confirmed).boxed().toList();
       partitions.addAll(added);
       ParallelTasks.forEach(added, PARTITIONS_AT_ONCE, copyOne);
+      if (!added.isEmpty()) {
+        // It is copied again, since it knows which erasures came before those.
+        copies.remove(0);
+      }
     }
     copies.values().removeIf(copy -> !copy.layout().equals(widest.get()));
     ParallelTasks.forEach(

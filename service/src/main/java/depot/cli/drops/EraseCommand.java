@@ -70,6 +70,9 @@ public final class EraseCommand implements Callable<Integer> {
                   (client, partition) -> client.erase(partition, id, polygons));
       terminal.result(
           dryRun ? "Would erase %s; nothing was changed".formatted(what) : "Erased " + what);
+      if (!dryRun) {
+        terminal.note("To send this erasure again, as after a restore, give --id " + id);
+      }
     }
     return ExitCode.DONE;
   }

@@ -83,6 +83,13 @@ public final class AdminCommand implements Callable<Integer> {
       description = "For the risky actions. Without this, they only list the partitions at risk.")
   private boolean acceptRisk;
 
+  @Option(
+      names = "--restored-drops",
+      paramLabel = "keep|discard",
+      description =
+          "For abandon-restore: what becomes of the drops of half-restored partitions. Discard them if their batches will be sent again.")
+  private String restoredDrops = "";
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (!zone.isEmpty() && !(action.equals("lost") && subject.isEmpty())) {
@@ -196,7 +203,7 @@ public final class AdminCommand implements Callable<Integer> {
               .formatted(lost));
     }
     byte[] body = JsonMapper.shared().writeValueAsBytes(Map.of("partitions", lost));
-    postForPartitions(connection, "losses/accept", body);
+    postForPartitions(connection, "losses/accept?acceptRisk=true", body);
     return done("Accepted the loss in partitions " + lost);
   }
 
@@ -208,12 +215,18 @@ public final class AdminCommand implements Callable<Integer> {
     } else if (!acceptRisk) {
       return onlyWarn(
           ("A restore has not finished partitions %s. They will take batches, and stay"
-                  + " missing until you accept their loss. A batch of the backup that is sent to them again"
-                  + " may count twice, and no restore can go on in this cluster. If you have the"
+                  + " missing until you accept their loss. If some have drops already, give --restored-drops too."
+                  + " No restore can go on in this cluster. If you have the"
                   + " backup, run 'depot restore --resume' instead.")
               .formatted(unfinished));
     }
-    postForPartitions(connection, "restore/abandon", new byte[0]);
+    postForPartitions(
+        connection,
+        "restore/abandon?acceptRisk=true"
+            + (restoredDrops.isEmpty()
+                ? ""
+                : "&restoredDrops=" + URLEncoder.encode(restoredDrops, StandardCharsets.UTF_8)),
+        new byte[0]);
     return done(
         "Abandoned the restore of partitions %s. Send what they lack, and then run 'depot admin accept-loss'"
             .formatted(unfinished));
@@ -230,9 +243,7 @@ public final class AdminCommand implements Callable<Integer> {
 
   private static void postForPartitions(ClusterConnection connection, String path, byte[] body)
       throws IOException {
-    var request =
-        ApiRequest.of(
-            "POST", "/v1/admin/%s?acceptRisk=true".formatted(path), "application/json", body);
+    var request = ApiRequest.of("POST", "/v1/admin/" + path, "application/json", body);
     ClusterConnection.json(connection.send(request.conditional()), "partitions");
   }
 

@@ -93,7 +93,7 @@ public final class CheckedDrops implements DropSource {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            return Optional.of(records.read(PlanChain.MAX_CUT_AGE));
+            return Optional.of(records.readForPlan(PlanChain.MAX_CUT_AGE));
           } catch (ArchiveUnavailableException _) {
             return Optional.empty();
           }

@@ -28,6 +28,21 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
   public static final String ABANDONED =
       "a restore into this cluster was abandoned, so none can go on; restore into a new cluster";
 
+  /// What becomes of the drops that an abandoned restore has brought without their batch ids. Only
+  /// the operator knows whether they are the last copy, or will be sent again.
+  public enum RestoredDrops {
+    UNDECIDED,
+    KEEP,
+    DISCARD
+  }
+
+  /// A restore cannot be abandoned in the way that was asked for.
+  public static final class AbandonRefusedException extends RuntimeException {
+    AbandonRefusedException(String reason) {
+      super(reason);
+    }
+  }
+
   /// Takes some partitions as they stand, and returns those of them that had lost changes.
   ///
   /// Each first skips past its newest mark, since no partition's version falls from plan to plan.
@@ -125,7 +140,7 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
   /// lost changes, so they stay missing until that is [accepted][#acceptLosses].
   ///
   /// The catalog hears first, so that the closed loads are never taken for finished ones.
-  public SortedSet<Integer> abandonRestore(ExpectedRevision expected)
+  public SortedSet<Integer> abandonRestore(ExpectedRevision expected, RestoredDrops drops)
       throws ArchiveUnavailableException, InterruptedException {
     Comparison found = records.survey(records.partitions(_ -> true), Timing.CLIENT_COMMIT);
     SortedSet<Integer> unfinished = found.restoring();
@@ -134,17 +149,38 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
       return unfinished;
     }
     expected.require(1 + found.records().serial());
+    List<Integer> begun =
+        found.openRestores().stream()
+            .filter(load -> load.savedRows() > 0)
+            .map(OpenLoad::partition)
+            .toList();
+    if (drops == RestoredDrops.UNDECIDED && !begun.isEmpty()) {
+      throw new AbandonRefusedException(
+          "partitions %s have drops of the backup, but may lack their batch ids, so a batch that is sent again would count twice; nothing was changed. If all will be sent again, add --restored-drops discard; if none will, --restored-drops keep (over HTTP, restoredDrops)"
+              .formatted(begun));
+    }
     skipIds();
     var losses = new Marks(unfinished.stream().map(Mark::ofAbandonedRestore).toList());
     var _ = records.submit(RecordCommand.AcceptLoss.adding(losses), Timing.CLIENT_COMMIT);
     var _ =
         records.submit(
             new RecordCommand.AbandonRestore(List.copyOf(unfinished)), Timing.CLIENT_COMMIT);
+    var whole = new ArrayList<Integer>();
     for (OpenLoad load : found.openRestores()) {
-      if (partitions.abandonRestore(load.partition(), load.id(), Timing.CLIENT_COMMIT).kind()
-          != PartitionReply.Kind.DONE) {
+      PartitionReply reply =
+          drops == RestoredDrops.DISCARD
+              ? partitions.images().discard(load.partition(), load.id(), Timing.CLIENT_COMMIT)
+              : partitions.abandonRestore(load.partition(), load.id(), Timing.CLIENT_COMMIT);
+      if (reply.kind() == PartitionReply.Kind.REJECTED) {
+        whole.add(load.partition());
+      } else if (reply.kind() != PartitionReply.Kind.DONE) {
         throw unavailable("partition " + load.partition());
       }
+    }
+    if (!whole.isEmpty()) {
+      throw new AbandonRefusedException(
+          "partitions %s have every drop of the backup and some of its batch ids, so theirs cannot be discarded; the others are done. Run it again with --restored-drops keep, and send those no batch from before the backup"
+              .formatted(whole));
     }
     log.warn("An operator has abandoned the restore of partitions {}", unfinished);
     return unfinished;

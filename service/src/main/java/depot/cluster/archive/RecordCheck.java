@@ -29,8 +29,10 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +45,7 @@ public final class RecordCheck implements CompleteCuts {
   private final PlanArchive archive;
   private final PlanChainClient chain;
   private final AggregationTree tree;
+  private volatile Supplier<Marks> unrecorded = () -> Marks.NONE;
 
   RecordCheck(Topology topology, PlanArchive archive, PlanChainClient chain, AggregationTree tree) {
     this.topology = topology;
@@ -67,6 +70,28 @@ public final class RecordCheck implements CompleteCuts {
 
   Snapshot read(Duration timeout) throws ArchiveUnavailableException {
     return isActive() ? submit(new RecordCommand.Read(null), timeout) : Snapshot.NONE;
+  }
+
+  /// Plans must also descend from these versions, which are known from outside the cluster.
+  public void alsoHoldPlansTo(Supplier<Marks> versions) {
+    unrecorded = versions;
+  }
+
+  /// The records, and those versions. A node that lacks a catalog must not use up its look at the
+  /// versions, so they come second; if the catalog has since recorded their loss, it refuses the
+  /// plan.
+  Snapshot readForPlan(Duration timeout) throws ArchiveUnavailableException {
+    Snapshot records = read(timeout);
+    List<Mark> all =
+        Stream.concat(records.marks().list().stream(), unrecorded.get().list().stream())
+            .distinct()
+            .toList();
+    return new Snapshot(
+        records.serial(),
+        new Marks(all),
+        records.restoring(),
+        records.abandoned(),
+        records.anyLoss());
   }
 
   /// Whether the catalog lists a partition that a restore has yet to finish.

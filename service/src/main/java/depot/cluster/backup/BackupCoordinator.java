@@ -27,6 +27,10 @@ final class BackupCoordinator {
     this.settings = settings;
   }
 
+  RollbackCheck rollbacks() {
+    return rollbacks;
+  }
+
   /// For a client. Only the request that starts the job needs the right revision.
   TaskState poll(Backups.Request request) throws InterruptedException {
     return poll(request, true);

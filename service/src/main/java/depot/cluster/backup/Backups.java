@@ -14,6 +14,7 @@ import depot.cluster.catalog.Topology;
 import depot.cluster.jobs.ClusterCalendar;
 import depot.cluster.membership.BoundedFanOut;
 import depot.cluster.objectstore.ObjectStore;
+import depot.cluster.partition.Marks;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.roads.ClusterRoads;
 import depot.cluster.rpc.JsonCodec;
@@ -27,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 
 /// The cluster's backups, from any node. The first member of the catalog that answers, and has a
@@ -38,6 +40,10 @@ public final class Backups implements AutoCloseable {
   /// Whether the node's schedule works.
   private static final RpcMethod<RpcMethod.Empty, TaskState> SCHEDULE =
       RpcMethod.of("backup.schedule", TaskState.class);
+
+  /// See [RollbackCheck#uncompared]. A node without a store has none. From format level 6.
+  private static final RpcMethod<RpcMethod.Empty, Marks> UNCOMPARED =
+      RpcMethod.of("backup.uncompared", Marks.class);
 
   /// @param revision the job does not start unless this is the [highest id][BackupIndex#lastId]
   record Request(String id, BackupJob job, Optional<Long> revision) {
@@ -98,6 +104,7 @@ public final class Backups implements AutoCloseable {
     this.peers = peers;
     store = settings.map(BackupSettings::store);
     var transfers = new PartitionTransfers(identity, topology, peers, partitions.images(), store);
+    Callable<Marks> uncompared;
     if (settings.isPresent()) {
       BackupSettings given = settings.get();
       var cluster =
@@ -113,6 +120,7 @@ public final class Backups implements AutoCloseable {
               roads,
               calendar);
       var rollbacks = new RollbackCheck(cluster);
+      uncompared = rollbacks::uncompared;
       var jobs = new BackupCoordinator(cluster, rollbacks, given);
       var own =
           new BackupSchedule(
@@ -130,6 +138,7 @@ public final class Backups implements AutoCloseable {
               BackupTiming.CHECK_DELAY,
               () -> keepSchedule(cluster, own));
     } else {
+      uncompared = this::uncomparedElsewhere;
       coordinator = Optional.empty();
       schedule = Optional.empty();
       rounds =
@@ -139,6 +148,10 @@ public final class Backups implements AutoCloseable {
               BackupTiming.CHECK_DELAY,
               () -> recordIfThereIsNoStore(catalog));
     }
+    records.alsoHoldPlansTo(new VersionsAtStart(uncompared));
+    peers.serve(
+        UNCOMPARED,
+        (_, _) -> coordinator.isEmpty() ? Marks.NONE : coordinator.get().rollbacks().uncompared());
     peers.serve(
         JOB,
         (request, _) ->
@@ -151,6 +164,20 @@ public final class Backups implements AutoCloseable {
                 : problem()
                     .map(it -> TaskState.of(TaskState.Phase.FAILED, it))
                     .orElse(TaskState.DONE));
+  }
+
+  private Marks uncomparedElsewhere() {
+    if (!topology.map().backupStore().hasReached(BackupStoreMark.UNREAD)) {
+      return Marks.NONE;
+    }
+    return BoundedFanOut.map(
+            peers.detector().unsuspected(candidates()),
+            node -> peers.tryCall(node, UNCOMPARED, new RpcMethod.Empty(), Timing.CLIENT_READ))
+        .stream()
+        .flatMap(Optional::stream)
+        .filter(versions -> !versions.list().isEmpty())
+        .findFirst()
+        .orElse(Marks.NONE);
   }
 
   private void recordIfThereIsNoStore(CatalogClient catalog) {

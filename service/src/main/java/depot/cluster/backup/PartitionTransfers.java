@@ -37,6 +37,9 @@ final class PartitionTransfers {
   private static final RpcMethod<Marks.Mark, Long> LAST_REMOVAL =
       RpcMethod.of("backup.last-removal", Marks.Mark.class, Long.class);
 
+  private static final RpcMethod<Integer, Long> RETRACTED_LOADS =
+      RpcMethod.of("backup.retracted-loads", Integer.class, Long.class);
+
   /// The reply is -1 unless the node leads the partition.
   private static final RpcMethod<Integer, Long> READ_INDEX =
       RpcMethod.of("backup.read-index", Integer.class, Long.class);
@@ -115,11 +118,19 @@ final class PartitionTransfers {
 
   /// The version of a partition's latest removal, or 0. Any one replica may be behind.
   long lastRemoval(int partition) {
+    return greatestAmongReplicas(partition, LAST_REMOVAL, new Marks.Mark(partition, 0, 0));
+  }
+
+  /// How many loads a partition has retracted; 0 below format level 6.
+  long retractedLoads(int partition) {
+    return topology.map().formatLevel() < FormatLevels.RELEASE_0_3
+        ? 0
+        : greatestAmongReplicas(partition, RETRACTED_LOADS, partition);
+  }
+
+  private <Q> long greatestAmongReplicas(int partition, RpcMethod<Q, Long> method, Q request) {
     return peers.detector().unsuspected(replicas(partition, "")).stream()
-        .flatMap(node ->
-            peers
-                .tryCall(node, LAST_REMOVAL, new Marks.Mark(partition, 0, 0), Timeouts.CALL)
-                .stream())
+        .flatMap(node -> peers.tryCall(node, method, request, Timeouts.CALL).stream())
         .reduce(0L, Math::max);
   }
 
@@ -210,7 +221,7 @@ final class PartitionTransfers {
             request.pinned(),
             image ->
                 StoredPartition.of(
-                    image, identity, topology.self().id(), request.earlier(), uploader))
+                    image, identity, topology.self().id(), request.earlier(), store, uploader))
         .map(TaskState::done)
         .orElseThrow(() -> new IOException(BEHIND));
   }

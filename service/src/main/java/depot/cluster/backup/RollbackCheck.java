@@ -17,6 +17,10 @@ import java.util.stream.IntStream;
 /// The mark goes back with them too. So each stored version is compared once in each history of the
 /// catalog, and a loss that has been accepted is not found again.
 final class RollbackCheck implements BackupSchedule.Duty {
+  /// @param claim to which the mark advances once the versions have been compared
+  /// @param partitions of the backup that has those
+  private record Unseen(long claim, Marks versions, int partitions) {}
+
   private final BackupSources cluster;
 
   /// Stands in for the catalog's mark below format level 6.
@@ -35,40 +39,71 @@ final class RollbackCheck implements BackupSchedule.Duty {
 
   /// Returns false if a partition or the catalog did not answer.
   boolean run() throws IOException {
-    boolean marks = cluster.formatLevel() >= FormatLevels.RELEASE_0_3;
-    BackupIndex index = cluster.ownIndex();
-    long claim = index.lastChange();
-    if (claim <= (marks ? cluster.seenClaim().orElse(-1L) : comparedClaim)) {
+    Optional<Unseen> unseen = unseen();
+    if (unseen.isEmpty()) {
       return true;
-    } else if (index.newest().isPresent() && !compare(index.newest().get())) {
+    } else if (!compare(unseen.get())) {
       return false;
     }
-    comparedClaim = claim;
-    var mark = new BackupStoreMark(cluster.store().toString(), claim);
-    return !marks || commit(new MapChange.RecordBackupStore(mark));
+    comparedClaim = unseen.get().claim();
+    var mark = new BackupStoreMark(cluster.store().toString(), unseen.get().claim());
+    return !keepsMark() || commit(new MapChange.RecordBackupStore(mark));
   }
 
-  private boolean compare(BackupIndex.Entry backup) throws IOException {
-    // This also brings the mark in this node's map up to date.
-    cluster.requireMember();
-    Optional<Long> seen = cluster.seenClaim();
-    Marks versions = ownVersionsIn(backup, seen.orElse(0L));
-    if (!cluster
-        .records()
-        .recordLossesAmong(
-            seen.isPresent() ? versions : cluster.records().neverGivenUp(versions))) {
-      return false;
+  /// The stored versions that have yet to be compared. It waits for no partition, unless the map
+  /// has lost some, which no cut would show.
+  Marks uncompared() throws IOException {
+    Marks versions = unseen().map(Unseen::versions).orElse(Marks.NONE);
+    if (!versions.partitions().tailSet(cluster.topology().map().partitions()).isEmpty()) {
+      var _ = run();
     }
+    return versions;
+  }
+
+  private boolean keepsMark() {
+    return cluster.formatLevel() >= FormatLevels.RELEASE_0_3;
+  }
+
+  /// By the newest backup that can be read. The mark stays before a newer one, which may be put
+  /// back.
+  private Optional<Unseen> unseen() throws IOException {
+    BackupIndex index = cluster.ownIndex();
+    long compared = keepsMark() ? cluster.seenClaim().orElse(-1L) : comparedClaim;
+    long claim = index.lastChange();
+    for (BackupIndex.Entry backup : index.backups().reversed()) {
+      if (claim <= compared) {
+        break;
+      }
+      Optional<BackupContents> contents = backup.readIfSound(cluster.store());
+      if (contents.isPresent()) {
+        // This also brings the mark in this node's map up to date.
+        cluster.requireMember();
+        Optional<Long> seen = cluster.seenClaim();
+        Marks versions = ownVersionsIn(contents.get().partitions(), seen.orElse(0L));
+        return Optional.of(
+            new Unseen(
+                Math.max(claim, Claim.numberOf(backup.contents())),
+                seen.isPresent() ? versions : cluster.records().neverGivenUp(versions),
+                backup.summary().partitions()));
+      }
+      claim = Math.min(claim, Claim.numberOf(backup.contents()) - 1);
+    }
+    return claim <= compared ? Optional.empty() : Optional.of(new Unseen(claim, Marks.NONE, 0));
+  }
+
+  private boolean compare(Unseen unseen) throws IOException {
     // Partitions that the map has lost are added again, so that they can be listed as missing.
-    int planned = cluster.topology().map().plannedPartitions();
-    return versions.partitions().tailSet(planned).isEmpty()
-        || commit(new MapChange.PlanPartitions(backup.summary().partitions()));
+    return cluster.records().recordLossesAmong(unseen.versions())
+        && (unseen
+                .versions()
+                .partitions()
+                .tailSet(cluster.topology().map().plannedPartitions())
+                .isEmpty()
+            || commit(new MapChange.PlanPartitions(unseen.partitions())));
   }
 
   /// After a take-over, the newest backup may be of another cluster's history.
-  private Marks ownVersionsIn(BackupIndex.Entry backup, long afterClaim) throws IOException {
-    List<StoredPartition> stored =
-        backup.readIfSound(cluster.store()).map(BackupContents::partitions).orElse(List.of());
+  private Marks ownVersionsIn(List<StoredPartition> stored, long afterClaim) {
     return new Marks(
         IntStream.range(0, stored.size())
             .filter(partition -> stored.get(partition).cluster().equals(cluster.identity()))

@@ -10,6 +10,7 @@ import depot.store.PartitionImage;
 import depot.store.RunChanges;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -52,15 +53,13 @@ record StoredPartition(
       String cluster,
       String node,
       Optional<StoredPartition> earlier,
+      ObjectStore store,
       Uploader uploader)
       throws IOException {
-    // A restored cluster may reach the same digests with the batches in another order.
-    var runs =
-        new ArrayList<>(
-            earlier
-                .filter(it -> it.cluster.equals(cluster))
-                .map(it -> it.sharedWith(image))
-                .orElse(List.of()));
+    var runs = new ArrayList<Run>();
+    if (earlier.isPresent() && earlier.get().cluster.equals(cluster)) {
+      runs.addAll(earlier.get().sharedWith(image, store));
+    }
     long shared = runs.isEmpty() ? 0 : runs.getLast().to();
     image.checkRunsAfter(shared);
     for (PartitionImage.Run run : image.runs()) {
@@ -87,13 +86,31 @@ record StoredPartition(
   }
 
   /// The most of its first runs that end where one of the image's does, in the same history.
-  private List<Run> sharedWith(PartitionImage image) {
+  private List<Run> sharedWith(PartitionImage image, ObjectStore store) throws IOException {
     var shared = new ArrayList<>(runs.stream().takeWhile(run -> !run.pendingRemoval()).toList());
     while (!shared.isEmpty()
         && !image.hasRunEndingAt(shared.getLast().to(), shared.getLast().digest())) {
       shared.removeLast();
     }
-    return shared;
+    return shared.isEmpty() || haveSameChanges(shared, image, store) ? shared : List.of();
+  }
+
+  /// Lost changes that are sent again reach the same digest under other ids, or in another order.
+  private static boolean haveSameChanges(List<Run> stored, PartitionImage image, ObjectStore store)
+      throws IOException {
+    long difference = 0;
+    for (Run run : stored) {
+      difference += RunChanges.hashOf(run.file().parts(store), run.file().bytes());
+    }
+    for (PartitionImage.Run run : image.runs()) {
+      if (run.to() <= stored.getLast().to()) {
+        difference -=
+            RunChanges.hashOf(
+                (at, length) -> run.bytes().asSlice(at, length).toArray(ValueLayout.JAVA_BYTE),
+                run.bytes().byteSize());
+      }
+    }
+    return difference == 0;
   }
 
   Marks.Mark markOf(int partition) {

@@ -70,7 +70,7 @@ sealed interface PartitionCommand {
     return FormatLevels.FIRST;
   }
 
-  /// The entry itself, or the one that a [Strict] or a [Recorded] holds.
+  /// The entry itself, or the one that a [Strict], a [Recorded] or an [Ordered] holds.
   default PartitionCommand unwrapped() {
     return this;
   }
@@ -444,6 +444,72 @@ sealed interface PartitionCommand {
     }
   }
 
+  /// The same as [Recorded], for a removal under [EntryRules#ORDERED].
+  record Ordered(PartitionCommand entry) implements PartitionCommand {
+    @Override
+    public int partition() {
+      return entry.partition();
+    }
+
+    @Override
+    public byte[] encode() {
+      return wrapped('N', entry);
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_3;
+    }
+
+    @Override
+    public PartitionCommand unwrapped() {
+      return entry;
+    }
+
+    @Override
+    public EntryRules rules() {
+      return EntryRules.ORDERED;
+    }
+  }
+
+  /// See [PartitionStore#exemptFrom].
+  record Exempt(int partition, List<Long> erasures) implements PartitionCommand {
+    public Exempt {
+      erasures = List.copyOf(erasures);
+    }
+
+    static Exempt read(int partition, ByteBuffer bytes) {
+      return new Exempt(
+          partition,
+          Stream.generate(bytes::getLong).limit(bytes.remaining() / Long.BYTES).toList());
+    }
+
+    @Override
+    public byte[] encode() {
+      var bytes = ByteBuffer.allocate(erasures.size() * Long.BYTES);
+      erasures.forEach(bytes::putLong);
+      return command(partition, 'H', bytes.array());
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_3;
+    }
+  }
+
+  /// See [PartitionStore#discardRestore].
+  record DiscardRestore(int partition, String restoreId) implements PartitionCommand {
+    @Override
+    public byte[] encode() {
+      return command(partition, 'W', LoadFormat.encode(restoreId));
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_3;
+    }
+  }
+
   /// See [PartitionStore#sealRemovedPlaces], whose result is the version in its answer.
   record SealPlaces(int partition) implements PartitionCommand {
     @Override
@@ -608,11 +674,14 @@ sealed interface PartitionCommand {
       case 'B' -> new ReadErasureScope(partition, BatchKey.read(bytes));
       case 'Q' ->
           new AtRevision(
-              new ExpectedRevision(bytes.getLong()), readWrapped(partition, "XY", bytes));
+              new ExpectedRevision(bytes.getLong()), readWrapped(partition, "XYN", bytes));
       case 'M' -> new Expire(partition, readFlag(bytes), bytes.getInt());
       case 'U' -> Purge.read(partition, bytes);
       case 'X' -> new Strict(readWrapped(partition, "OCRTEU", bytes));
       case 'Y' -> new Recorded(readWrapped(partition, "TEAMU", bytes));
+      case 'N' -> new Ordered(readWrapped(partition, "TEAM", bytes));
+      case 'H' -> Exempt.read(partition, bytes);
+      case 'W' -> new DiscardRestore(partition, LoadFormat.readText(bytes));
       case 'Z' -> new SealPlaces(partition);
       case 'I' -> StageImage.read(partition, bytes);
       case 'J' -> new InstallImage(partition, LoadFormat.readText(bytes));

@@ -156,6 +156,9 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
 
   /// A removal, with a record of its places once every member can keep one.
   private PartitionCommand recorded(PartitionCommand removal) {
+    if (topology.map().formatLevel() >= FormatLevels.RELEASE_0_3) {
+      return new PartitionCommand.Ordered(removal);
+    }
     return topology.map().formatLevel() >= FormatLevels.RELEASE_0_2
         ? new PartitionCommand.Recorded(removal)
         : new PartitionCommand.Strict(removal);

@@ -6,6 +6,7 @@ import depot.raft.Replica;
 import depot.raft.ReplicaStatus;
 import depot.store.ImageChunk;
 import depot.store.PartitionImage;
+import depot.store.PartitionStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -63,6 +64,22 @@ public final class PartitionImages {
                         : Optional.of(store.lastRemoval())));
   }
 
+  /// See [PartitionStore#lastUnrecordedExpiry]. Of this node's replica.
+  public Optional<Long> lastUnrecordedExpiry(int partition, long version) {
+    return local
+        .apply(partition)
+        .flatMap(here -> here.use(version, store -> store.lastUnrecordedExpiry(version)));
+  }
+
+  /// How many loads this node's replica has retracted; 0 if it does not run.
+  public long retractedLoads(int partition) {
+    return local
+        .apply(partition)
+        .flatMap(here -> here.machine().store())
+        .map(PartitionStore::retractedLoads)
+        .orElse(0L);
+  }
+
   /// On the partition's leader: an index of its log with every command acknowledged so far.
   public Optional<Long> readIndex(int partition, Duration timeout) {
     return local
@@ -103,6 +120,13 @@ public final class PartitionImages {
       throws InterruptedException {
     return host.submitDespiteBusy(
         new PartitionCommand.StageImage(partition, restoreId, chunk), Timeouts.after(timeout));
+  }
+
+  /// See [PartitionCommand.DiscardRestore]. From any node.
+  public PartitionReply discard(int partition, String restoreId, Duration timeout)
+      throws InterruptedException {
+    return host.submitDespiteBusy(
+        new PartitionCommand.DiscardRestore(partition, restoreId), Timeouts.after(timeout));
   }
 
   /// See [PartitionCommand.InstallImage]. From any node.

@@ -4,16 +4,19 @@ import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
+import depot.cluster.catalog.PartitionGrowth;
+import depot.cluster.rpc.Timeouts;
 import depot.geometry.Days;
 import depot.raft.Replica;
 import depot.raft.ReplicaStatus.Phase;
 import depot.runtime.Timing;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
 /// On the catalog's leader: opens the added partitions, once they are founded and refuse the months
-/// that have expired in all the others.
+/// that have expired in all the others. They are first exempted from the erasures so far.
 ///
 /// An expiry that ends after this has read the others finds the new partitions planned, and goes to
 /// them itself.
@@ -40,6 +43,19 @@ public record PartitionOpener(
         partition++) {
       requireDone(
           partition, host.expire(partition, Days.yearMonth(before), false, Timing.CLIENT_COMMIT));
+    }
+    List<Long> erasures =
+        map.growth().erasures().orElse(List.of()).stream()
+            .map(PartitionGrowth.ErasureCount::erasure)
+            .toList();
+    for (int partition = map.partitions();
+        partition < map.plannedPartitions() && !erasures.isEmpty();
+        partition++) {
+      requireDone(
+          partition,
+          host.submitDespiteBusy(
+              new PartitionCommand.Exempt(partition, erasures),
+              Timeouts.after(Timing.CLIENT_COMMIT)));
     }
     catalog.change(
         new MapChange.OpenPartitions(map.plannedPartitions()), Timing.Membership.BACKGROUND_COMMIT);

@@ -272,8 +272,15 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       case PartitionCommand.Strict(var entry) -> step(entry, EntryRules.STRICT);
       case PartitionCommand.FinishRestore(int _, String id, long version) ->
           current -> Optional.of(PartitionReply.of(List.of(current.finishRestore(id, version))));
-      case PartitionCommand.Recorded(var entry) -> {
-        StoreAction<PartitionReply> strict = step(entry, EntryRules.STRICT);
+      case PartitionCommand.DiscardRestore(int _, String id) ->
+          current -> Optional.of(PartitionReply.of(List.of(current.discardRestore(id))));
+      case PartitionCommand.Exempt(int _, var erasures) ->
+          current -> {
+            current.exemptFrom(erasures);
+            return Optional.of(PartitionReply.of(List.of()));
+          };
+      case PartitionCommand.Recorded _, PartitionCommand.Ordered _ -> {
+        StoreAction<PartitionReply> strict = step(command.unwrapped(), command.rules());
         yield current -> {
           current.recordRemovedPlaces();
           return strict.run(current);

@@ -3,8 +3,8 @@ package depot.cluster.partition;
 import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionCommand.Erase;
+import depot.cluster.partition.PartitionCommand.Ordered;
 import depot.cluster.partition.PartitionCommand.ReadErasureScope;
-import depot.cluster.partition.PartitionCommand.Recorded;
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.search.Deadline;
 import depot.store.BatchKey;
@@ -14,13 +14,15 @@ import java.util.Optional;
 /// Keeps an erasure that is sent again from the partitions that were added since it was made, which
 /// have no receipt for it. Partition 0 records its [ErasureScope], since only that one is in every
 /// cluster and every backup. The catalog has the latest too, in case that partition loses changes.
+/// A partition is [exempted][PartitionCommand.Exempt] from those when it opens, so that its own
+/// backup says so.
 record ScopedErasures(Topology topology, LeaderForwarder forwarder, ExpectedRevision expected) {
   private static final PartitionReply OUT_OF_SCOPE = new PartitionReply(Kind.DONE, 0, 0, 0, "");
 
   PartitionReply submit(Erase erase, Deadline deadline) throws InterruptedException {
     int partition = erase.partition();
     if (partition == 0) {
-      return make(erase.dryRun() ? erase : withScope(erase), deadline);
+      return erase.dryRun() ? make(erase, deadline) : makeWithScope(erase, deadline);
     }
     BatchKey key = ErasureScope.keyOf(erase.id(), erase.polygons());
     PartitionReply first = forwarder.submit(new ReadErasureScope(0, key), deadline);
@@ -49,7 +51,7 @@ record ScopedErasures(Topology topology, LeaderForwarder forwarder, ExpectedRevi
   }
 
   private PartitionReply make(Erase erase, Deadline deadline) throws InterruptedException {
-    var entry = new Recorded(erase);
+    var entry = new Ordered(erase);
     PartitionReply reply =
         forwarder.submit(
             expected.isGiven() && !erase.dryRun()
@@ -71,18 +73,18 @@ record ScopedErasures(Topology topology, LeaderForwarder forwarder, ExpectedRevi
   }
 
   private static long hashOf(Erase erase) {
-    BatchKey key = ErasureScope.keyOf(erase.id(), erase.polygons());
-    return key.id().high() ^ key.content().high();
+    return ErasureScope.hashOf(ErasureScope.keyOf(erase.id(), erase.polygons()));
   }
 
-  private Erase withScope(Erase erase) {
-    boolean exact = topology.recordErasure(hashOf(erase));
-    return new Erase(
-        0,
-        false,
-        erase.id(),
-        erase.polygons(),
-        new ErasureScope(recordedCount(erase).orElse(topology.map().partitions()), exact));
+  /// The catalog hears last: an erasure that is refused has no scope yet.
+  private PartitionReply makeWithScope(Erase erase, Deadline deadline) throws InterruptedException {
+    boolean exact = topology.confirmPartitions();
+    var scope = new ErasureScope(recordedCount(erase).orElse(topology.map().partitions()), exact);
+    PartitionReply reply = make(new Erase(0, false, erase.id(), erase.polygons(), scope), deadline);
+    if (exact && reply.kind() == Kind.DONE) {
+      var _ = topology.recordErasure(hashOf(erase));
+    }
+    return reply;
   }
 
   /// For a partition that the erasure may have missed, or that may be younger.
@@ -93,7 +95,7 @@ record ScopedErasures(Topology topology, LeaderForwarder forwarder, ExpectedRevi
       return own;
     }
     return own.drops() > 0
-        ? forwarder.submit(new Recorded(erase), deadline)
+        ? forwarder.submit(new Ordered(erase), deadline)
         : PartitionReply.of(
             Kind.REJECTED,
             "%s, and partition %s may have been added since. Nothing was erased there; to erase what it has now, use a new id"

@@ -22,6 +22,18 @@ final class ClusterRemovals {
 
   private final Map<Integer, PlaceFilter> filters = new HashMap<>();
   private final Map<Polygon, Map<Integer, Long>> erasedAt = new LinkedHashMap<>();
+  private final Map<Integer, Long> unrecordedExpiries = new HashMap<>();
+
+  /// @param version of the partition's latest expiry whose places are not known, or 0
+  void addUnrecordedExpiry(int partition, long version) {
+    unrecordedExpiries.put(partition, version);
+  }
+
+  /// Whether a cut has drops that have since expired from places that are not known.
+  boolean precedesUnrecordedExpiry(Coverage cut) {
+    return cut.entries().stream()
+        .anyMatch(it -> it.version() < unrecordedExpiries.getOrDefault(it.partition(), 0L));
+  }
 
   void add(int partition, RemovedPlaces places) {
     if (!places.retracted().isEmpty()) {

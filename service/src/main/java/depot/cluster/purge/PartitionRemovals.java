@@ -1,5 +1,6 @@
 package depot.cluster.purge;
 
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.membership.BoundedFanOut;
@@ -15,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -27,6 +29,10 @@ final class PartitionRemovals implements PlanPurge.Removals {
           new MessageCodec<>(
                   RemovedPlaces::encode, bytes -> RemovedPlaces.read(ByteBuffer.wrap(bytes)))
               .optional());
+
+  /// The reply is -1 if the replica has not reached the version. From format level 6.
+  private static final RpcMethod<Request, Long> UNRECORDED_EXPIRY =
+      RpcMethod.of("purge.unrecorded-expiry", Request.class, Long.class);
 
   /// For a million vertices.
   private static final Duration READ_TIMEOUT = Timeouts.slowTransfer(16 << 20);
@@ -42,6 +48,13 @@ final class PartitionRemovals implements PlanPurge.Removals {
     this.peers = peers;
     this.partitions = partitions;
     peers.serve(READ, (asked, _) -> partitions.removedPlaces(asked.partition(), asked.version()));
+    peers.serve(
+        UNRECORDED_EXPIRY,
+        (asked, _) ->
+            partitions
+                .images()
+                .lastUnrecordedExpiry(asked.partition(), asked.version())
+                .orElse(-1L));
   }
 
   @Override
@@ -55,7 +68,22 @@ final class PartitionRemovals implements PlanPurge.Removals {
             partition -> partitions.sealRemovedPlaces(partition, Timing.CLIENT_COMMIT));
     // One at a time, since each may be megabytes.
     for (int partition = 0; partition < seals.size(); partition++) {
-      found.add(partition, read(new Request(partition, seals.get(partition))));
+      var request = new Request(partition, seals.get(partition));
+      found.add(
+          partition,
+          fromAnyReplica(
+              partition,
+              node -> peers.tryCall(node, READ, request, READ_TIMEOUT).flatMap(it -> it)));
+      if (topology.map().formatLevel() >= FormatLevels.RELEASE_0_3) {
+        found.addUnrecordedExpiry(
+            partition,
+            fromAnyReplica(
+                partition,
+                node ->
+                    peers
+                        .tryCall(node, UNRECORDED_EXPIRY, request, Timeouts.SLOW_CALL)
+                        .filter(it -> it >= 0)));
+      }
     }
     return seals;
   }
@@ -70,12 +98,12 @@ final class PartitionRemovals implements PlanPurge.Removals {
                     partition, seals.get(partition), Timing.CLIENT_COMMIT));
   }
 
-  private RemovedPlaces read(Request request) throws IOException {
+  private <R> R fromAnyReplica(int partition, Function<String, Optional<R>> call)
+      throws IOException {
     return peers
-        .select(
-            () -> topology.map().replicas(request.partition()).stream().map(Member::id).toList())
-        .firstAnswer(node -> peers.tryCall(node, READ, request, READ_TIMEOUT).flatMap(it -> it))
-        .orElseThrow(() -> unavailable(request.partition()));
+        .select(() -> topology.map().replicas(partition).stream().map(Member::id).toList())
+        .firstAnswer(call::apply)
+        .orElseThrow(() -> unavailable(partition));
   }
 
   private static List<Long> ofEachPartition(int count, IntFunction<Optional<Long>> step)

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 /// - A *given* place: a fixed depot, a candidate, a site to start from, or a vertex of the
 ///   question's area. It counts in an erased polygon, and on a retracted or expired row. So does
 ///   every site of a plan that started from one which is gone, since that may have been given the
-///   site.
+///   site. In a plan from before an expiry that recorded no places, every given place counts.
 /// - Any other: a new site, or a disc's centre. The same, but not in a polygon that has drops
 ///   again, if the plan came after its erasure.
 final class PlanInspector {
@@ -80,9 +80,12 @@ final class PlanInspector {
             .flatMap(one -> Stream.ofNullable(one.movement()))
             .anyMatch(moved -> moved.fromPlan() != 0 && !examined.contains(moved.fromPlan()));
     Points sites = Points.of(space);
+    boolean anyMayHaveExpired = removals.precedesUnrecordedExpiry(plan.coverage());
     boolean shows =
         given(plan.question())
-            .anyMatch(it -> anyVacant(it, i -> isRemoved(it, i) || known.mayContain(it, i)));
+            .anyMatch(it ->
+                anyVacant(
+                    it, i -> anyMayHaveExpired || isRemoved(it, i) || known.mayContain(it, i)));
     boolean mayLackDrops = !cuts.get().descendsFrom(plan.coverage());
     for (Plan one : plan.forEachK()) {
       sites = sites.concat(removedSites(one, known, originUnknown));

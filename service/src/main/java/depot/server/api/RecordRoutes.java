@@ -5,6 +5,7 @@ import static depot.server.api.Revisions.orStale;
 
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.RecordAdministration;
+import depot.cluster.archive.RecordAdministration.RestoredDrops;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.server.http.HttpCall;
@@ -65,12 +66,32 @@ public record RecordRoutes(Topology topology, RecordAdministration administratio
 
   private HttpReply abandonRestore(HttpCall call)
       throws ArchiveUnavailableException, InterruptedException {
+    call.requireOnlyParameters("acceptRisk", "restoredDrops");
     requireAcceptedRisk(call, "what the restore has not brought back would count as lost");
-    return listing(administration.abandonRestore(Revisions.expectedBy(call)));
+    RestoredDrops drops =
+        switch (call.query("restoredDrops").orElse("")) {
+          case "" -> RestoredDrops.UNDECIDED;
+          case "keep" -> RestoredDrops.KEEP;
+          case "discard" -> RestoredDrops.DISCARD;
+          default -> throw new ProblemException(400, "restoredDrops is keep or discard");
+        };
+    if (drops == RestoredDrops.DISCARD) {
+      topology
+          .objectionToFormatLevel(FormatLevels.RELEASE_0_3)
+          .ifPresent(reason -> {
+            throw new ProblemException(409, reason);
+          });
+    }
+    try {
+      return listing(administration.abandonRestore(Revisions.expectedBy(call), drops));
+    } catch (RecordAdministration.AbandonRefusedException refusal) {
+      throw new ProblemException(409, String.valueOf(refusal.getMessage()));
+    }
   }
 
   private HttpReply acceptLosses(HttpCall call) throws ArchiveUnavailableException {
     Set<Integer> partitions = Set.copyOf(partitionsIn(call));
+    call.requireOnlyParameters("acceptRisk");
     requireAcceptedRisk(
         call,
         "plans and backups would take these partitions as they stand, and count as complete without what those lack");
@@ -80,7 +101,6 @@ public record RecordRoutes(Topology topology, RecordAdministration administratio
   // acceptRisk gains complete plans again; there is no figure for that. Off, because those plans
   // lack drops. Turn it on after reading the status. See journal/decisions/partition-records.md.
   private void requireAcceptedRisk(HttpCall call, String risk) {
-    call.requireOnlyParameters("acceptRisk");
     if (!call.query("acceptRisk").equals(Optional.of("true"))) {
       throw new ProblemException(400, risk + ". To go on, add ?acceptRisk=true");
     }

@@ -233,7 +233,19 @@ class BackupRestoreIT {
           CommandRun.depot("restore", backup, "--url", fresh.url(), "--resume").exits(0);
         } else {
           CommandRun.depot("admin", "abandon-restore", "--url", fresh.url()).exits(1);
-          CommandRun.depot("admin", "abandon-restore", "--accept-risk", "--url", fresh.url())
+          assertThat(
+                  CommandRun.depot(
+                          "admin", "abandon-restore", "--accept-risk", "--url", fresh.url())
+                      .exits(1)
+                      .err())
+              .contains("would count twice");
+          CommandRun.depot(
+                  "admin",
+                  "abandon-restore",
+                  "--accept-risk",
+                  "--restored-drops=keep",
+                  "--url",
+                  fresh.url())
               .exits(0);
           assertThat(
                   CommandRun.depot("restore", backup, "--url", fresh.url(), "--resume")

@@ -1,6 +1,7 @@
 package depot.cluster.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import depot.geometry.Days;
 import depot.geometry.Drops;
@@ -49,7 +50,12 @@ class BackupModelTest {
     void sendTo(PartitionStore partition) throws IOException;
   }
 
-  private record Sent(int partition, Request request) {}
+  /// @param subject the batch that it saves, the load that it opens, or empty
+  private record Sent(int partition, String subject, Request request) {
+    Sent(int partition, Request request) {
+      this(partition, "", request);
+    }
+  }
 
   /// @param drops those that it covered, in the cluster or in any backup
   private record ConfirmedRemoval(int step, Sent sent, Set<Double> drops) {}
@@ -65,6 +71,8 @@ class BackupModelTest {
 
   private final SequencedMap<Long, Set<Double>> backups = new LinkedHashMap<>();
   private final Map<Integer, Disk> oldDisks = new HashMap<>();
+  private final Set<String> retractedLoads = new HashSet<>();
+  private EntryRules rules = EntryRules.STRICT;
   private LocalPartitions cluster;
   private SplittableRandom random = new SplittableRandom(0);
   private long lastId;
@@ -107,6 +115,13 @@ class BackupModelTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void norWithRemovalsThatAreOrdered(long seed) throws IOException {
+    rules = EntryRules.ORDERED;
+    noRestoreUndoesAConfirmedRemovalAndNoOtherDropLeavesABackup(seed);
+  }
+
   private void checkBackups() throws IOException {
     assertThat(cluster.listed()).map(BackupSummary::id).containsExactlyElementsOf(backups.keySet());
     for (Map.Entry<Long, Set<Double>> backup : backups.entrySet()) {
@@ -135,13 +150,15 @@ class BackupModelTest {
               batch,
               FIRST_DAY + 4 * step));
     }
-    send(new Sent(partition, it -> it.save(LocalPartitions.part(batch), inLoad, rowsOf(batch))));
+    send(
+        new Sent(
+            partition, batch, it -> it.save(LocalPartitions.part(batch), inLoad, rowsOf(batch))));
   }
 
   private void loadAcrossABackup() throws IOException {
     int partition = anyPartition();
     var load = new LoadManifest("load-" + step, 3, 3, "%064d".formatted(step), false);
-    send(new Sent(partition, it -> it.openLoad(load, EntryRules.STRICT)));
+    send(new Sent(partition, load.id(), it -> it.openLoad(load, EntryRules.STRICT)));
     take(KEPT);
     save(partition, onlyBatchOf(load.id()));
   }
@@ -155,6 +172,7 @@ class BackupModelTest {
     int partition = anyPartition();
     for (Load load : cluster.partitions.get(partition).loads(new LoadQuery("", "", "", ""))) {
       String batch = load.id().replace("load-", "batch ");
+      retractedLoads.add(load.id());
       remove(
           it -> it == partition,
           drop -> drop.batch().equals(batch),
@@ -164,7 +182,7 @@ class BackupModelTest {
                   onlyBatchOf(load.id()),
                   rowsOf(batch),
                   false,
-                  EntryRules.STRICT));
+                  rules));
     }
   }
 
@@ -188,10 +206,7 @@ class BackupModelTest {
     int west = random.nextInt(12);
     var id = new Digest(step, 1);
     List<Polygon> area = List.of(Polygon.rectangle(west, 0, west + 0.9, 2));
-    remove(
-        _ -> true,
-        drop -> (int) drop.x() == west,
-        it -> it.erase(id, area, false, EntryRules.STRICT));
+    remove(_ -> true, drop -> (int) drop.x() == west, it -> it.erase(id, area, false, rules));
   }
 
   private void retract() throws IOException {
@@ -206,7 +221,7 @@ class BackupModelTest {
                   Optional.empty(),
                   rowsOf(one.batch()),
                   false,
-                  EntryRules.STRICT));
+                  rules));
     }
   }
 
@@ -292,15 +307,40 @@ class BackupModelTest {
       while (cluster.partitions.size() <= request.partition()) {
         cluster.add();
       }
-      try {
+      Optional<String> refusal = refusalOf(request);
+      if (refusal.isPresent()) {
+        assertThatThrownBy(() -> deliver(request))
+            .isInstanceOf(RefusedException.class)
+            .hasMessageContaining(refusal.get());
+      } else {
         deliver(request);
-      } catch (RefusedException refusal) {
-        assertThat(refusal).hasMessageFindingMatch("expired|retracted");
       }
     }
     // A removal that was lost, or never confirmed, happens only now.
     before.removeAll(cluster.drops());
     removable.addAll(before);
+  }
+
+  /// Only a retracted load and its batch are refused, and a lost batch whose month has expired.
+  private Optional<String> refusalOf(Sent request) {
+    if (request.subject().isEmpty()) {
+      return Optional.empty();
+    }
+    PartitionStore partition = cluster.partitions.get(request.partition());
+    String load = request.subject().replace("batch ", "load-");
+    if (!partition.loads(new LoadQuery("retracted", load, "", "")).isEmpty()) {
+      assertThat(retractedLoads).contains(load);
+      return Optional.of(
+          "load '%s' of partition %s was retracted".formatted(load, request.partition()));
+    }
+    boolean saved =
+        partition.receipts(partition.version(), Optional.empty()).orElseThrow().stream()
+            .anyMatch(it -> it.batch().equals(LocalPartitions.part(request.subject()).batch()));
+    return drops.stream()
+        .filter(it -> !saved && it.batch().equals(request.subject()))
+        .filter(it -> Days.monthOf(it.day()) < partition.expiredBefore())
+        .map(_ -> "have expired")
+        .findAny();
   }
 
   private void send(Sent request) throws IOException {

@@ -156,6 +156,7 @@ final class LocalPartitions implements AutoCloseable {
                 identity,
                 "node",
                 Optional.ofNullable(earlier.get(partition)),
+                objects,
                 content -> StoredFile.write(objects, backups.claim(), content, () -> {})));
       }
     }

@@ -162,6 +162,7 @@ class StoredPartitionTest {
           "cluster",
           "node",
           earlier,
+          objects,
           content -> {
             sentBytes += content.byteSize();
             return StoredFile.write(objects, claim, content, () -> {});

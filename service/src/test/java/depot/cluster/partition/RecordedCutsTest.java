@@ -10,6 +10,7 @@ import depot.cluster.FakeNetwork;
 import depot.cluster.archive.FakeCatalog;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.RecordAdministration;
+import depot.cluster.archive.RecordAdministration.RestoredDrops;
 import depot.cluster.archive.RecordCheck;
 import depot.cluster.archive.Requester;
 import depot.cluster.catalog.ExpectedRevision;
@@ -487,7 +488,8 @@ class RecordedCutsTest {
         .singleElement()
         .returns(MissingPartitions.Cause.RESTORE, MissingPartitions::cause);
 
-    assertThat(administration().abandonRestore(ExpectedRevision.ANY)).containsExactly(0);
+    assertThat(administration().abandonRestore(ExpectedRevision.ANY, RestoredDrops.UNDECIDED))
+        .containsExactly(0);
     save(0, 1);
     records().recordAll();
     assertRefused(UNSEARCHED, "the restore of partition 0 was abandoned", 0);
@@ -505,17 +507,22 @@ class RecordedCutsTest {
     long told =
         catchThrowableOfType(
                 ExpectedRevision.StaleException.class,
-                () -> administration().abandonRestore(new ExpectedRevision(0)))
+                () ->
+                    administration()
+                        .abandonRestore(new ExpectedRevision(0), RestoredDrops.UNDECIDED))
             .current();
     administration().beginRestore(List.of(0, 1));
 
     long next =
         catchThrowableOfType(
                 ExpectedRevision.StaleException.class,
-                () -> administration().abandonRestore(new ExpectedRevision(told)))
+                () ->
+                    administration()
+                        .abandonRestore(new ExpectedRevision(told), RestoredDrops.UNDECIDED))
             .current();
 
-    assertThat(administration().abandonRestore(new ExpectedRevision(next))).containsExactly(0, 1);
+    assertThat(administration().abandonRestore(new ExpectedRevision(next), RestoredDrops.UNDECIDED))
+        .containsExactly(0, 1);
   }
 
   @Test

@@ -1,0 +1,78 @@
+"""What only the backup store can show, and what it must be told."""
+import shutil
+import time
+
+from cases import mended
+from cluster import WORK, Node, alike, batch, depot, formed, kill, places, start, until
+
+
+def with_store() -> list[Node]:
+    (WORK / "store").mkdir(exist_ok=True)
+    return formed(alike(3, 1, "--backup-store", WORK / "store", "--backup-every-hours", 0))
+
+
+def files_of_store() -> set:
+    return {file for file in (WORK / "store/data").rglob("*") if file.is_file()}
+
+
+def plans_after_rollback(damage: bool) -> str:
+    """All disks are copied, two more batches are saved and backed up, and the copies are put back."""
+    nodes = with_store()
+    node = nodes[0]
+    node.save(0, "first", places(10))
+    depot("backups", "take", "--url", node.url)
+    kill(nodes)
+    for each in nodes:
+        shutil.copytree(each.dir, f"{each.dir}-old")
+    formed(nodes)
+    for seed in (1, 2):
+        earlier = files_of_store()
+        node.save(0, f"later-{seed}", places(10, seed))
+        depot("backups", "take", "--url", node.url)
+    kill(nodes)
+    if damage:
+        (contents,) = (file for file in files_of_store() - earlier if file.read_bytes()[1:3] == b"\x1f\x8b")  # Only those are in gzip.
+        contents.unlink()
+    for each in nodes:
+        shutil.rmtree(each.dir)
+        shutil.move(f"{each.dir}-old", each.dir)
+    start(nodes)
+
+    def answer() -> str:
+        code, body = node.plan(k=1, seconds=0)
+        if code == 201:
+            return f"a plan has {body['drops']} of 30 drops"
+        return "plans are refused for the loss" if "changes were lost" in str(body) else ""
+    if damage:
+        assert until(node.status)
+        time.sleep(25)  # Two rounds of the schedule.
+    return until(answer)
+
+
+@mended("RB1", r"plans are refused for the loss")
+def plan_before_the_first_comparison() -> str:
+    return plans_after_rollback(damage=False)
+
+
+@mended("RB2", r"plans are refused for the loss")
+def rollback_beside_a_damaged_backup() -> str:
+    return plans_after_rollback(damage=True)
+
+
+@mended("RB3", r"the batch got 409")
+def retraction_that_finds_no_row() -> str:
+    """A load is backed up with no row, and retracted over HTTP. Its batch comes late, after a restore."""
+    nodes, load = with_store(), "/v1/partitions/0/loads/wrong"
+    node = nodes[0]
+    node.save(0, "first", places(10))
+    node.insist("PUT", load, {"rows": 10, "sha256": "ab" * 32})
+    depot("backups", "take", "--url", node.url)
+    earlier = files_of_store()
+    node.insist("POST", f"{load}/batches/0/retract", batch(places(10, 1)))
+    until(lambda: earlier - files_of_store(), 30)
+    kill(nodes)
+    for each in nodes:
+        shutil.rmtree(each.dir)
+    node = with_store()[0]
+    depot("backups", "restore", "--take-over", "--url", node.url)
+    return f"the batch got {node.call('PUT', f'{load}/batches/0', batch(places(10, 1)))[0]}"

@@ -1,0 +1,49 @@
+package depot.cluster.backup;
+
+import depot.cluster.partition.Marks;
+import depot.runtime.Threads;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// The stored versions that a node's plans must descend from, until the [RollbackCheck] has
+/// compared them. Disks are put back only while their nodes are down, so the store is not asked
+/// again once it has had none. Plans also go on without a store that does not answer.
+final class VersionsAtStart implements Supplier<Marks> {
+  private static final Logger log = LoggerFactory.getLogger(VersionsAtStart.class);
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(4);
+
+  private final Callable<Marks> uncompared;
+  private volatile boolean done;
+
+  VersionsAtStart(Callable<Marks> uncompared) {
+    this.uncompared = uncompared;
+  }
+
+  @Override
+  public Marks get() {
+    if (done) {
+      return Marks.NONE;
+    }
+    var reading = new FutureTask<>(uncompared);
+    Threads.daemon("backup-versions").start(reading);
+    try {
+      Marks versions = reading.get(TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+      done = versions.list().isEmpty();
+      return versions;
+    } catch (ExecutionException | TimeoutException failure) {
+      log.warn("Plans go on before a comparison with the backup store: {}", failure.toString());
+      done = true;
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    return Marks.NONE;
+  }
+}

@@ -1,0 +1,149 @@
+package depot.cluster.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import depot.geometry.Drops;
+import depot.geometry.Points;
+import depot.geometry.Polygon;
+import depot.geometry.Space;
+import depot.load.LoadManifest;
+import depot.store.BackupReceipt;
+import depot.store.BatchKey;
+import depot.store.BatchPart;
+import depot.store.Digest;
+import depot.store.EntryRules;
+import depot.store.ErasureScope;
+import depot.store.LoadBatch;
+import depot.store.PartitionStore;
+import depot.store.RefusedException;
+import depot.store.VersionDigest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Batches and erasures that are sent again after a loss, a restore, or an abandoned one.
+class ResentChangesTest {
+  private static final Digest TICKET = new Digest(1, 1);
+  private static final List<Polygon> AROUND_1 = List.of(Polygon.rectangle(0.5, 0, 1.5, 2));
+  private static final LoadManifest RESTORE =
+      new LoadManifest("restore-" + "ab".repeat(16), 2, 1, "ab".repeat(32), true);
+
+  private LocalPartitions cluster;
+
+  @BeforeEach
+  void start(@TempDir Path directory) throws IOException {
+    cluster = new LocalPartitions(directory, 1);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void anErasureAndABatchInAnotherOrderAreAnotherHistory() throws IOException {
+    save("a", 1);
+    erase();
+    VersionDigest lost = partition().latest();
+    cluster.take(4);
+    loseEverything();
+
+    erase();
+    save("a", 1);
+
+    assertThat(partition().version()).isEqualTo(lost.version());
+    assertThat(partition().latest()).isNotEqualTo(lost);
+    assertThat(partition().digestAt(0)).contains(0L);
+    assertThat(cluster.dropsOfBackup(cluster.take(4).id())).containsExactly(1.0);
+  }
+
+  @Test
+  void aBackupSharesNoRunThatHasTheSameRowsUnderAnotherId() throws IOException {
+    save("a", 1);
+    cluster.take(4);
+    loseEverything();
+    save("b", 1);
+
+    cluster.restore(cluster.take(4).id());
+    save("b", 1);
+
+    assertThat(partition().statistics().drops()).isOne();
+  }
+
+  @Test
+  void anAddedPartitionsOwnBackupKnowsTheErasuresThatCameBeforeIt() throws IOException {
+    partition().exemptFrom(List.of(ErasureScope.hashOf(ErasureScope.keyOf(TICKET, AROUND_1))));
+    save("a", 1);
+    cluster.restore(cluster.take(4).id());
+
+    erase();
+    assertThat(cluster.drops()).containsExactly(1.0);
+
+    partition().erase(new Digest(2, 2), AROUND_1, false, EntryRules.ORDERED);
+    assertThat(cluster.drops()).isEmpty();
+  }
+
+  @Test
+  void aBatchCountsOnceAfterItsRestoredDropsWereDiscarded() throws IOException {
+    restoreDrops();
+
+    partition().discardRestore(RESTORE.id());
+    save("a", 1);
+    partition().discardRestore(RESTORE.id());
+
+    assertThat(partition().statistics().drops()).isOne();
+    assertThat(cluster.dropsOfBackup(cluster.take(4).id())).containsExactly(1.0);
+    partition().compact(() -> Long.MAX_VALUE, () -> {});
+    assertThat(cluster.drops()).containsExactly(1.0);
+  }
+
+  @Test
+  void dropsAreNotDiscardedOnceSomeOfTheirBatchIdsAreRestored() throws IOException {
+    restoreDrops();
+    var receipt = new BackupReceipt(LocalPartitions.part("a").batch(), 1);
+    partition().restore(RESTORE.id(), List.of(receipt), List.of(), EntryRules.STRICT);
+
+    assertThatThrownBy(() -> partition().discardRestore(RESTORE.id()))
+        .isInstanceOf(RefusedException.class);
+    assertThat(cluster.drops()).hasSize(2);
+  }
+
+  private void restoreDrops() throws IOException {
+    partition().openLoad(RESTORE, EntryRules.STRICT);
+    for (int row = 0; row < RESTORE.rows(); row++) {
+      partition()
+          .save(
+              LocalPartitions.part("restored " + row),
+              Optional.of(new LoadBatch(RESTORE.id(), row, 1, "")),
+              dropAt(row));
+    }
+  }
+
+  private void loseEverything() throws IOException {
+    cluster.close();
+    cluster.add();
+  }
+
+  private void save(String id, int x) throws IOException {
+    var key = new BatchKey(LocalPartitions.part(id).batch().id(), new Digest(x, x));
+    partition().save(new BatchPart(key, 0, 1), Optional.empty(), dropAt(x));
+  }
+
+  private static Drops dropAt(int x) {
+    return Drops.of(Points.of(Space.EUCLIDEAN_2, x, 1));
+  }
+
+  private void erase() throws IOException {
+    partition().erase(TICKET, AROUND_1, false, EntryRules.ORDERED);
+  }
+
+  private PartitionStore partition() {
+    return cluster.partitions.getFirst();
+  }
+}
