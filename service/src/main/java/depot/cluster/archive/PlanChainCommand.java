@@ -108,6 +108,21 @@ sealed interface PlanChainCommand {
     }
   }
 
+  /// Keeps a name reserved against one request, whatever becomes of the schedule. The request is
+  /// not closed, since an administrator may be asking under the same id.
+  @JsonTypeName("refuse-name")
+  record RefuseName(String request, String name) implements PlanChainCommand {
+    public RefuseName {
+      Objects.requireNonNull(request, "request");
+      Objects.requireNonNull(name, "name");
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_3;
+    }
+  }
+
   /// Removes a plan from the chain.
   @JsonTypeName("delete-plan")
   record Delete(long id) implements PlanChainCommand {}
@@ -184,7 +199,7 @@ sealed interface PlanChainCommand {
   }
 
   /// Lists a plan of a backup under its old id, unless the chain has reached that id. So the oldest
-  /// comes first, while every partition is missing and no other plan can be published.
+  /// comes first, while no other plan is published.
   ///
   /// @param savingBegan before its body was saved. It is refused once [UnlistedBodies] may have
   ///   deleted that

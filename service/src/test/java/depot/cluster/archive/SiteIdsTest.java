@@ -404,7 +404,8 @@ class SiteIdsTest {
 
   private Plan plan(int node, Question question) throws IOException {
     PlanArchive archive = archives.get(node);
-    Plan earlier = question.startsWarm() ? archive.earlier(question, MINUTE).orElse(null) : null;
+    Plan earlier =
+        question.startsWarm() ? archive.earlierPlans().find(question, MINUTE).orElse(null) : null;
     var drops = new LocalDropSource(Space.EUCLIDEAN_2, partitions, ForkJoinPool.commonPool());
     ArchivePublisher publisher = archive.publisherFor(UUID.randomUUID().toString(), Requester.USER);
     // At a tenth of the speed, a slow machine refuses nothing.
@@ -413,6 +414,7 @@ class SiteIdsTest {
         new Planner(drops, publisher, InstantSource.system(), 0)
             .answer(question.withThreads(1), deadline, earlier, _ -> {});
     assertThat(outcome).isInstanceOf(PlanOutcome.Issued.class);
+    publisher.awaitLateCopies();
     return ((PlanOutcome.Issued) outcome).plan();
   }
 
