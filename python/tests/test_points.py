@@ -1,6 +1,7 @@
 """Needs no cluster: how rows, dates and a plan's sites are read."""
 
 import collections
+import importlib.util
 import types
 import unittest
 
@@ -8,10 +9,36 @@ import numpy as np
 import pandas
 
 import depot
-from depot import _cluster, _points
+from depot import _cluster, _points, _readings
 
 
 class PointsTest(unittest.TestCase):
+    @unittest.skipUnless(importlib.util.find_spec("pyarrow"), "needs pyarrow")
+    def test_the_nulls_of_arrow_dictionaries_stay_gaps(self):
+        import pyarrow
+
+        def column(*values):
+            return pyarrow.chunked_array([pyarrow.array(values).dictionary_encode()])
+
+        table = pyarrow.table({
+            "lat": column(1.0, None, 3.0),
+            "lon": [1.0, 2.0, 3.0],
+            "kg": column(5, None, 7),
+            "day": column("2026-11-05", None, "2026-12-05"),
+            "code": column("A", None, "B"),
+            "id": [2**53 + 1, None, 1],
+        })
+        self.assertEqual(_points.to_thousandths(table, "kg", 3).tolist(), [5000, 1000, 7000])
+        self.assertEqual(_points.to_days(table, "day", 3).astype(bool).tolist(), [True, False, True])
+        self.assertEqual(_cluster._labels(table, ["id", "code"]), {"id": [str(2**53 + 1), "", "1"], "code": ["A", "", "B"]})
+        with self.assertRaisesRegex(ValueError, "row 1"):
+            _points.to_array(table, "geo")
+
+    def test_a_frame_shows_the_rows_that_the_options_of_an_ingest_kept(self):
+        for values, repeats in (([2.5, 0, 1.5], [1, 0, 1]), ([2, 0, 3], [2, 0, 3]), (["05|12|26", "45|13|26", "6 Dec 26"], [1, 0, 1])):
+            found = _readings.repeats(pandas.DataFrame({"on": values}), 3, {None})
+            self.assertIn(repeats, [it.tolist() for it in found])
+
     def test_rows_that_name_their_axes_in_another_order_are_refused(self):
         frame = pandas.DataFrame({"lon": [10.0], "Latitude": [50.0]})
         for rows in (list(frame.itertuples(index=False)), [frame.iloc[0]], collections.deque([frame.iloc[0]])):

@@ -466,13 +466,13 @@ def _labels(sites, wanted):
         # As in a file, `ID` counts as `id` unless there are both.
         names = sorted(_points.column_names(sites), key=lambda name: name in wanted)
         table = {
-            str(name).strip().lower(): np.asarray(sites[name], dtype=object).tolist()
+            str(name).strip().lower(): _points.to_objects(sites[name]).tolist()
             for name in names
             if str(name).strip().lower() in wanted
         }
         for name in _points.column_names(sites):
             if _CODE_HEADER.fullmatch(str(name).strip()):
-                table[name.strip()] = np.asarray(sites[name], dtype=object).tolist()
+                table[name.strip()] = _points.to_objects(sites[name]).tolist()
     texts = {name: [_label(value) for value in values] for name, values in table.items()}
     return {name: values for name, values in texts.items() if any(values)}
 

@@ -54,6 +54,17 @@ def column_names(frame: Any) -> list:
     return list(getattr(frame, "column_names", getattr(frame, "columns", [])))
 
 
+def decoded(column: Any) -> Any:
+    """NumPy would give the nulls of an Arrow dictionary column one of its values."""
+    kind = getattr(column, "type", None)
+    return column.cast(kind.value_type) if kind is not None and hasattr(kind, "index_type") else column
+
+
+def to_objects(column: Any) -> np.ndarray:
+    """A column's values as they are. NumPy would take Arrow's integers beside a null for floats."""
+    return np.asarray(column.to_pylist() if hasattr(column, "to_pylist") else column, dtype=object)
+
+
 def with_index_as_columns(frame: Any) -> Any:
     """A data frame's named index, as `index_col=` or `groupby` make it, counts as its columns."""
     if not hasattr(frame, "assign"):
@@ -125,7 +136,7 @@ def count_column(drops: Any, columns: Optional[list]) -> Optional[str]:
     for name in column_names(drops):
         is_count = re.sub(r"[\s_-]", "", str(name).lower()) in _COUNT_NAMES
         if is_count and name not in list(columns or []):
-            if any(str(value) not in ("1", "1.0") for value in np.asarray(drops[name], dtype=object)):
+            if any(str(value) not in ("1", "1.0") for value in to_objects(drops[name])):
                 return name
     return None
 
@@ -135,7 +146,7 @@ def _floats(values):
     masked = isinstance(values, (list, tuple)) and any(map(np.ma.isMaskedArray, values))
     if masked or np.ma.isMaskedArray(values):
         return np.ma.array(values, dtype=float).filled(np.nan)
-    return np.asarray(values, dtype=float)
+    return np.asarray(decoded(values), dtype=float)
 
 
 def _refuse_further_axis(space, names):
@@ -215,7 +226,7 @@ def to_days(drops: Any, dates: Any, rows: int) -> np.ndarray:
     for inner in ("pyarrow_dtype", "value_type"):
         dtype = getattr(dtype, inner, dtype)
     zoned = getattr(dtype, "tz", None) or getattr(dtype, "time_zone", None)
-    given = np.asarray(list(dates), dtype=object) if zoned or np.ma.isMaskedArray(dates) else np.asarray(dates)
+    given = np.asarray(list(dates), dtype=object) if zoned or np.ma.isMaskedArray(dates) else np.asarray(decoded(dates))
     if given.shape != (rows,):
         raise ValueError(f"expected a date for each of {rows} rows, not the shape {given.shape}")
     if given.dtype.kind != "M":

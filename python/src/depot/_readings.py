@@ -4,6 +4,7 @@ A load of release 0.2.0 has only a hash of those rows, so they must be found exa
 """
 
 import datetime
+import itertools
 import re
 from collections.abc import Iterator
 from typing import Any, Optional
@@ -23,7 +24,7 @@ def repeats(frame: Any, rows: int, periods: "set[Optional[str]]") -> Iterator[np
     counts = [np.ones(rows, np.int64)]
     weighed, dated = [np.ones(rows, bool)], [np.ones(rows, bool)]
     for name in _points.column_names(frame):
-        column = np.asarray(frame[name], dtype=object)
+        column = _points.to_objects(frame[name])
         if column.shape != (rows,):
             continue
         distinct: dict[str, int] = {}
@@ -77,7 +78,7 @@ def _day(text: str, order: str) -> int:
         numbers.insert(order.index("m"), str(month.lastindex))
     elif numbers and len(numbers[0]) >= 6:
         widths = [4 if field == "y" and len(numbers[0]) > 6 else 2 for field in order]
-        numbers = [numbers[0][sum(widths[:index]) :][:width] for index, width in enumerate(widths)]
+        numbers = [numbers[0][end - width:end] for width, end in zip(widths, itertools.accumulate(widths))]
     try:
         year, month_number, day = (int(numbers[order.index(field)]) for field in "ymd")
         date = datetime.date(year + 2000 if year < 100 else year, month_number, day)

@@ -16,10 +16,11 @@ record BatchReceipt(BatchKey batch, long version, int drops, boolean restored) {
     this(batch, version, drops, false);
   }
 
-  /// The digest is a sum, since batches commute. A removal does not commute with them, so it has this
-  /// second receipt, whose content depends on the digest before it.
+  /// The digest is a sum, since batches commute. A removal does not commute with them, so it has
+  /// this second receipt, whose content depends on the digest before it.
   static BatchReceipt ofOrder(long version, Digest content) {
-    return new BatchReceipt(new BatchKey(new Digest(ORDER_ID_PREFIX, version), content), version, 0);
+    return new BatchReceipt(
+        new BatchKey(new Digest(ORDER_ID_PREFIX, version), content), version, 0);
   }
 
   /// Each version has exactly one such receipt.

@@ -41,6 +41,11 @@ public final class ImageManifest {
     return state.removals().stream().mapToLong(Removal::version).max().orElse(0);
   }
 
+  /// How many restores its partition has been through.
+  public long restores() {
+    return state.loads().stream().filter(load -> load.manifest().restore()).count();
+  }
+
   /// Their ids. One that had saved no row was retracted without a version.
   public Set<String> retractedLoads() {
     return state.loads().stream()

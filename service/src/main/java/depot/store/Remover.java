@@ -278,7 +278,9 @@ final class Remover {
     contents.lastRemoval = version;
     var receipts = new ArrayList<>(List.of(new BatchReceipt(key, version, receiptDrops)));
     if (rules == EntryRules.ORDERED) {
-      receipts.add(BatchReceipt.ofOrder(version, derive(ORDER_PREFIX, new Digest(key.content().high(), contents.digest()))));
+      receipts.add(
+          BatchReceipt.ofOrder(
+              version, derive(ORDER_PREFIX, new Digest(key.content().high(), contents.digest()))));
     }
     if (removal.isEmpty()) {
       contents.appendEmpty(receipts);

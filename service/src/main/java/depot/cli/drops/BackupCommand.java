@@ -10,6 +10,8 @@ import depot.cli.common.Terminal;
 import depot.client.ClusterConnection;
 import depot.client.LoadClient;
 import depot.client.PartitionClient;
+import depot.cluster.membership.ClusterStatus;
+import depot.cluster.membership.MissingPartitions;
 import depot.formats.DraftFile;
 import depot.formats.LoadJson;
 import depot.formats.OutputFile;
@@ -184,7 +186,14 @@ public final class BackupCommand implements Callable<Integer> {
         };
     ParallelTasks.forEach(partitions, PARTITIONS_AT_ONCE, copyOne);
     if (copies.values().stream().noneMatch(Copy::unchecked)) {
-      int confirmed = new PartitionClient(connection).confirmedCounts().open();
+      PartitionClient.Counts counts = new PartitionClient(connection).confirmedCounts();
+      int confirmed = counts.open();
+      if (counts.planned() > confirmed
+          && ClusterStatus.fetch(connection).missingFor(MissingPartitions.Cause.LOSS).stream()
+              .anyMatch(it -> it >= confirmed)) {
+        throw new IOException(
+            "saved changes were lost in a partition that is still being added again; see 'depot status'");
+      }
       List<Integer> added = IntStream.range(partitions.size(), confirmed).boxed().toList();
       partitions.addAll(added);
       ParallelTasks.forEach(added, PARTITIONS_AT_ONCE, copyOne);

@@ -256,6 +256,11 @@ public final class ArchivePublisher implements PlanPublisher {
     }
     SortedSet<Integer> failed = plan.coverage().partitions();
     failed.removeAll(found.sound().partitions());
+    if (drops != null) {
+      SortedSet<Integer> overlooked = found.lacking().partitions();
+      overlooked.removeAll(drops.partitions());
+      failed.addAll(overlooked);
+    }
     if (failed.isEmpty()) {
       boolean belowLevel5 = found.records().equals(PartitionRecords.Snapshot.NONE);
       return publish(plan, current, belowLevel5 ? null : found.advance());

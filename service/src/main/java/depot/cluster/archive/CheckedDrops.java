@@ -58,7 +58,7 @@ public final class CheckedDrops implements DropSource {
 
   @Override
   public Coverage pin(Deadline deadline) {
-    partitions = drops.partitions();
+    partitions = openOrLost();
     return pin(partitions(), deadline);
   }
 
@@ -66,7 +66,9 @@ public final class CheckedDrops implements DropSource {
   public Coverage pin(SortedSet<Integer> wanted, Deadline deadline) {
     boolean waits = pinsWait;
     CompletableFuture<Optional<Snapshot>> read = read();
-    Coverage pinned = drops.pin(wanted, deadline);
+    var open = new TreeSet<>(wanted);
+    open.retainAll(drops.partitions());
+    Coverage pinned = drops.pin(open, deadline);
     Check check = compare(pinned, read);
     last = check;
     if (!waits) {
@@ -82,7 +84,9 @@ public final class CheckedDrops implements DropSource {
   }
 
   private synchronized void restartIfMissing(Comparison found) {
-    if (!Collections.disjoint(found.missing(), found.compared().partitions()) && !pinsWait) {
+    if ((!Collections.disjoint(found.missing(), found.compared().partitions())
+            || !partitions.containsAll(found.lacking().partitions()))
+        && !pinsWait) {
       pinsWait = true;
       known = found;
       mustRestart = true;
@@ -169,6 +173,9 @@ public final class CheckedDrops implements DropSource {
   private synchronized boolean takeRestart() {
     boolean due = mustRestart;
     mustRestart = false;
+    if (due) {
+      partitions = openOrLost();
+    }
     return due;
   }
 
@@ -218,7 +225,13 @@ public final class CheckedDrops implements DropSource {
   @Override
   public void refreshPartitions() {
     drops.refreshPartitions();
-    partitions = drops.partitions();
+    partitions = openOrLost();
+  }
+
+  private SortedSet<Integer> openOrLost() {
+    var all = new TreeSet<>(drops.partitions());
+    all.addAll(known.lacking().partitions());
+    return all;
   }
 
   @Override

@@ -8,6 +8,7 @@ import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
 import depot.cluster.membership.BoundedFanOut;
 import depot.cluster.membership.PlanCopies;
+import depot.cluster.partition.Marks;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
@@ -28,8 +29,10 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// The published plans, from any node: their order is in the catalog, and their bodies are stored
@@ -59,6 +62,8 @@ public final class PlanArchive {
   private final Topology topology;
   private final Peers peers;
   private final PlanChainClient chain;
+  private final AtomicReference<Supplier<Marks>> unrecordedVersions =
+      new AtomicReference<>(() -> Marks.NONE);
   private final PlanBodyStore store;
   private final PlanBodyClient bodies;
   private final UnlistedBodies unlisted;
@@ -386,7 +391,7 @@ public final class PlanArchive {
 
   /// The catalog's records of the partitions, which are compared with them through a tree.
   public RecordCheck records(AggregationTree tree) {
-    return new RecordCheck(topology, this, chain, tree);
+    return new RecordCheck(topology, this, chain, tree, unrecordedVersions);
   }
 
   /// Why this node is not ready, if it is not. It is ready once it has a sound copy of each plan

@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -45,9 +46,15 @@ public final class RecordCheck implements CompleteCuts {
   private final PlanArchive archive;
   private final PlanChainClient chain;
   private final AggregationTree tree;
-  private volatile Supplier<Marks> unrecorded = () -> Marks.NONE;
+  private final AtomicReference<Supplier<Marks>> unrecorded;
 
-  RecordCheck(Topology topology, PlanArchive archive, PlanChainClient chain, AggregationTree tree) {
+  RecordCheck(
+      Topology topology,
+      PlanArchive archive,
+      PlanChainClient chain,
+      AggregationTree tree,
+      AtomicReference<Supplier<Marks>> unrecorded) {
+    this.unrecorded = unrecorded;
     this.topology = topology;
     this.archive = archive;
     this.chain = chain;
@@ -72,9 +79,10 @@ public final class RecordCheck implements CompleteCuts {
     return isActive() ? submit(new RecordCommand.Read(null), timeout) : Snapshot.NONE;
   }
 
-  /// Plans must also descend from these versions, which are known from outside the cluster.
+  /// This node's plans must also descend from these versions, which are known from outside the
+  /// cluster.
   public void alsoHoldPlansTo(Supplier<Marks> versions) {
-    unrecorded = versions;
+    unrecorded.set(versions);
   }
 
   /// The records, and those versions. A node that lacks a catalog must not use up its look at the
@@ -83,7 +91,9 @@ public final class RecordCheck implements CompleteCuts {
   Snapshot readForPlan(Duration timeout) throws ArchiveUnavailableException {
     Snapshot records = read(timeout);
     List<Mark> all =
-        Stream.concat(records.marks().list().stream(), unrecorded.get().list().stream())
+        Stream.concat(
+                records.marks().list().stream(),
+                Objects.requireNonNull(unrecorded.get()).get().list().stream())
             .distinct()
             .toList();
     return new Snapshot(
@@ -114,7 +124,21 @@ public final class RecordCheck implements CompleteCuts {
     SortedSet<Integer> compared = cut.partitions();
     compared.removeAll(changed.partitions());
     compared.addAll(answer.coverage().partitions());
-    return new Comparison(records, cut.restrictedTo(compared), answer.result());
+    return withUnopened(new Comparison(records, cut.restrictedTo(compared), answer.result()));
+  }
+
+  /// A partition that has a mark and is not open was lost with the map, and has yet to be added
+  /// again.
+  private Comparison withUnopened(Comparison found) {
+    Marks marks = found.records().marks();
+    if (marks.partitions().tailSet(topology.map().partitions()).isEmpty()
+        || !topology.confirmPartitions()) {
+      return found;
+    }
+    var lacking = new HashSet<>(found.lacking().list());
+    lacking.addAll(
+        marks.restrictedTo(marks.partitions().tailSet(topology.map().partitions())).list());
+    return new Comparison(found.records(), found.compared(), new Marks(List.copyOf(lacking)));
   }
 
   /// Compares the versions that the partitions' leaders have. It pins none, since each pin would
@@ -297,7 +321,7 @@ public final class RecordCheck implements CompleteCuts {
       return List.of();
     }
     SortedSet<Integer> asked = partitions(hasLeader);
-    Comparison found = survey(asked, Timing.Archive.COUNT_TIMEOUT);
+    Comparison found = withUnopened(survey(asked, Timing.Archive.COUNT_TIMEOUT));
     asked.removeAll(found.compared().partitions());
     if (found.missing().isEmpty()
         && !Collections.disjoint(asked, found.records().marks().partitions())) {

@@ -7,10 +7,12 @@ import depot.cluster.catalog.ClusterMap;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.partition.PartitionReply;
 import depot.geometry.Days;
+import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.plan.Coverage;
 import depot.runtime.Timing;
 import depot.store.Digest;
+import depot.store.ImageManifest;
 import depot.store.LoadQuery;
 import depot.store.RestoreId;
 import java.io.IOException;
@@ -34,6 +36,7 @@ final class ClusterRestore {
   private final BackupIndex.Entry entry;
   private final BackupContents contents;
   private final List<String> warnings = new ArrayList<>();
+  private volatile boolean begunByRelease02;
 
   ClusterRestore(BackupSources cluster, BackupIndex index, long id, PolledTasks.Task task)
       throws IOException {
@@ -55,10 +58,12 @@ final class ClusterRestore {
   TaskState run(boolean takeOver, String jobKey) throws IOException, InterruptedException {
     int count = cluster.partitionCount();
     requireUsable(count);
+    begunByRelease02 = wasBegunByRelease02();
     // A finished restore must not bring back what has been deleted since.
     if (!requireNewOrBegun(count) || cluster.records().isRestoring()) {
       restore(count);
     } else {
+      requireEveryPartitionBegun();
       requireNotAbandoned(
           records.markRestoring(IntStream.range(0, contents.partitions().size()).boxed().toList()));
     }
@@ -168,10 +173,13 @@ final class ClusterRestore {
   /// Its id names this backup and this very image. It names this cluster too, since later backups
   /// hold the load, and bring it to other clusters.
   private LoadManifest loadOf(int partition) {
+    return loadOf(partition, begunByRelease02 ? "" : cluster.identity() + " ");
+  }
+
+  private LoadManifest loadOf(int partition, String prefix) {
     StoredPartition stored = contents.partitions().get(partition);
     String image =
-        cluster.identity()
-            + " "
+        prefix
             + entry.summary().id()
             + " "
             + stored.manifest().key()
@@ -236,6 +244,36 @@ final class ClusterRestore {
           "this cluster has had plans or another restore, so nothing was restored; restore into a new cluster");
     }
     return begun.get();
+  }
+
+  /// A removal may have given the backup more partitions since it was restored.
+  private void requireEveryPartitionBegun() throws IOException {
+    InParallel.forEachBelow(
+        contents.partitions().size(),
+        partition -> {
+          if (!hasLoad(partition, loadOf(partition).id())) {
+            throw new BackupRefusedException(
+                "this cluster's restore of backup %s has ended without partition %s, so nothing was restored; restore into a new cluster"
+                    .formatted(entry.summary().id(), partition));
+          }
+        });
+  }
+
+  /// The ids of that release did not name the cluster, so such a load may have come with a later
+  /// backup. It would then not be the only restore beyond those in this one.
+  private boolean wasBegunByRelease02() throws IOException, InterruptedException {
+    if (!hasLoad(0, loadOf(0, "").id())) {
+      return false;
+    }
+    List<Load> loads =
+        PartitionTransfers.requireDone(
+                cluster
+                    .partitions()
+                    .listLoads(0, new LoadQuery("", "", "", "restore-"), Timing.CLIENT_COMMIT))
+            .loads();
+    var image =
+        new ImageManifest(contents.partitions().getFirst().manifest().read(cluster.store()));
+    return loads.stream().filter(load -> load.manifest().restore()).count() == image.restores() + 1;
   }
 
   /// @param id empty for any

@@ -79,6 +79,7 @@ final class PartitionTransfers {
     this.peers = peers;
     this.images = images;
     peers.serve(LACKS_CLAIM, (claim, _) -> store.isPresent() && !claim.isIn(store.get()));
+    peers.serve(RETRACTED_LOADS, (partition, _) -> images.retractedLoads(partition));
     peers.serve(HAS_PARTED, (mark, _) -> images.hasPartedFrom(mark));
     peers.serve(
         READ_INDEX,

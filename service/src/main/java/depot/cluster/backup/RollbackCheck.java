@@ -79,7 +79,11 @@ final class RollbackCheck implements BackupSchedule.Duty {
         // This also brings the mark in this node's map up to date.
         cluster.requireMember();
         Optional<Long> seen = cluster.seenClaim();
-        Marks versions = ownVersionsIn(contents.get().partitions(), seen.orElse(0L));
+        Marks versions =
+            ownVersionsIn(
+                contents.get().partitions(),
+                seen.orElse(0L),
+                index.restoredPlanId().isPresent() && backup.equals(index.backups().getLast()));
         return Optional.of(
             new Unseen(
                 Math.max(claim, Claim.numberOf(backup.contents())),
@@ -102,11 +106,13 @@ final class RollbackCheck implements BackupSchedule.Duty {
             || commit(new MapChange.PlanPartitions(unseen.partitions())));
   }
 
-  /// After a take-over, the newest backup may be of another cluster's history.
-  private Marks ownVersionsIn(List<StoredPartition> stored, long afterClaim) {
+  /// @param adopted whether this cluster descends from what others wrote there too. From format
+  ///   level 6, a take-over makes the restored backup the newest
+  private Marks ownVersionsIn(List<StoredPartition> stored, long afterClaim, boolean adopted) {
     return new Marks(
         IntStream.range(0, stored.size())
-            .filter(partition -> stored.get(partition).cluster().equals(cluster.identity()))
+            .filter(
+                partition -> adopted || stored.get(partition).cluster().equals(cluster.identity()))
             .filter(partition -> Claim.numberOf(stored.get(partition).manifest()) > afterClaim)
             .mapToObj(partition -> stored.get(partition).markOf(partition))
             .filter(mark -> mark.version() > 0)

@@ -237,7 +237,7 @@ final class StoredBackups {
             .toList();
     if (!reasons.isEmpty()) {
       throw new BackupRefusedException(
-          "%s, so the removal is only in the others. Send any lost batches again, or give up the old backups with 'depot purge'"
+          "%s, so the removal is only in the others. Send any lost batches again, or give up the old backups with 'depot purge'. An erasure takes the drops of such a batch only if it is made again afterwards, under a new --id"
               .formatted(String.join(", and ", reasons)));
     }
   }

@@ -44,6 +44,7 @@ final class RandomPartitionCommands {
   final int partition;
   private final List<PartitionCommand> samples;
   private final RandomGenerator random;
+  private int recordedRemovals;
 
   RandomPartitionCommands(RandomGenerator random) throws IOException {
     this.random = random;
@@ -171,6 +172,11 @@ final class RandomPartitionCommands {
   }
 
   private PartitionCommand underAnyRules(PartitionCommand entry) {
-    return random.nextBoolean() ? perhapsStrict(entry) : new PartitionCommand.Recorded(entry);
+    if (random.nextBoolean()) {
+      return perhapsStrict(entry);
+    }
+    return entry instanceof PartitionCommand.Purge || recordedRemovals++ % 2 == 0
+        ? new PartitionCommand.Recorded(entry)
+        : new PartitionCommand.Ordered(entry);
   }
 }
