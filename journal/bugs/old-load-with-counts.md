@@ -10,8 +10,16 @@
 
 **Fix.** It tries each column of whole numbers. It first adds the column up, and hashes the file only if a load has about that many rows.
 
-Two cases have no fix, and counted twice in 0.2.0 as well. The cluster has only a hash of the rows that were saved, so they must be guessed exactly. That cannot be done for the rows that an unknown `--date-format` set aside, nor from a data frame whose parser has changed the last bits.
+We first held that two cases had no fix. With the real 0.2.0, 15 of 16 files counted twice when sent through pandas and then by the command; now none does.
 
-**Cost.** While a partition has loads without fingerprints or a chosen id, a new file with no `--load` is read once more for each column of whole numbers, or until its sum is too large.
+- *An unknown `--date-format`.* The column's values show it: `DatePatterns` tries each order of their fields.
+- *Python.* It makes the same guesses from the frame's other columns.
+- *A parser that changes the last bits.* No hash survives that, but the cluster has the drops. If an old load has as many rows, the opening brings 32 of them, and is refused if the partition has those to other digits.
+  That answer would confirm a guessed address, so a token that may not export is refused whenever a coordinate has over 15 digits.
 
-**Tests.** `CountsOnceIT.aLoadWithoutFingerprintsIsFoundThoughItHadCounts`.
+Looking the sample up for every load of a similar size would have needed no guesses, but would refuse each day's file of a firm whose customers return.
+What is left cannot be told from [an overlapping export](../../README.md#known-issues): a bare array, without the column that set rows aside; a file of which over half was set aside; and, through the command, rows that were both set aside and parsed otherwise.
+
+**Cost.** While a partition has loads without fingerprints or a chosen id, a new file with no `--load` is read once more for each column of numbers or dates, if such a load has from half as many rows to as many. Python lists the partition's loads, and then reads each column as text.
+
+**Tests.** `CountsOnceIT.aLoadWithoutFingerprintsIsFound*`; `test_points.py`; `lab/tests/known_issues/run TG4`.

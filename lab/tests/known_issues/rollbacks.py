@@ -11,6 +11,13 @@ def with_store() -> list[Node]:
     return formed(alike(3, 1, "--backup-store", WORK / "store", "--backup-every-hours", 0))
 
 
+def verdict_on_plans(node: Node) -> str:
+    def answer() -> str:
+        code, body = node.plan(k=1, seconds=0)
+        return "a plan is complete" if code == 201 else "plans are refused for the loss" * ("changes were lost" in str(body))
+    return until(answer)
+
+
 def files_of_store() -> set:
     return {file for file in (WORK / "store/data").rglob("*") if file.is_file()}
 
@@ -37,16 +44,10 @@ def plans_after_rollback(damage: bool) -> str:
         shutil.rmtree(each.dir)
         shutil.move(f"{each.dir}-old", each.dir)
     start(nodes)
-
-    def answer() -> str:
-        code, body = node.plan(k=1, seconds=0)
-        if code == 201:
-            return f"a plan has {body['drops']} of 30 drops"
-        return "plans are refused for the loss" if "changes were lost" in str(body) else ""
     if damage:
         assert until(node.status)
         time.sleep(25)  # Two rounds of the schedule.
-    return until(answer)
+    return verdict_on_plans(node)
 
 
 @mended("RB1", r"plans are refused for the loss")

@@ -1,0 +1,15 @@
+# Plans were complete though the backup store showed a loss
+
+> RB1, RB2, VO5, VO6
+
+**Found by.** A reviewer, by reading, and an independent tester of the operator's tools.
+
+**How it showed.** After all disks were put back, a complete plan had 10 of 30 drops: in the first ten seconds, and for good if the newest backup was damaged. So it was between a take-over and the next backup, and while a lost partition could not be added again.
+
+**Cause.** Only the schedule compared. It took an unreadable backup for an empty one, and passed over what another cluster had written. Plans, the status and `depot backup` looked only at open partitions.
+
+**Fix.** A node holds its plans to the stored versions until it has seen them compared. The comparison uses the newest backup that can be read, and the mark stays before a damaged one. The backup of a take-over counts as the cluster's own. A partition that has a mark and is not open is missing.
+
+**Cost.** A node's first plan reads the store. If that fails, or takes 4 s, plans go on without it: the store's outage must not stop them, and this loss is beyond the fault model.
+
+**Tests.** `lab/tests/known_issues/run RB1 RB2 VO5 VO6`.
