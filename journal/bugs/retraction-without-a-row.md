@@ -1,6 +1,6 @@
 # A retraction that found no row did not reach the backup store
 
-> RB3
+> VB3
 
 **Found by.** A reviewer, by reading. It was then reproduced on three processes.
 
@@ -12,4 +12,4 @@
 
 **Cost.** One more call to each replica every ten seconds, from format level 6.
 
-**Tests.** `lab/tests/known_issues/run RB3`.
+**Tests.** `lab/tests/known_issues/run VB3`.

@@ -1,6 +1,6 @@
 # Plans were complete though the backup store showed a loss
 
-> RB1, RB2, VO5, VO6
+> VB1, VB2, VO5, VO6
 
 **Found by.** A reviewer, by reading, and an independent tester of the operator's tools.
 
@@ -12,4 +12,4 @@
 
 **Cost.** A node's first plan reads the store. If that fails, or takes 4 s, plans go on without it: the store's outage must not stop them, and this loss is beyond the fault model.
 
-**Tests.** `lab/tests/known_issues/run RB1 RB2 VO5 VO6`.
+**Tests.** `lab/tests/known_issues/run VB1 VB2 VO5 VO6`.

@@ -50,17 +50,17 @@ def plans_after_rollback(damage: bool) -> str:
     return verdict_on_plans(node)
 
 
-@mended("RB1", r"plans are refused for the loss")
+@mended("VB1", r"plans are refused for the loss")
 def plan_before_the_first_comparison() -> str:
     return plans_after_rollback(damage=False)
 
 
-@mended("RB2", r"plans are refused for the loss")
+@mended("VB2", r"plans are refused for the loss")
 def rollback_beside_a_damaged_backup() -> str:
     return plans_after_rollback(damage=True)
 
 
-@mended("RB3", r"the batch got 409")
+@mended("VB3", r"the batch got 409")
 def retraction_that_finds_no_row() -> str:
     """A load is backed up with no row, and retracted over HTTP. Its batch comes late, after a restore."""
     nodes, load = with_store(), "/v1/partitions/0/loads/wrong"
