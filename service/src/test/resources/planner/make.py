@@ -6,6 +6,7 @@ pip install geopandas pyarrow; python make.py
 import os
 
 import geopandas
+import pandas
 import pyarrow as pa
 import pyarrow.parquet as pq
 import shapely
@@ -44,3 +45,4 @@ pair.to_crs("+proj=laea +lat_0=60 +lon_0=10 +units=ft").to_parquet("custom-feet.
 ewkb = shapely.to_wkb(shapely.set_srid(pair.to_crs(3857).geometry.to_numpy(), 3857), include_srid=True)
 pq.write_table(pa.table({"geom": pa.array(ewkb, pa.binary())}), "ewkb.parquet", store_schema=False)
 pair.translate(0.5).to_frame("geometry").assign(x=[10.5, 13.5], y=[60, 60]).to_parquet("moved-xy.parquet")
+pandas.DataFrame({"lat": [49.0, 52.0], "lon": [8.0, 12.0]}, index=pandas.RangeIndex(7, 11, 2, name="id")).to_parquet("depots-range-index.parquet")

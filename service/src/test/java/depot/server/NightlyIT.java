@@ -41,14 +41,15 @@ class NightlyIT {
                 directory.resolve("cluster"), 3, 1, "--", "--config", config.toString());
         ClusterConnection connection = cluster.connect()) {
       awaitLog(cluster, "node-02", 0, "Unanswerable");
+      long refused = attempts(cluster);
       double[] drops = new SplittableRandom(1).doubles(40_000, -60, 60).toArray();
       new PartitionClient(connection).save(0, "day", Points.of(Space.GEO, drops));
+      // An attempt that began before the drops were saved may get them, and so be the last.
       await()
           .atMost(TestCluster.TIMEOUT)
-          .untilAsserted(() ->
-              assertThat(cluster.send("node-02", "GET", "/v1/requests/" + request, "").body())
-                  .as("an attempt that has the drops")
-                  .containsAnyOf("\"radius\"", "\"published\""));
+          .until(() ->
+              attempts(cluster) > refused
+                  || cluster.send("node-02", "GET", "/v1/requests", "").body().contains(request));
       cluster.kill("node-01");
 
       awaitLog(cluster, "node-02", 0, request + " is plan 1");
@@ -63,6 +64,11 @@ class NightlyIT {
       assertThat(cluster.send("node-02", "GET", "/metrics", "").body())
           .contains("depot_nightly_overdue_seconds 0");
     }
+  }
+
+  private static long attempts(TestCluster cluster) throws IOException {
+    String logs = log(cluster, "node-01") + log(cluster, "node-02");
+    return logs.lines().filter(line -> line.contains("Asking for nightly")).count();
   }
 
   private static void awaitLog(TestCluster cluster, String node, int from, String phrase) {
