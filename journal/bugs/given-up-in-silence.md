@@ -19,9 +19,9 @@ Like any such command it voids every earlier comparison, so a plan that read the
 | A flag in the witness's record | A new format, and a second thing for plans, the status and `accept-loss` to read |
 | An ordinary `Advance` | A plan that had been compared before it was still published as complete |
 
-Commits without an omitted member left no mark, so their loss could not be known. The leader now marks them afterwards, once a second.
+Commits without an omitted member left no mark, so their loss could not be known. They are [now marked too](acknowledged-before-the-mark.md).
 
-**Cost.** The entries may have held no batch, so the alarm can be needless. Sending the batches again does not end it, since nobody knows which they were. A partition that omits a member sends the catalog one command in each second in which it commits; no write waits for that.
+**Cost.** The entries may have held no batch, so the alarm can be needless. Sending the batches again does not end it, since nobody knows which they were.
 
 **Tests.** In `WitnessTest`: `aMemberThatNeverStoppedRecordsWhatItGivesUp` and `anEmptyDiskAndAnOldOneGoOnAndRecordTheirLoss`; its other cases check that no loss is recorded.
 In `RecordedCutsTest`: `aLossThatOnlyTheWitnessKnowsOfIsMissingUntilItIsAccepted` and `aPlanThatReadTheRecordsJustBeforeSuchALossIsRefused`.

@@ -18,7 +18,7 @@
 
 ## Two others, which stay open
 
-**[Two faulty disks](second-faulty-disk.md).** The batches cannot come back. With a witness their loss is [now recorded](given-up-in-silence.md), but for those that were committed without an omitted member and not yet marked: the last second's, or all while the catalog was down (TF3, which a tester of these fixes showed).
+**[Two faulty disks](second-faulty-disk.md).** The batches cannot come back. With a witness their loss is [now recorded](given-up-in-silence.md), but for those that were committed without an omitted member while the catalog was down ([TF3](acknowledged-before-the-mark.md)).
 The disks and the catalog are then the same as if nothing had been sent and one disk were emptied, which must need no operator. To wait for each mark would close it, but such a partition is promised to take writes without the catalog. `WitnessTest.twoFaultyDisksLoseNothingSilentlyThoughTheWitnessWasDown` is expected to fail.
 
 **[A lost node beside an old disk, and a newcomer that no map knows](forgotten-newcomer.md).** With a witness, the start is now short of the mark, and waits for the catalog's hosts. With none, the suggestion was to add a newcomer only once every old member has synced a map that names it.

@@ -2,8 +2,6 @@
 
 > IC5
 
-Id: IC5, in part.
-
 **How it showed.** A page of drops took 3.28 s, where a read should wait under 2 s. The first replica in the order of asking had been running for only a few seconds.
 
 **Cause.** [A replica that answers pings](reads-waited-for-frozen-replicas.md) kept the whole 3 s of its call, and no other was asked meanwhile. Three such replicas took 9 s.
@@ -15,5 +13,14 @@ That fits the record, as 3 s and then a quick answer. But it has only the whole 
 
 **Test.** `PartitionHostTest.aReadDoesNotWaitOutAReplicaThatAnswersOnlyPings`.
 
-**What remains.** If all three answer only pings, the 503 comes after 4.2 s. They cannot be told from three that are at work, and to give those up at 2 s would refuse every export on a slow machine.
-`PartitionHostTest.aReadDoesNotWaitOutThreeReplicasThatAnswerOnlyPings` is expected to fail.
+## All three answer only pings
+
+**How it showed.** The 503 came after 4.2 s.
+
+**Cause.** Each call kept its own 3 s, for the sake of slow machines.
+
+**Fix.** All calls end with the read's 1.85 s. The next replica is asked after a quarter of that, so that the last has half.
+
+**Cost.** A page that no replica makes in 1.85 s gets 503, where the limit was 3 s, and the client asks again.
+
+**Tests.** `PartitionHostTest.aReadDoesNotWaitOutThreeReplicasThatAnswerOnlyPings`.

@@ -19,4 +19,4 @@ That argument does not cover a power cut after which the *large* zone's member s
 
 **Cost.** Each restart of the large zone's member copies the catalog to another machine. For the three commits of that move there are four members, and if the rest of that zone fails just then, the catalog waits for it. A repair always had that moment, but 30 s later.
 
-**Tests.** `ZoneLayoutsTest`, for all 112 ways to deal five to seven machines to zones in order, and each silent member. The case `CO1` of the lab's known issues has the power cut.
+**Tests.** `ZoneLayoutsTest`, for all 112 ways to deal five to seven machines to zones in order, and each silent member. The case `CO1` of the lab's known issues has the power cut. `CO1a` has a restart beside the death of the large zone's member, which holds, and `CO1b` beside that of a small zone's, which is expected to fail.

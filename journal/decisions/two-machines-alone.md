@@ -39,12 +39,13 @@ The argument shows only that one of two stalls must stay. Except on three machin
 ## The silent losses
 
 Under the present protocol, each has a twin that no running node can tell from it, and in which the cluster must go on with no operator and no alarm. So no rule for starts can notice it.
-A protocol that refuses more writes or moves could prevent some. **TF3 has such a fix, which is not built:** to acknowledge only once the catalog has the mark. KL1 and KL1b might have one that admits no newcomer while a member is down.
+Protocols that refuse more writes or moves are weighed below.
 
 | Id | The run with the loss | Its twin |
 |---|---|---|
 | KL1a | With no witness, A and B save a batch while C is down. A is emptied, and B put back | No batch; only A is emptied |
-| TF3 | The same beside an omitted C, while the catalog is down or has yet to hear of it | The same. To wait for the mark would close it, and extend K46 to every partition that has lacked a replica for long |
+| KL1a, with a witness | All three save a batch, which needs no mark. A is emptied, B is put back, and C is down | No batch; power fails, A is emptied, and C never returns |
+| TF3 | A and B save one beside an omitted C, while the catalog is down. A is emptied, and B put back | No batch; only A is emptied |
 | KL1d | All three machines are put back together, and no stored backup is newer | Power failed when the disks were copied |
 | KL1b | While C is down, A and B admit D to the cluster and the group. A is put back, B is declared lost, and D is down | D never existed, and B is declared lost |
 | KL1 | While B is down, A and C admit D, which replaces C. Both are put back, and D is down | D never existed, and power failed |
@@ -58,4 +59,28 @@ Other ideas, none of which was built:
 | Record a loss whenever one disk is empty, one has restarted and the third is behind (KL1a, TF3) | That is the twin: every change of a disk after an outage would need `accept-loss`, and operators would learn to give it unread |
 | Tell a disk that was put back by its files' inode numbers | A snapshot of a volume keeps them, and an honest move to a larger disk changes them |
 
-What does show such a loss is outside the group: a client's receipts, or [a stored backup](../bugs/losses-beyond-the-model.md). Five machines in even zones close KL1b, KL1 and most of KL1a.
+What does show such a loss is outside the group: a client's receipts, or [a stored backup](../bugs/losses-beyond-the-model.md). So does [the sound disk, if it returns](../bugs/loss-stayed-silent-after-a-return.md). Five machines in even zones close KL1b, KL1 and most of KL1a.
+
+## Writes beside an omitted replica
+
+By TF3's twin, no protocol has all three of these: two replicas write while every other machine is down; one emptied disk needs no operator; two faulty disks are never silent.
+
+| A write waits for its mark | Two faulty disks can hide | It costs |
+|---|---|---|
+| Never, as in 0.2.0 | The last second, and any outage of the catalog | Nothing |
+| **Unless the catalog has been silent for 4 s** ([built](../bugs/acknowledged-before-the-mark.md)) | Only such an outage, if they fail during it | A commit of the catalog for each write, and those 4 s once |
+| Always (`TWO_FAULTY_DISKS` in the model) | Nothing that the two hold alone | That commit, and all ingestion while a zone is away and the catalog has lost its majority |
+
+The last is the simplest, since nobody would be omitted. We did not take it, because its stall is certain whenever the loss is merely possible.
+Three dead machines are within the fault model, and ingestion is promised then (`RepairIT`). The loss takes those three, and then both remaining disks, one of them with no sign of damage.
+
+## A newcomer that nobody knows
+
+Both attempts at KL1 and KL1b were made in the model.
+
+| Attempt | Result |
+|---|---|
+| Admit no newcomer while a member is down | The same two disks then acknowledge the batch by themselves, as they must if one death is not to stop writes. It is lost as silently, and now has no copy left (`QuorumModelTest.toRefuseANewcomerPreventsNoSilentLoss`) |
+| A start that skips a lost member leaves the partition `missing` (`LOST_MEMBER_COUNTS_AS_A_LOSS`) | One fault is recorded as a loss. No start can rule the newcomer out, so every `admin lost` after a power cut would raise it, and it would say no more than `--accept-risk` does. KL1 has no command to attach it to: there it would follow every power cut |
+
+The first holds for any protocol. On three machines two must write alone, and putting both back leaves every disk as after a power cut.

@@ -111,10 +111,14 @@ final class QuorumGate {
           && silent(x, model.acknowledged().voters(0)).isEmpty()
           && model.recordLoss();
     }
+    boolean skipsLost = !x.hasRun && !Collections.disjoint(best.voters(), model.map.lost());
+    if (skipsLost && !switched && model.is(Weakening.LOST_MEMBER_COUNTS_AS_A_LOSS)) {
+      return model.recordLoss();
+    }
     if (record != null && !model.is(Weakening.START_IGNORES_THE_WITNESS_TERM)) {
       x.term = Math.max(x.term, record.term());
     }
-    if (!x.hasRun && (unfounded || !Collections.disjoint(best.voters(), model.map.lost()))) {
+    if (skipsLost || (!x.hasRun && unfounded)) {
       x.term = Math.max(x.term, TERMS_AFTER_LOSS * (record == null ? 1 : record.epoch() + 1));
     }
     return run(x, best.log(), switched);

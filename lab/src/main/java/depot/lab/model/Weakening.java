@@ -84,6 +84,11 @@ enum Weakening {
   STARTS_ARE_NOT_SYNCED,
   START_INHERITS_NO_STARTS,
   START_MISSES_TWO,
+
+  /// An attempt to notice a newcomer that only a lost member and an old disk knew of: with no
+  /// witness, a start that skips a lost member records a loss.
+  LOST_MEMBER_COUNTS_AS_A_LOSS,
+
   START_MISSES_ONE_OF_TWO,
   START_IGNORES_THE_MAP,
   START_TRUSTS_THE_OMITTED_PEER,

@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// `lab/run restart-model THREE_DISKS` is the long form. [GroupModelTest] replays the schedule of
 /// each weakening.
@@ -59,6 +60,26 @@ class QuorumModelTest {
     assertThat(model.acknowledged().commands).isGreaterThan(acknowledged.commands);
     assertThat(model.node(NodeName.C).disk()).isEqualTo(third);
     assertThat(model.registry.record()).isEqualTo(witness);
+  }
+
+  /// With no witness, A and B save a batch while C is down, and are both put back. The three disks
+  /// are then those of a mere power cut, whether or not they were allowed to admit a newcomer.
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"", "ASK_CATALOG D, ASK_PEER D A, ASK_PEER D B, END_WAIT D, ADD_OR_REMOVE A D"})
+  void toRefuseANewcomerPreventsNoSilentLoss(String admission) {
+    QuorumModel model =
+        ModelScenario.BEFORE_THE_SWITCH.beginQuorumModel(Weakening.TWO_FAULTY_DISKS);
+    List<QuorumNode> members = model.nodes.subList(0, 3);
+    List<QuorumNode.Disk> before = members.stream().map(QuorumNode::disk).toList();
+    String steps =
+        "BACK_UP A, BACK_UP B, %s, WRITE A, APPEND A B, %s, COMMIT A, CRASH_TO_OLD_DISK A, CRASH_TO_OLD_DISK B"
+            .formatted(admission, admission.isEmpty() ? "" : "APPEND A D");
+
+    assertThat(ModelStep.parse(steps)).allMatch(model::take);
+
+    assertThat(members).map(QuorumNode::disk).isEqualTo(before);
+    assertThat(members).noneMatch(it -> it.log.contains(model.acknowledged()));
   }
 
   /// The table of `journal/decisions/three-disks.md`, for every choice of victims and disks. To a
