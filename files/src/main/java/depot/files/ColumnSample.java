@@ -5,6 +5,7 @@ import depot.formats.ColumnHeader;
 import depot.formats.ColumnMapping;
 import depot.formats.CsvBlockReader;
 import depot.formats.DateFormat;
+import depot.formats.DateSource;
 import depot.formats.RowRules;
 import depot.formats.RowText;
 import depot.geometry.Days;
@@ -94,15 +95,31 @@ public final class ColumnSample {
         .toList();
   }
 
+  /// Each way to read most of a column as dates: as usual, and then under a `--date-format`.
+  public List<DateSource> possibleDates() {
+    var sources = new ArrayList<DateSource>();
+    for (String name : columnsOfDates()) {
+      sources.add(DateSource.of(Optional.of(name), Optional.empty(), Optional.empty()));
+    }
+    valuesByName.forEach((name, values) -> {
+      for (String pattern : DatePatterns.fitting(values)) {
+        sources.add(DateSource.of(Optional.of(name), Optional.of(pattern), Optional.empty()));
+      }
+    });
+    return sources;
+  }
+
   /// The first of the [#columnsOfDates].
   public Optional<String> columnOfDates() {
     return columnsOfDates().stream().findFirst();
   }
 
   /// The columns of which most values are dates. A bare number may be an id or a postcode, so it is
-  /// a date only under a name that says so.
+  /// a date only under a name that says so. A directory such as `day=2026-03-04` is a column too.
   public List<String> columnsOfDates() {
-    return valuesByName.entrySet().stream()
+    var columns = new LinkedHashMap<>(valuesByName);
+    file.valuesInPath().forEach((name, value) -> columns.putIfAbsent(name, value.isEmpty() ? List.of() : List.of(value)));
+    return columns.entrySet().stream()
         .filter(column -> {
           boolean named = NAME_OF_DATES.matcher(column.getKey()).matches();
           long dates =
