@@ -21,6 +21,8 @@ That fits the record, as 3 s and then a quick answer. But it has only the whole 
 
 **Fix.** All calls end with the read's 1.85 s. The next replica is asked after a quarter of that, so that the last has half.
 
-**Cost.** A page that no replica makes in 1.85 s gets 503, where the limit was 3 s, and the client asks again.
+A review found that a page which always takes 2 to 3 s could then never be read. So a replica goes on with a page whose caller has left, and gives it to a repeat (`SlowReads`).
 
-**Tests.** `PartitionHostTest.aReadDoesNotWaitOutThreeReplicasThatAnswerOnlyPings`.
+**Cost.** Such a page first gets 503, and a node keeps up to 16 of them for 10 s. With three nodes and the command on one shared core, a backup of 1.5 million drops took 30, 36 and 54 s, and 31, 37 and 44 s before.
+
+**Tests.** `PartitionHostTest.aReadDoesNotWaitOutThreeReplicasThatAnswerOnlyPings` and `PartitionHostTest.aPageThatTakesLongerThanAReadMayWaitIsServedToARepeat`.

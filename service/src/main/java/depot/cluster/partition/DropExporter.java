@@ -21,6 +21,7 @@ import depot.store.BackupReceipt;
 import depot.store.Digest;
 import depot.store.LoadQuery;
 import java.lang.foreign.MemorySegment;
+import java.nio.DoubleBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -107,6 +108,7 @@ public final class DropExporter {
   private final Topology topology;
   private final Peers peers;
   private final PartitionHost host;
+  private final SlowReads<List<Object>, Segment> slowPages = new SlowReads<>();
 
   public DropExporter(Topology topology, Peers peers, PartitionHost host) {
     this.topology = topology;
@@ -281,14 +283,17 @@ public final class DropExporter {
     Space space = topology.map().space();
     Optional<double[]> after = Optional.of(request.after()).filter(place -> place.length > 0);
     Optional<Segment> page =
-        host.read(
-            request.partition(),
-            request.version(),
-            snapshot -> Segment.page(space, snapshot.segments(), after, PAGE_PLACES));
-    if (page.isPresent()) {
+        slowPages.get(
+            List.of(request.partition(), request.version(), DoubleBuffer.wrap(request.after())),
+            () ->
+                host.read(
+                    request.partition(),
+                    request.version(),
+                    snapshot -> Segment.page(space, snapshot.segments(), after, PAGE_PLACES)));
+    boolean compacted = host.hasCompacted(request.partition(), request.version());
+    if (page.isPresent() && !compacted) {
       return HeaderAndPayload.of(ReadStatus.FOUND, page.get().bytes().asByteBuffer());
     }
-    boolean compacted = host.hasCompacted(request.partition(), request.version());
     return noPage(compacted ? ReadStatus.COMPACTED : ReadStatus.UNAVAILABLE);
   }
 

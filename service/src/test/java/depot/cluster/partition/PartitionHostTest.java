@@ -51,6 +51,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -536,6 +537,18 @@ class PartitionHostTest {
     assertThat(exporter.page(0, 1, new double[0])).isEqualTo(new DropExporter.Outcome.Silent());
 
     assertThat(timedOut).as("calls that ran to their timeout").hasValue(0);
+  }
+
+  @Test
+  void aPageThatTakesLongerThanAReadMayWaitIsServedToARepeat() throws Exception {
+    save("a", 5);
+    group.readTime = Timing.CLIENT_READ.multipliedBy(2);
+
+    assertThat(
+            Stream.generate(() -> exporters.get(3).page(0, 1, new double[0]))
+                .limit(10)
+                .anyMatch(DropExporter.Outcome.Page.class::isInstance))
+        .isTrue();
   }
 
   /// An unavailable version is followed by a pin, which would wait as long again.
