@@ -42,8 +42,8 @@ public record CsvLayout(
         : BigDecimal.valueOf(weight).stripTrailingZeros().toPlainString();
   }
 
-  /// The field, unchanged unless a file with decimal points would read it as another weight. If only
-  /// that file would read it as one, it gains a question mark, so that neither does.
+  /// The field, unchanged unless a file with decimal points would read it as another weight. If
+  /// only that file would read it as one, it gains a question mark, so that neither does.
   public String portableWeight(String field) {
     double here = WeightText.parse(field.toCharArray(), 0, field.length(), this);
     double there = WeightText.parse(field.toCharArray(), 0, field.length(), PLAIN);

@@ -118,7 +118,9 @@ public final class ColumnSample {
   /// a date only under a name that says so. A directory such as `day=2026-03-04` is a column too.
   public List<String> columnsOfDates() {
     var columns = new LinkedHashMap<>(valuesByName);
-    file.valuesInPath().forEach((name, value) -> columns.putIfAbsent(name, value.isEmpty() ? List.of() : List.of(value)));
+    file.valuesInPath()
+        .forEach((name, value) ->
+            columns.putIfAbsent(name, value.isEmpty() ? List.of() : List.of(value)));
     return columns.entrySet().stream()
         .filter(column -> {
           boolean named = NAME_OF_DATES.matcher(column.getKey()).matches();

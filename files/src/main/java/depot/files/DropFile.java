@@ -1,7 +1,5 @@
 package depot.files;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import depot.formats.OutputFile;
@@ -10,11 +8,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.StreamSupport;
 import java.util.zip.ZipException;
 
 /// One file of drops, in any format.
@@ -75,7 +74,12 @@ public record DropFile(Path path, Path content) {
     for (Path directory : path.resolveSibling("")) {
       String[] parts = directory.toString().split("=", 2);
       if (parts.length == 2) {
-        values.put(parts[0], parts[1].replace("__HIVE_DEFAULT_PARTITION__", "").replace("%3A", ":").replace("%20", " "));
+        values.put(
+            parts[0],
+            parts[1]
+                .replace("__HIVE_DEFAULT_PARTITION__", "")
+                .replace("%3A", ":")
+                .replace("%20", " "));
       }
     }
     return values;

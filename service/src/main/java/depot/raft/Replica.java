@@ -38,6 +38,15 @@ public interface Replica {
   /// Otherwise they hear within a tenth of a second. Returns at once.
   void announceCommits();
 
+  /// For a replica that waits to start: applies all that is on its disk to another state machine.
+  /// The last entries may be uncommitted, so that state is only for an operator to see.
+  ///
+  /// @return the index of the last entry
+  /// @throws IOException also if the replica starts meanwhile
+  default long replayInto(StateMachine scratch) throws IOException {
+    throw new IOException("this replica has no files");
+  }
+
   /// Never blocks.
   ReplicaStatus status();
 

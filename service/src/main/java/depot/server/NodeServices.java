@@ -15,14 +15,17 @@ import depot.cluster.membership.MissingPartitions;
 import depot.cluster.membership.PartitionLifecycle;
 import depot.cluster.membership.PartitionLifecycle.Contents;
 import depot.cluster.membership.PlanCopies;
+import depot.cluster.membership.StoredLoads;
 import depot.cluster.partition.DropExporter;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PartitionOpener;
+import depot.cluster.partition.ReplayedPartition;
 import depot.cluster.purge.NodePurge;
 import depot.cluster.roads.ClusterRoads;
 import depot.cluster.roads.RoadMapTable;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcEndpoint;
+import depot.geometry.Space;
 import depot.raft.Replica;
 import depot.raft.StateMachine;
 import depot.raft.WitnessRecord;
@@ -80,6 +83,8 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   private final Backups backups;
   private final JitWarmUp warmUp;
   private final String allowedAreaDigest;
+  private final Supplier<Space> space;
+  private final Path scratch;
 
   NodeServices(
       MapCache topology,
@@ -90,7 +95,9 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
       Path directory,
       DataPolicy policy)
       throws IOException {
-    partitions = new PartitionHost(topology, peers, directory.resolve("partitions"), steadyClock());
+    space = () -> topology.map().space();
+    scratch = directory.resolve("partitions");
+    partitions = new PartitionHost(topology, peers, scratch, steadyClock());
     partitions.keepSummariesIn(directory.resolve(NodeDirectory.SUMMARIES));
     roads =
         new ClusterRoads(
@@ -241,6 +248,13 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   @Override
   public void release(int partition) throws IOException {
     partitions.release(partition);
+  }
+
+  @Override
+  public StoredLoads storedLoads(int partition, Replica waiting) throws IOException {
+    var end = ReplayedPartition.read(partition, waiting, space.get(), scratch, steadyClock());
+    return new StoredLoads(
+        partition, end.contents().version(), end.lastIndex(), end.contents().openLoads());
   }
 
   @Override

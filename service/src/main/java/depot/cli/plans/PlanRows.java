@@ -1,9 +1,5 @@
 package depot.cli.plans;
 
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import depot.geometry.Weights;
-import depot.plan.Assignment;
 import depot.cli.common.FileOptions;
 import depot.cli.common.NotedColumns;
 import depot.cli.common.PipeSpool;
@@ -15,6 +11,8 @@ import depot.formats.BadInputException;
 import depot.formats.DateSource;
 import depot.geometry.Days;
 import depot.geometry.Drops;
+import depot.geometry.Weights;
+import depot.plan.Assignment;
 import depot.plan.DateWindow;
 import depot.plan.PartialCover;
 import depot.plan.Plan;
@@ -24,8 +22,10 @@ import depot.spatial.Area;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// Rows that a plan may never have seen, read by the rules that made it. Rows that lack the
@@ -93,7 +93,9 @@ final class PlanRows {
 
   private void requireWeights(DropFiles files, NotedColumns noted) {
     boolean weightsAreRead = files.columns().weight().isPresent();
-    if (!weightsAreRead && statesWeights() && (noted.weightColumn() != null || !splitsUnweightedDrops())) {
+    if (!weightsAreRead
+        && statesWeights()
+        && (noted.weightColumn() != null || !splitsUnweightedDrops())) {
       throw new IllegalArgumentException(
           "the plan was made for the drops' weights; name their column with --weight-column");
     } else if (noted.countColumn() != null
@@ -114,8 +116,9 @@ final class PlanRows {
             .isPresent();
   }
 
-  /// A capacity may share a drop between sites, which gives them weights though the drops have none.
-  /// The drops still weigh as much as they number, and each box that is served whole has a whole weight.
+  /// A capacity may share a drop between sites, which gives them weights though the drops have
+  /// none. The drops still weigh as much as they number, and each box that is served whole has a
+  /// whole weight.
   private boolean splitsUnweightedDrops() {
     Optional<Assignment> assignment = plan.details(Assignment.class);
     if (assignment.isEmpty()) {
@@ -124,12 +127,16 @@ final class PlanRows {
     long[] weights = assignment.get().weights();
     int[] starts = assignment.get().boxStarts();
     BigDecimal unserved =
-        plan.details(PartialCover.Outcome.class).map(it -> it.beyond().weight()).orElse(BigDecimal.ZERO);
+        plan.details(PartialCover.Outcome.class)
+            .map(it -> it.beyond().weight())
+            .orElse(BigDecimal.ZERO);
     BigDecimal total = Weights.decimal(Arrays.stream(weights).sum()).add(unserved);
     return total.compareTo(BigDecimal.valueOf(plan.coverage().drops() - plan.dropsLeftOut())) == 0
         && (unserved.signum() > 0
             || IntStream.range(1, starts.length)
-                .allMatch(box -> Arrays.stream(weights, starts[box - 1], starts[box]).sum() % Weights.UNIT == 0));
+                .allMatch(box ->
+                    Arrays.stream(weights, starts[box - 1], starts[box]).sum() % Weights.UNIT
+                        == 0));
   }
 
   private void requireNoUnreadDates(DropFile file, ColumnSample sample) {

@@ -1,6 +1,5 @@
 package depot.cli.plans;
 
-import java.util.function.UnaryOperator;
 import depot.cli.common.FileOptions;
 import depot.cli.common.PlanSummaryText;
 import depot.formats.BadInputException;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 
 /// The files that are part of a question, and so are read whole.
 final class QuestionFiles {
@@ -52,7 +52,9 @@ final class QuestionFiles {
     private SiteColumns withCapacities(UnaryOperator<String> rewrite) {
       var rewritten = new LinkedHashMap<>(columns.valuesByName());
       rewritten.replaceAll((name, values) ->
-          name.strip().equalsIgnoreCase(Capacity.COLUMN) ? values.stream().map(rewrite).toList() : values);
+          name.strip().equalsIgnoreCase(Capacity.COLUMN)
+              ? values.stream().map(rewrite).toList()
+              : values);
       return new SiteColumns(rewritten);
     }
   }

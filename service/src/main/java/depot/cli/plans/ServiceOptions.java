@@ -134,7 +134,8 @@ final class ServiceOptions {
     lengths.forEach(length -> length.in(space));
   }
 
-  /// Without `--capacity`, a column of that name may hold any text. A later question may read it from the plan.
+  /// Without `--capacity`, a column of that name may hold any text. A later question may read it
+  /// from the plan.
   SiteColumns columnsOf(Optional<QuestionFiles.SiteTable> table) {
     return table
         .map(it -> capacity == null ? it.withPortableCapacities() : it.withPlainCapacities())

@@ -23,7 +23,9 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -244,6 +246,42 @@ public record ClusterStatus(
             .toList(),
         groups.getFirst(),
         groups.subList(1, groups.size()),
+        plans);
+  }
+
+  /// With the loads that waiting replicas have on their disks, unless another has applied as much.
+  ClusterStatus withStoredLoads(Map<Integer, StoredLoads> stored) {
+    var ahead = new TreeMap<>(stored);
+    for (Group group : partitions) {
+      long applied =
+          group.replicas().stream().mapToLong(copy -> copy.version().orElse(-1L)).max().orElse(-1);
+      group
+          .partition()
+          .ifPresent(number ->
+              ahead.computeIfPresent(number, (_, it) -> it.version() > applied ? it : null));
+    }
+    List<OpenLoad> all =
+        Stream.concat(
+                openLoads.stream().filter(load -> !ahead.containsKey(load.partition())),
+                ahead.values().stream().flatMap(it -> it.openLoads().stream()))
+            .sorted(Comparator.comparingInt(OpenLoad::partition))
+            .toList();
+    return new ClusterStatus(
+        state,
+        problems,
+        safeToRestart,
+        missing,
+        identity,
+        formatLevel,
+        epoch,
+        space,
+        partitionCount,
+        drops,
+        all,
+        nodes,
+        removed,
+        catalog,
+        partitions,
         plans);
   }
 

@@ -13,14 +13,19 @@ import depot.cluster.rpc.RpcTransport;
 import depot.cluster.rpc.Timeouts;
 import depot.raft.ReplicaStatus;
 import depot.runtime.Release;
+import depot.runtime.Threads;
 import depot.runtime.Timing;
+import depot.search.Deadline;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
@@ -32,6 +37,9 @@ public final class NodeReporter {
   private static final long FIRST_RECOUNT_MILLIS = 60;
   private static final long LAST_RECOUNT_MILLIS = 960;
 
+  /// Our clients wait 15 s for a reply.
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(12);
+
   record OneReplica(Optional<ReplicaStatus> status) {}
 
   private final RpcTransport transport;
@@ -41,6 +49,7 @@ public final class NodeReporter {
   private final PartitionLifecycle partitions;
   private final Path directory;
   private final StatusCollector collector;
+  private final StoredLoadSurvey storedLoads;
   private final Map<Integer, Long> leaderlessSinceNanos = new HashMap<>();
   private volatile List<Integer> longLeaderless = List.of();
   private volatile List<String> stuckNewcomers = List.of();
@@ -60,6 +69,7 @@ public final class NodeReporter {
     this.partitions = partitions;
     this.directory = directory;
     this.collector = new StatusCollector(transport, this::own);
+    this.storedLoads = new StoredLoadSurvey(transport, replicas, partitions);
     transport.serve(REPLICA_STATUS, (group, _) -> new OneReplica(status(group)));
   }
 
@@ -192,38 +202,55 @@ public final class NodeReporter {
     return status.phase() == ReplicaStatus.Phase.FOLLOWING && status.leader().isEmpty();
   }
 
-  /// Asks every member, and counts the copies that they really have.
+  /// Asks every member, and counts the copies that they really have. What cannot be found out
+  /// within [#STATUS_TIMEOUT] is listed as a problem.
   public ClusterStatus cluster() {
+    Deadline limit = Timeouts.after(STATUS_TIMEOUT);
+    Deadline lastRecount = Timeouts.after(STATUS_TIMEOUT.dividedBy(3));
     CatalogMap map = cache.map();
     var copies = new ReplicaCopies(map, of(map.members()));
     // Under traffic a follower is always a little behind, so it is given a short time to reach the
     // index that its leader had reported.
     for (long millis = FIRST_RECOUNT_MILLIS;
-        millis <= LAST_RECOUNT_MILLIS && !copies.behind().isEmpty();
+        millis <= LAST_RECOUNT_MILLIS && !lastRecount.passed() && !copies.behind().isEmpty();
         millis *= 2) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
       copies.update(of(copies.behind()));
     }
-    Optional<PlanCopies> plans = planCopies(copies);
+    Map<Integer, StoredLoads> stored = storedLoads.run(map, copies, this::endpointOf);
+    Optional<PlanCopies> plans = planCopies(copies, limit);
     ClusterStatus.Records records =
-        plans.isPresent() ? records(copies) : ClusterStatus.Records.NOTHING_FOUND;
-    return ClusterStatus.of(map, copies, plans, records, partitions.clockProblem(), transport::url);
+        plans.isPresent() ? records(copies, limit) : ClusterStatus.Records.NOTHING_FOUND;
+    return ClusterStatus.of(map, copies, plans, records, partitions.clockProblem(), transport::url)
+        .withStoredLoads(stored);
   }
 
-  private ClusterStatus.Records records(ReplicaCopies copies) {
+  private static <T> T within(Deadline limit, Callable<T> step) throws IOException {
+    try {
+      return Threads.awaitAtMost(limit.timeLeft(), IOException.class, step)
+          .orElseThrow(() -> new IOException("some nodes did not answer in time"));
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+
+  private ClusterStatus.Records records(ReplicaCopies copies, Deadline limit) {
     try {
       return new ClusterStatus.Records(
-          partitions.missing(partition -> copies.leader(partition).isPresent()), Optional.empty());
+          within(
+              limit, () -> partitions.missing(partition -> copies.leader(partition).isPresent())),
+          Optional.empty());
     } catch (IOException silent) {
       return new ClusterStatus.Records(
           List.of(), Optional.of("losses cannot be looked for: " + silent.getMessage()));
     }
   }
 
-  private Optional<PlanCopies> planCopies(ReplicaCopies copies) {
+  private Optional<PlanCopies> planCopies(ReplicaCopies copies, Deadline limit) {
     try {
       return copies.leader(GroupAssignment.CATALOG).isPresent()
-          ? Optional.of(partitions.countPlanCopies(copies.answering()))
+          ? Optional.of(within(limit, () -> partitions.countPlanCopies(copies.answering())))
           : Optional.empty();
     } catch (IOException catalogSilent) {
       return Optional.empty();

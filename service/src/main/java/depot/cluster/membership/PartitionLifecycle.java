@@ -29,6 +29,9 @@ public interface PartitionLifecycle {
   /// What this node's replica of a partition holds. Never blocks.
   Optional<Contents> contents(int partition);
 
+  /// For a replica that has no [#contents] yet. It may take seconds.
+  StoredLoads storedLoads(int partition, Replica waiting) throws IOException;
+
   /// A hash of the area in which this node takes drops, which all nodes should share.
   String allowedAreaDigest();
 

@@ -24,6 +24,7 @@ import depot.raft.recovery.StartRecord;
 import depot.raft.storage.Checkpoint;
 import depot.raft.storage.GroupMembers;
 import depot.raft.storage.LogPosition;
+import depot.raft.storage.LogReplay;
 import depot.raft.storage.RepairMarkers;
 import depot.raft.storage.ReplicaDirectory;
 import depot.raft.storage.StoredReplica;
@@ -643,6 +644,11 @@ public final class ReplicaLifecycle implements Replica {
   @Override
   public ReplicaStatus status() {
     return handle.status();
+  }
+
+  @Override
+  public long replayInto(StateMachine scratch) throws IOException {
+    return LogReplay.into(scratch, replicaDir, () -> closed || handle.running().isPresent());
   }
 
   @Override

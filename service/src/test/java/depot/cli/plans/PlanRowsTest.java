@@ -1,6 +1,5 @@
 package depot.cli.plans;
 
-import org.jspecify.annotations.Nullable;
 import static depot.cli.CommandRun.depot;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,7 +128,8 @@ class PlanRowsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"--capacity=2.25", "--capacity=2.25 --cover=90%", "--capacity=2 --cover=90%"})
+  @ValueSource(
+      strings = {"--capacity=2.25", "--capacity=2.25 --cover=90%", "--capacity=2 --cover=90%"})
   void dropsThatACapacitySplitsAreNotTakenForWeighted(String options) throws IOException {
     Path own = score("lat,lon\n" + "40.1,-100\n".repeat(4), options);
 

@@ -16,11 +16,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -97,6 +100,39 @@ class ReadinessTest {
     applied.set(2, 100);
     copies.update(reports.get());
     assertThat(copies.caughtUp(GroupAssignment.CATALOG, "n2")).isTrue();
+  }
+
+  @Test
+  @Timeout(15)
+  void theStatusComesInTimeThoughTheCountOfPlansHangs() {
+    var _ = node(0, () -> status(Phase.LEADING, List.of()));
+    TestNode asked = node(1, () -> status(Phase.FOLLOWING, List.of()));
+    var counted = new AtomicBoolean();
+    var ended = new CountDownLatch(1);
+    PartitionLifecycle hanging =
+        ReplicaReconcilerTest.fake(
+            PartitionLifecycle.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("countPlanCopies")) {
+                counted.set(true);
+                ended.await();
+              }
+              return method.invoke(asked.partitions, arguments);
+            });
+
+    ClusterStatus status =
+        new NodeReporter(
+                asked.transport,
+                asked.cache,
+                asked.parts.announcements(),
+                asked.replicas,
+                hanging,
+                directory)
+            .cluster();
+
+    ended.countDown();
+    assertThat(counted).isTrue();
+    assertThat(status.problems()).anyMatch(it -> it.contains("cannot be counted"));
   }
 
   private ReplicaStatus status(Phase phase, List<Follower> followers) {

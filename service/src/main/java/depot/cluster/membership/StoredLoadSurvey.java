@@ -1,0 +1,122 @@
+package depot.cluster.membership;
+
+import depot.cluster.catalog.CatalogMap;
+import depot.cluster.catalog.FormatLevels;
+import depot.cluster.catalog.GroupAssignment;
+import depot.cluster.catalog.Member;
+import depot.cluster.rpc.RpcEndpoint;
+import depot.cluster.rpc.RpcMethod;
+import depot.cluster.rpc.RpcTransport;
+import depot.cluster.rpc.Timeouts;
+import depot.raft.Replica;
+import depot.runtime.Threads;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Finds the open loads of partitions whose replicas wait to start, as after a power cut. Those
+/// have applied nothing, so each replays its log once, when a status first asks.
+final class StoredLoadSurvey {
+  private static final Logger log = LoggerFactory.getLogger(StoredLoadSurvey.class);
+
+  /// Returns those of the partitions that have been read so far.
+  private static final RpcMethod<int[], StoredLoads[]> READ =
+      RpcMethod.of("node.stored-loads", int[].class, StoredLoads[].class);
+
+  private static final Duration REPLAY_WAIT = Timeouts.CALL.dividedBy(2);
+
+  private static final Comparator<StoredLoads> OLDEST_FIRST =
+      Comparator.comparingLong(StoredLoads::version).thenComparingLong(StoredLoads::lastIndex);
+
+  private final RpcTransport transport;
+  private final LocalReplicas replicas;
+  private final PartitionLifecycle partitions;
+  private final Map<Replica, StoredLoads> replayed = new ConcurrentHashMap<>();
+
+  /// One log at a time, so that the recovery keeps the other cores.
+  private final Lock replaying = new ReentrantLock();
+
+  StoredLoadSurvey(RpcTransport transport, LocalReplicas replicas, PartitionLifecycle partitions) {
+    this.transport = transport;
+    this.replicas = replicas;
+    this.partitions = partitions;
+    transport.serve(READ, (wanted, _) -> own(wanted));
+  }
+
+  /// For each partition without a leader, what the longest log of its waiting replicas has.
+  Map<Integer, StoredLoads> run(
+      CatalogMap map, ReplicaCopies copies, Function<Member, RpcEndpoint> endpoints) {
+    if (map.formatLevel() < FormatLevels.RELEASE_0_3) {
+      return Map.of();
+    }
+    return BoundedFanOut.map(
+            map.members(), node -> ask(endpoints.apply(node), waitingOn(node, copies)))
+        .stream()
+        .flatMap(List::stream)
+        .collect(
+            Collectors.toMap(StoredLoads::partition, it -> it, BinaryOperator.maxBy(OLDEST_FIRST)));
+  }
+
+  private static int[] waitingOn(Member node, ReplicaCopies copies) {
+    return copies.report(node.id()).stream()
+        .flatMap(report -> report.replicas().stream())
+        .filter(held -> held.contents().isEmpty())
+        .mapToInt(NodeReport.Held::group)
+        .filter(group -> group != GroupAssignment.CATALOG && copies.leader(group).isEmpty())
+        .toArray();
+  }
+
+  private List<StoredLoads> ask(RpcEndpoint node, int[] wanted) {
+    return wanted.length == 0
+        ? List.of()
+        : transport.tryCall(node, READ, wanted, Timeouts.CALL).map(List::of).orElse(List.of());
+  }
+
+  private StoredLoads[] own(int[] wanted) throws InterruptedException {
+    Thread reader = Threads.daemon("replaying-loads").start(() -> replay(wanted));
+    var _ = reader.join(REPLAY_WAIT);
+    return IntStream.of(wanted)
+        .mapToObj(partition -> replicas.get(partition).map(replayed::get))
+        .flatMap(Optional::stream)
+        .toArray(StoredLoads[]::new);
+  }
+
+  private void replay(int[] wanted) {
+    if (!replaying.tryLock()) {
+      return;
+    }
+    try {
+      replayed.keySet().retainAll(replicas.all().values());
+      for (int partition : wanted) {
+        replicas
+            .get(partition)
+            .filter(replica ->
+                !replayed.containsKey(replica) && partitions.contents(partition).isEmpty())
+            .ifPresent(replica -> replay(partition, replica));
+      }
+    } finally {
+      replaying.unlock();
+    }
+  }
+
+  private void replay(int partition, Replica replica) {
+    try {
+      replayed.put(replica, partitions.storedLoads(partition, replica));
+    } catch (IOException | RuntimeException unreadable) {
+      // Its own recovery finds out why, and reports that.
+      log.debug("The loads of partition {} cannot be read: {}", partition, unreadable.toString());
+    }
+  }
+}
