@@ -6,8 +6,11 @@ import static org.awaitility.Awaitility.await;
 import depot.cluster.FakeNetwork;
 import depot.cluster.archive.Requester;
 import java.time.Duration;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class IdlePlannersTest {
   @Test
@@ -34,5 +37,30 @@ class IdlePlannersTest {
         });
 
     assertThat(stopped).isTrue();
+  }
+
+  /// A poll that takes 25 ms is followed by a pause of 0.5 s, for every three planners.
+  @ParameterizedTest
+  @CsvSource({"3, 500", "12, 2000"})
+  void manySlowPlannersArePolledSeldom(int planners, long minPauseMillis) {
+    var network = new FakeNetwork(planners, 1, 1, planners);
+    var polledAtNanos = new CopyOnWriteArrayList<Long>();
+    network
+        .peersOf("n1")
+        .serve(
+            PlanJobServer.LIST,
+            (_, _) -> {
+              polledAtNanos.add(System.nanoTime());
+              Thread.sleep(25);
+              return new OpenRequest[0];
+            });
+    var client = new PlannerClient(network.topologyOf("n0"), network.peersOf("n0"));
+
+    try (var _ = new QuestionWatch(client, () -> false, _ -> true)) {
+      await().atMost(Duration.ofMinutes(1)).until(() -> polledAtNanos.size() >= 2);
+    }
+
+    assertThat(Duration.ofNanos(polledAtNanos.get(1) - polledAtNanos.get(0)))
+        .isGreaterThanOrEqualTo(Duration.ofMillis(minPauseMillis));
   }
 }
