@@ -10,6 +10,7 @@ import depot.raft.ReplicaStatus.Phase;
 import depot.raft.TestGroup.Node;
 import depot.raft.storage.LogFile;
 import depot.raft.storage.ReplicasOnDisk;
+import depot.runtime.Timing;
 import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -66,6 +67,27 @@ class DifferingReplicaTest {
 
       Files.move(c.replicaDir().differing(), root.resolve("examined"));
       group.assertNothingLost();
+    }
+  }
+
+  @Test
+  void anOverloadedNodeComparesLessOftenAndStillFindsTheDifference() throws Exception {
+    try (var group = withoutVersions(3)) {
+      Node c = group.node("c");
+      group.write(20);
+      group.assertNothingLost();
+      c.stop();
+      alter(c, "line7 ", "other ");
+      c.listen();
+      Stalls.rememberDelays(c);
+      long startNanos = System.nanoTime();
+      c.start();
+
+      awaitSetAside(c, "other ");
+
+      assertThat((System.nanoTime() - startNanos) / Timing.Replicas.PEER_CHECK_PERIOD.toNanos())
+          .as("periods")
+          .isGreaterThanOrEqualTo(4);
     }
   }
 

@@ -4,14 +4,12 @@ import static depot.raft.TestGroup.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.raft.TestGroup.Node;
-import depot.raft.ratis.SharedRatisServer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
-import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,7 +26,7 @@ class SurvivorProbesTest {
       registry.down = true;
       group.node("b").stop();
       group.node("c").stop();
-      rememberStalls(watcher);
+      Stalls.rememberDelays(watcher);
       long sinceNanos = System.nanoTime();
 
       group.node("b").start();
@@ -48,17 +46,5 @@ class SurvivorProbesTest {
     return ((Optional<?>) Stalls.read(node.replica(), "fenceKeeper"))
         .map(keeper -> Stalls.read(Stalls.read(keeper, "survivorWatch"), "aliveAtNanos"))
         .map(byPeer -> (Long) ((Map<?, ?>) byPeer).get(peer));
-  }
-
-  /// They are dated in the future, so that none expires.
-  private static void rememberStalls(Node node) {
-    var server = (SharedRatisServer) Stalls.read(node.replication(), "ratisServer");
-    AdaptiveTimeout timeout = server.peerClient.adaptiveTimeout();
-    for (int stall = 0; stall < 10; stall++) {
-      long endNanos = System.nanoTime() + Duration.ofSeconds(300 + 2 * stall).toNanos();
-      Stalls.write(timeout, "nanoClock", (LongSupplier) () -> endNanos);
-      timeout.noteArrival(endNanos - Duration.ofMillis(1_400).toNanos());
-    }
-    Stalls.write(timeout, "nanoClock", (LongSupplier) System::nanoTime);
   }
 }

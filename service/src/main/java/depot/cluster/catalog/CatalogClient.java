@@ -272,15 +272,25 @@ public final class CatalogClient implements Catalog {
     return Optional.empty();
   }
 
+  /// How long one member has to commit a command. On starved machines, a command that is given up
+  /// sooner is committed all the same, and then sent again.
+  Duration attemptTimeout() {
+    return peers.detector().stretchIfStarved(Timeouts.CALL, Timing.CLIENT_COMMIT);
+  }
+
   private <Q> Optional<Answer> ask(
       String member, RpcMethod<Q, Answer> method, Q request, Deadline deadline) {
     long startNanos = System.nanoTime();
+    // Only a member that answers pings gets longer.
+    Deadline usual = Timeouts.after(Timeouts.CALL);
     return peers.tryCallUnless(
         member,
         method,
         request,
-        Timeouts.within(deadline, Timeouts.CALL),
-        () -> isReplaced(member, startNanos, deadline));
+        Timeouts.within(deadline, attemptTimeout()),
+        () ->
+            (usual.passed() && peers.detector().isSuspected(member))
+                || isReplaced(member, startNanos, deadline));
   }
 
   /// Whether a member is silent, and another has said since some time that it leads. Every node may

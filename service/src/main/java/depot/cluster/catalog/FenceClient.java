@@ -1,7 +1,6 @@
 package depot.cluster.catalog;
 
 import depot.cluster.rpc.JsonCodec;
-import depot.cluster.rpc.Timeouts;
 import depot.raft.FenceCommand;
 import depot.raft.FenceRecord;
 import java.util.ArrayList;
@@ -23,11 +22,11 @@ public final class FenceClient {
 
   private record Pending(FenceTable.Item item, CompletableFuture<Optional<FenceRecord>> answer) {}
 
-  private final Catalog catalog;
+  private final CatalogClient catalog;
   private final List<Pending> unsent = new ArrayList<>();
   private int senders;
 
-  public FenceClient(Catalog catalog) {
+  public FenceClient(CatalogClient catalog) {
     this.catalog = catalog;
   }
 
@@ -65,7 +64,7 @@ public final class FenceClient {
       var commands = new FenceTable.Commands(batch.stream().map(Pending::item).toList());
       List<FenceRecord> records =
           catalog
-              .submit(FenceTable.NAME, JsonCodec.encode(commands), Timeouts.CALL)
+              .submit(FenceTable.NAME, JsonCodec.encode(commands), catalog.attemptTimeout())
               .map(reply -> JsonCodec.decode(reply, FenceTable.Reply.class).records())
               .orElse(List.of());
       for (int i = 0; i < records.size(); i++) {

@@ -121,10 +121,8 @@ public final class FailureDetector {
   /// The same for a call that is slow. A node that has just answered another call needs no ping.
   public void probeIfQuiet(String node) {
     Long repliedNanos = lastReplyNanos.get(node);
-    Duration quietAfter = Starvation.OF_PROCESS.stretch(stretch(Timeouts.PING_AFTER));
-    if (repliedNanos == null
-        || nanoClock.getAsLong() - repliedNanos
-            >= Math.min(quietAfter.toNanos(), Timeouts.CALL.toNanos())) {
+    Duration quietAfter = stretchIfStarved(Timeouts.PING_AFTER, Timeouts.CALL);
+    if (repliedNanos == null || nanoClock.getAsLong() - repliedNanos >= quietAfter.toNanos()) {
       probe(node);
     }
   }
@@ -163,6 +161,12 @@ public final class FailureDetector {
   /// Lengthens a wait after which a node is given up, if live nodes have lately been slow.
   public Duration stretch(Duration usual) {
     return adaptiveTimeout.stretchForFailover(usual);
+  }
+
+  /// The same, and further if this process lacks processor time, up to a limit.
+  public Duration stretchIfStarved(Duration usual, Duration limit) {
+    Duration stretched = Starvation.OF_PROCESS.stretch(stretch(usual));
+    return stretched.compareTo(limit) < 0 ? stretched : limit;
   }
 
   /// For attempts that begin now.

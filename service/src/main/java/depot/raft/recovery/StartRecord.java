@@ -4,7 +4,6 @@ import depot.raft.FenceCommand;
 import depot.raft.FenceRecord;
 import depot.raft.FenceRegistry;
 import depot.raft.RaftMember;
-import depot.runtime.Starvation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -18,10 +17,6 @@ public final class StartRecord {
   /// group skips this many, far more than those can be, so that Raft takes such entries for old
   /// ones.
   private static final long TERMS_AFTER_LOSS = 1_000_000;
-
-  /// Without the record the peers' answers are seldom of use, and to ask for them again would take
-  /// time from the catalog's own recovery.
-  private static final int ATTEMPTS_IF_STARVED = 4;
 
   private final Optional<FenceRegistry> registry;
   private final FenceCommand.StartAs start;
@@ -59,10 +54,7 @@ public final class StartRecord {
     boolean recorded = latest.isPresent();
     if (required) {
       FenceCommand command = latest.isEmpty() ? start : new FenceCommand.Read();
-      int attempts = answered && Starvation.OF_PROCESS.isStarved() ? ATTEMPTS_IF_STARVED : 1;
-      do {
-        latest = registry.orElseThrow().submit(command).or(() -> latest);
-      } while (latest.isEmpty() && --attempts > 0);
+      latest = registry.orElseThrow().submit(command).or(() -> latest);
     }
     // The start must be recorded before the founding, after which its peers read the record.
     unfounded |= confirmed && (recorded || (latest.isPresent() && confirmsUnfounded(waited)));

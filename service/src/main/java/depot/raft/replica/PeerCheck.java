@@ -35,6 +35,9 @@ final class PeerCheck {
 
   private static final int MAX_REPEATS = 4;
 
+  /// After a power cut on few cores, comparisons were a third of all the calls between replicas.
+  private static final int PERIODS_PER_COMPARISON_IF_OVERLOADED = 4;
+
   private final SharedRatisServer ratisServer;
   private final RunningReplica replica;
   private final ReplicaDirectory replicaDir;
@@ -43,6 +46,7 @@ final class PeerCheck {
   private final Consumer<Optional<String>> showDifference;
   private long dueAtNanos = System.nanoTime() + Timing.Replicas.PEER_CHECK_PERIOD.toNanos();
   private boolean sawLeader;
+  private int periods;
   private boolean ended;
   private volatile boolean mayHaveFilesAside = true;
 
@@ -71,7 +75,10 @@ final class PeerCheck {
       if (leaderless || mayHaveFilesAside) {
         Thread.startVirtualThread(() -> check(leaderless));
       }
-      if (replica.adapter().digests().last() > agreedIndex) {
+      boolean mayCompare =
+          ++periods % PERIODS_PER_COMPARISON_IF_OVERLOADED == 0
+              || !ratisServer.peerClient.adaptiveTimeout().isOverloaded();
+      if (mayCompare && replica.adapter().digests().last() > agreedIndex) {
         AppliedVersion compared = replica.adapter().markedVersion();
         Thread.startVirtualThread(() -> compareLogs(compared));
       }

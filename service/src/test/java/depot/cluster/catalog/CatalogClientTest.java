@@ -1,10 +1,17 @@
 package depot.cluster.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
 import depot.cluster.rpc.JsonCodec;
+import depot.cluster.rpc.Peers;
+import depot.cluster.rpc.RpcEndpoint;
+import depot.cluster.rpc.RpcException;
+import depot.cluster.rpc.RpcTransport;
+import depot.cluster.rpc.Timeouts;
 import depot.geometry.Space;
+import depot.raft.FenceCommand;
 import depot.raft.Replica;
 import depot.raft.ReplicaStatus;
 import depot.raft.ReplicaStatus.Phase;
@@ -79,6 +86,41 @@ class CatalogClientTest {
           .isEqualTo(new CatalogClient.Outcome.Unknown());
     }
     assertThat(network.sent).noneMatch(call -> call.method().equals("catalog.relay-submit"));
+  }
+
+  @Test
+  void aStarvedLeaderThatAnswersPingsIsGivenTheTimeToCommit() {
+    RpcTransport transport = network.transportOf("n1");
+    var starved =
+        new RpcTransport() {
+          @Override
+          public byte[] send(RpcEndpoint to, String method, byte[] request, Duration timeout)
+              throws RpcException {
+            return transport.send(to, method, request, timeout);
+          }
+
+          @Override
+          public void handle(String method, Handler<byte[], byte[]> handler) {
+            transport.handle(
+                method,
+                (request, deadline) -> {
+                  Thread.sleep(method.equals("catalog.submit") ? 2_500 : 900);
+                  return handler.answer(request, deadline);
+                });
+          }
+        };
+    var catalog = new CatalogOnNetwork(network, "n1", directory);
+    catalog.join("n1", new Peers("n1", starved, _ -> Optional.empty(), () -> {}, System::nanoTime));
+    Peers peers = network.peersOf("n0");
+    var fences = new FenceClient(catalog.join("n0", peers));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> {
+          peers.detector().probe("n1");
+          return peers.detector().stretch(Timeouts.CALL).toSeconds() >= 7;
+        });
+
+    assertThat(fences.submit(0, new FenceCommand.Read())).isPresent();
   }
 
   private CatalogClient cutOffFromTheLeader() {
