@@ -48,21 +48,21 @@ final class PlainSearches implements AutoCloseable {
   private volatile Certificate certificate;
   private volatile boolean ruleMatters;
   private volatile boolean boundHolds = true;
+  private boolean startWasTried;
 
   private PlainSearches(
-      StrategyContext context, Problem problem, Cut cut, Allowance allowance, Solution greedy) {
+      StrategyContext context, Problem problem, Cut cut, Allowance allowance) {
     this.context = context;
     this.problem = problem;
     this.cut = cut;
     this.allowance = allowance;
     this.nets = context.nets(cut);
     this.workingSet = new WorkingSet(problem.space(), nets);
-    this.best = greedy;
+    this.best = new Solution(Points.of(problem.space()), Double.POSITIVE_INFINITY);
     this.certificate = Certificate.none(problem.space());
   }
 
-  /// Empty if as much as a site's mean demand may be left out, the heap is small, or greedy sites
-  /// take too long.
+  /// Empty if as much as a site's mean demand may be left out, or the heap is small.
   static Optional<PlainSearches> start(
       StrategyContext context, Cut cut, Allowance allowance, Scheduler scheduler) {
     Problem problem = Problem.of(context.question(), context.space(), context.question().k());
@@ -71,19 +71,28 @@ final class PlainSearches implements AutoCloseable {
         || allowance.uncovered() > allowance.total() / problem.k()) {
       return Optional.empty();
     }
-    try {
-      return cut.tryFetch(
-          scheduler.share(MAX_START_SHARE)::isOver,
-          timed -> {
-            Points net = DraftPlan.coarseNet(problem, context.nets(timed));
-            DraftPlan greedy = DraftPlan.solve(problem, net, timed);
-            double radius = timed.audit(greedy.allSites(), 0).radius();
-            return new PlainSearches(
-                context, problem, cut, allowance, new Solution(greedy.sites(), radius));
-          });
-    } catch (CancellationException _) {
-      return Optional.empty();
+    return Optional.of(new PlainSearches(context, problem, cut, allowance));
+  }
+
+  /// Finds greedy sites for the first search that wants them, in its own time, so that the other
+  /// need not wait. False if they took too long.
+  private synchronized boolean hasStart(Scheduler scheduler) {
+    if (!startWasTried) {
+      startWasTried = true;
+      try {
+        cut.tryFetch(scheduler.share(MAX_START_SHARE)::isOver, this::greedy)
+            .ifPresent(found -> best = found);
+      } catch (CancellationException _) {
+        return false;
+      }
     }
+    return Double.isFinite(best.radius());
+  }
+
+  private Solution greedy(Cut timed) {
+    Points net = DraftPlan.coarseNet(problem, context.nets(timed));
+    DraftPlan greedy = DraftPlan.solve(problem, net, timed);
+    return new Solution(greedy.sites(), timed.audit(greedy.allSites(), 0).radius());
   }
 
   /// The bound of a greedy packing, for a plan that has had no time for a search.
@@ -132,6 +141,9 @@ final class PlainSearches implements AutoCloseable {
   /// @param seen sites that users have seen, and that should not move without need; or none
   /// @param underRule takes some sites, and returns their radius under the rule
   void shrinkRadius(Points seen, Scheduler scheduler, ToDoubleFunction<Solution> underRule) {
+    if (!hasStart(scheduler)) {
+      return;
+    }
     if (!seen.isEmpty()) {
       best = new Solution(seen, cut.audit(problem.withFixed(seen), 0).radius());
     }
@@ -178,7 +190,7 @@ final class PlainSearches implements AutoCloseable {
   /// @param better gets only bounds that hold under the rule
   void raiseBound(Scheduler scheduler, Consumer<BoxBound> better) {
     Problem wider = problemForBound(context, cut, allowance).orElse(null);
-    if (wider == null || scheduler.isOver()) {
+    if (wider == null || scheduler.isOver() || !hasStart(scheduler)) {
       return;
     }
     Consumer<Certificate> convert =

@@ -27,9 +27,25 @@ final class KdTreeOrder {
     }
   }
 
-  Comparator<Integer> from(Points places, int place) {
+  /// First is the site that the search finds: the first that it meets of the least rounded chord.
+  Comparator<Integer> among(int[] tied, Points places, int place) {
     double[] vector = vector(places, place);
-    return Comparator.comparingInt(site -> rank(slotOfSite[site], vector, 0, vectors.length));
+    int found =
+        IntStream.of(tied)
+            .boxed()
+            .min(
+                Comparator.<Integer>comparingDouble(site -> squaredChord(vectors[site], vector))
+                    .thenComparingInt(site -> rank(slotOfSite[site], vector, 0, vectors.length)))
+            .orElseThrow();
+    return Comparator.comparingInt(site -> site == found ? -1 : slotOfSite[site]);
+  }
+
+  private static double squaredChord(double[] from, double[] to) {
+    double square = 0;
+    for (int axis = 0; axis < from.length; axis++) {
+      square += (from[axis] - to[axis]) * (from[axis] - to[axis]);
+    }
+    return square;
   }
 
   /// The search takes the place's own half first, then the middle, and then the other half.

@@ -81,7 +81,7 @@ final class PartialCoverCheck implements RuleCheck {
     int[] inTreeOrder = sites;
     if (isWeighted && sites.length > 1) {
       Points places = drops.places();
-      inTreeOrder = nearest.firstOf(sites, places, place, treeOrder.from(places, place));
+      inTreeOrder = nearest.firstOf(sites, places, place, treeOrder.among(sites, places, place));
       sites = nearest.firstOf(sites, places, place, Comparator.naturalOrder());
     }
     beyond.add(sites, distance, count, weight);

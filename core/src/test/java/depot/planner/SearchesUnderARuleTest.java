@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,17 @@ class SearchesUnderARuleTest {
           .as("%s", ruled.rules())
           .isGreaterThan(plain.lowerBound() / 1.02);
     }
+  }
+
+  /// As on starved cores, 5 ms pass whenever the clock is read. The weight needs 250 sites.
+  @Test
+  void theLastProofOfTheFewestSitesIsNotCutShort() {
+    Question question = Question.fewestSites(0.2).withCapacity("40").withSeconds(0).withThreads(1);
+    var nanos = new AtomicLong();
+
+    Plan plan = plan(question, Deadline.after(0, () -> nanos.addAndGet(5_000_000)), standby);
+
+    assertThat(plan.leastSites()).isBetween(240, 250);
   }
 
   @Test
@@ -176,12 +188,15 @@ class SearchesUnderARuleTest {
   }
 
   private static Plan plan(Question question, double secondsLeft, Standby standby) {
+    return plan(question, Deadline.after(secondsLeft, standby.clock), standby);
+  }
+
+  private static Plan plan(Question question, Deadline deadline, Standby standby) {
     var source =
         new LocalDropSource(
             SQUARE.space(),
             LocalPlanner.of(List.of(Drops.of(SQUARE))).partitions(),
             ForkJoinPool.commonPool());
-    Deadline deadline = Deadline.after(secondsLeft, standby.clock);
     Plan plan =
         Plans.issued(
             new Planner(source, PlanPublisher.ALONE, InstantSource.system(), 1)

@@ -243,6 +243,9 @@ final class BallSweep {
         Rectangle region, CellPrices.@Nullable Reach priced, int from, int to, int insideCount) {
       Search lower = copy(from, to, insideCount);
       Search upper = copy(from, to, insideCount);
+      // Only a search's first rectangle forks, since rows and spread fall on the way down.
+      undecided = new int[0];
+      inside = new int[0];
       ForkJoinTask.invokeAll(
           ForkJoinTask.adapt(() -> lower.run(region.half(false), priced)),
           ForkJoinTask.adapt(() -> upper.run(region.half(true), priced)));

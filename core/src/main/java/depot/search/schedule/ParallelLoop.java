@@ -66,6 +66,7 @@ public final class ParallelLoop {
     if (abort.getAsBoolean()) {
       throw new AbortedException();
     }
+    scheduler.requireWanted();
   }
 
   /// Runs the task for every index below `count`, and returns when all have ended. Throws what the

@@ -4,6 +4,7 @@ import depot.search.Deadline;
 import java.util.ArrayList;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.BiConsumer;
@@ -25,14 +26,20 @@ public final class Scheduler {
   private final int threads;
   private final Deadline deadline;
   private final long seed;
+  private final BooleanSupplier withdrawn;
 
   public Scheduler(int threads, Deadline deadline, long seed) {
+    this(threads, deadline, seed, () -> false);
+  }
+
+  private Scheduler(int threads, Deadline deadline, long seed, BooleanSupplier withdrawn) {
     if (threads < 1) {
       throw new IllegalArgumentException("threads must be at least 1, not " + threads);
     }
     this.threads = threads;
     this.deadline = deadline;
     this.seed = seed;
+    this.withdrawn = withdrawn;
   }
 
   /// For work that is small and ends by itself.
@@ -61,6 +68,18 @@ public final class Scheduler {
   /// The same span, which also ends when the condition holds.
   public Scheduler until(BooleanSupplier condition) {
     return with(deadline.orWhen(condition));
+  }
+
+  /// Once nobody wants the result, even a loop that would run to its end throws a
+  /// [CancellationException].
+  public Scheduler unless(BooleanSupplier isWithdrawn) {
+    return new Scheduler(threads, deadline, seed, isWithdrawn);
+  }
+
+  void requireWanted() {
+    if (withdrawn.getAsBoolean()) {
+      throw new CancellationException("the question was withdrawn");
+    }
   }
 
   /// The same threads, for the span of another scheduler.
@@ -130,7 +149,7 @@ public final class Scheduler {
     runConcurrently(
         copies,
         (shared, copy) -> {
-          var own = new Scheduler((threads + copy) / copies, shared, seed + copy);
+          var own = new Scheduler((threads + copy) / copies, shared, seed + copy, withdrawn);
           own.onThreads(() -> search.accept(own, new ParallelLoop(own, () -> false)));
         });
   }
@@ -151,9 +170,9 @@ public final class Scheduler {
         2,
         (shared, side) -> {
           if (side == 0) {
-            sites.accept(new Scheduler(threads - boundThreads, shared, seed));
+            sites.accept(new Scheduler(threads - boundThreads, shared, seed, withdrawn));
           } else {
-            bound.accept(new Scheduler(boundThreads, shared, seed));
+            bound.accept(new Scheduler(boundThreads, shared, seed, withdrawn));
           }
         });
   }
@@ -207,6 +226,6 @@ public final class Scheduler {
   }
 
   Scheduler with(Deadline other) {
-    return new Scheduler(threads, other, seed);
+    return new Scheduler(threads, other, seed, withdrawn);
   }
 }

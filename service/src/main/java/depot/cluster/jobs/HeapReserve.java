@@ -6,12 +6,13 @@ import java.lang.management.MemoryType;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// Tells when the heap has run out, while there is still room to stop a plan.
 ///
 /// The reserve is softly referenced, so the JVM frees it in place of throwing an
 /// [OutOfMemoryError]. It frees none sooner, since every check counts as a use.
-final class HeapReserve {
+final class HeapReserve implements HeapWatchdog.Reserve {
   private static final int HEAP_DIVISOR = 8;
   private static final long MAX_BYTES = 256 << 20;
 
@@ -22,26 +23,42 @@ final class HeapReserve {
   private static final double MIN_OLD_SHARE = 0.3;
 
   private final long heapBytes = Runtime.getRuntime().maxMemory();
-  private int divisor = HEAP_DIVISOR;
   private final List<SoftReference<byte[]>> chunks = new ArrayList<>();
 
-  /// Whether the reserve was freed since the last call. The next call makes a new one, of half the
-  /// first size, which leaves a hurried plan room to finish.
-  boolean wasNeeded() {
-    if (chunks.stream().anyMatch(chunk -> chunk.get() == null)) {
-      chunks.clear();
-      divisor = 2 * HEAP_DIVISOR;
-      return true;
+  /// The JVM frees it together with the chunks. Null while there are none.
+  private volatile @Nullable SoftReference<Object> sentinel;
+
+  @Override
+  public boolean isGone() {
+    SoftReference<Object> held = sentinel;
+    return held != null && held.refersTo(null);
+  }
+
+  @Override
+  public void forget() {
+    sentinel = null;
+    chunks.clear();
+  }
+
+  @Override
+  public void maintain(boolean halved) {
+    SoftReference<Object> held = sentinel;
+    if (held != null && (held.get() == null || chunks.stream().anyMatch(it -> it.get() == null))) {
+      held.clear();
+      return;
     }
     if (!isFilling()) {
-      chunks.clear();
-      divisor = HEAP_DIVISOR;
-      return false;
+      forget();
+      return;
     }
-    while ((long) chunks.size() * CHUNK_BYTES < Math.min(MAX_BYTES, heapBytes / divisor)) {
+    if (sentinel == null) {
+      sentinel = new SoftReference<>(new Object());
+    }
+    int divisor = halved ? 2 * HEAP_DIVISOR : HEAP_DIVISOR;
+    while (!isGone()
+        && (long) chunks.size() * CHUNK_BYTES < Math.min(MAX_BYTES, heapBytes / divisor)) {
       chunks.add(new SoftReference<>(new byte[CHUNK_BYTES]));
     }
-    return false;
   }
 
   /// Of the heap's pools, only the old generation has a usage threshold.

@@ -8,8 +8,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +23,19 @@ final class HeapWatchdog {
 
   /// Evicting less than this part of the heap would only put the stop off, with no reserve left.
   private static final int MIN_RELIEF_DIVISOR = 8;
+
+  /// See [HeapReserve].
+  interface Reserve {
+    /// Quick, and safe for threads.
+    boolean isGone();
+
+    void forget();
+
+    /// Makes or keeps it, if the heap is filling.
+    ///
+    /// @param halved to leave a hurried plan room to finish
+    void maintain(boolean halved);
+  }
 
   /// One running plan.
   final class Watch implements AutoCloseable {
@@ -46,7 +57,10 @@ final class HeapWatchdog {
               asked.startNanos(),
               asked.endNanos(),
               asked.cancelled())
-          .orWhen(this::isStopped);
+          .orWhen(() -> {
+            relieve();
+            return stopped;
+          });
     }
 
     boolean isHurried() {
@@ -77,18 +91,17 @@ final class HeapWatchdog {
   }
 
   private final HeapBudget budget;
-  private final Supplier<BooleanSupplier> reserves;
+  private final Reserve reserve;
   private final List<Watch> running = new ArrayList<>();
   private boolean checking;
 
   private HeapWatchdog() {
-    this(HeapBudget.OF_PROCESS, () -> new HeapReserve()::wasNeeded);
+    this(HeapBudget.OF_PROCESS, new HeapReserve());
   }
 
-  /// @param reserves makes a reserve, as its [HeapReserve#wasNeeded]
-  HeapWatchdog(HeapBudget budget, Supplier<BooleanSupplier> reserves) {
+  HeapWatchdog(HeapBudget budget, Reserve reserve) {
     this.budget = budget;
-    this.reserves = reserves;
+    this.reserve = reserve;
   }
 
   synchronized Watch watch(long estimatedBytes, Deadline deadline) {
@@ -102,22 +115,38 @@ final class HeapWatchdog {
   }
 
   private void checkWhilePlansRun() {
-    BooleanSupplier ranOut = reserves.get();
-    while (check(ranOut.getAsBoolean())) {
+    while (check()) {
       LockSupport.parkNanos(CHECK_PAUSE.toNanos());
     }
   }
 
   /// Says whether any plan is running.
-  private synchronized boolean check(boolean ranOut) {
-    if (ranOut
-        && budget.evictAll() < budget.heapBytes() / MIN_RELIEF_DIVISOR
-        && running.stream().noneMatch(Watch::isStopped)) {
-      running.reversed().stream()
-          .max(Comparator.comparingLong(watch -> watch.bytes))
-          .ifPresent(Watch::restrain);
-    }
+  private synchronized boolean check() {
+    relieve();
     checking = !running.isEmpty();
+    if (checking) {
+      reserve.maintain(running.stream().anyMatch(Watch::isHurried));
+    } else {
+      reserve.forget();
+    }
     return checking;
+  }
+
+  /// The plans' own threads call it too. Between two full collections they can use up the freed
+  /// reserve before the watchdog's thread gets a core.
+  private void relieve() {
+    if (!reserve.isGone()) {
+      return;
+    }
+    synchronized (this) {
+      if (reserve.isGone()) {
+        reserve.forget();
+        if (budget.evictAll() < budget.heapBytes() / MIN_RELIEF_DIVISOR && running.stream().noneMatch(Watch::isStopped)) {
+          running.reversed().stream()
+              .max(Comparator.comparingLong(watch -> watch.bytes))
+              .ifPresent(Watch::restrain);
+        }
+      }
+    }
   }
 }

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 class BudgetedJobsTest {
@@ -21,6 +22,24 @@ class BudgetedJobsTest {
 
   private final HeapBudget budget = new HeapBudget(96 * MIB);
   private final AtomicBoolean ranOut = new AtomicBoolean();
+
+  /// The threads that get a core in time to see that.
+  private volatile Predicate<Thread> awake = _ -> true;
+
+  private final class Reserve implements HeapWatchdog.Reserve {
+    @Override
+    public boolean isGone() {
+      return ranOut.get() && awake.test(Thread.currentThread());
+    }
+
+    @Override
+    public void forget() {
+      ranOut.set(false);
+    }
+
+    @Override
+    public void maintain(boolean halved) {}
+  }
 
   @Test
   void aQuestionThatCannotFitIsRefusedWithTheHeapThatItNeeds() {
@@ -64,11 +83,27 @@ class BudgetedJobsTest {
         .contains("96 MB", "stopped");
   }
 
+  @Test
+  void aPlanSeesThatTheHeapHasRunOutThoughTheWatchdogIsStarved() {
+    awake = Thread.currentThread()::equals;
+    RequestState end =
+        ask(
+            10,
+            deadline -> {
+              ranOut.set(true);
+              assertThat(deadline.passed()).isTrue();
+              assertThat(deadline.cancelled().getAsBoolean()).isFalse();
+              ranOut.set(true);
+              assertThat(deadline.cancelled().getAsBoolean()).isTrue();
+            });
+    assertThat(end).isInstanceOf(RequestState.Unanswerable.class);
+  }
+
   private RequestState ask(int k, Consumer<Deadline> search) {
     var jobs =
         new BudgetedJobs(
             budget,
-            new HeapWatchdog(budget, () -> () -> ranOut.getAndSet(false)),
+            new HeapWatchdog(budget, new Reserve()),
             (_, _, _, _) -> {
               throw new AssertionError("no map is named");
             },
