@@ -41,11 +41,13 @@ final class HeapWatchdog {
   final class Watch implements AutoCloseable {
     private final long bytes;
     private final Deadline asked;
+    private final Runnable onRestraint;
     private volatile boolean hurried;
     private volatile boolean stopped;
     private volatile long skippedNanos;
 
-    private Watch(long bytes, Deadline asked) {
+    private Watch(long bytes, Deadline asked, Runnable onRestraint) {
+      this.onRestraint = onRestraint;
       this.bytes = bytes;
       this.asked = asked;
     }
@@ -68,6 +70,7 @@ final class HeapWatchdog {
     }
 
     private void restrain() {
+      onRestraint.run();
       if (hurried) {
         stopped = true;
       } else {
@@ -104,8 +107,8 @@ final class HeapWatchdog {
     this.reserve = reserve;
   }
 
-  synchronized Watch watch(long estimatedBytes, Deadline deadline) {
-    var watch = new Watch(estimatedBytes, deadline);
+  synchronized Watch watch(long estimatedBytes, Deadline deadline, Runnable onRestraint) {
+    var watch = new Watch(estimatedBytes, deadline, onRestraint);
     running.add(watch);
     if (!checking) {
       checking = true;

@@ -9,7 +9,9 @@ import depot.planner.DraftHandover;
 import depot.query.HeapBudget;
 import depot.search.Deadline;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -22,6 +24,7 @@ class BudgetedJobsTest {
 
   private final HeapBudget budget = new HeapBudget(96 * MIB);
   private final AtomicBoolean ranOut = new AtomicBoolean();
+  private final List<String> warnings = new CopyOnWriteArrayList<>();
 
   /// The threads that get a core in time to see that.
   private volatile Predicate<Thread> awake = _ -> true;
@@ -81,6 +84,7 @@ class BudgetedJobsTest {
         .isInstanceOf(RequestState.Unanswerable.class)
         .asString()
         .contains("96 MB", "stopped");
+    assertThat(warnings).as("when it was hurried, and stopped").containsExactly("r", "r");
   }
 
   @Test
@@ -112,6 +116,7 @@ class BudgetedJobsTest {
                   search.accept(deadline);
                   return Optional.of(END).filter(_ -> !deadline.cancelled().getAsBoolean());
                 });
+    jobs.onFullHeap(warnings::add);
     RequestState end;
     try (var attempts =
         jobs.begin(
