@@ -3,6 +3,7 @@ package depot.planner;
 import depot.cut.Cut;
 import depot.geometry.Points;
 import depot.search.Solution;
+import depot.search.schedule.Scheduler;
 import depot.solver.capacity.BottleneckAssignment;
 import depot.solver.capacity.CellAssignment;
 import java.util.Optional;
@@ -19,6 +20,17 @@ record AssignedCut(CapacityCells on, CellAssignment assigned) {
 
   Solution solution() {
     return new Solution(newSites(), on.context().space().toDistance(assigned.chord()));
+  }
+
+  /// About the shortest assignment to the same sites, or this one if the time is over first.
+  AssignedCut shortened(Scheduler scheduler) {
+    Points sites = newSites();
+    return scheduler
+        .tryCompute(loop -> on.assignment(on.cells(), sites, 0, loop).byLengthening(sites.size()))
+        .flatMap(shortest -> shortest)
+        .filter(shortest -> shortest.chord() <= assigned.chord())
+        .map(shortest -> new AssignedCut(on, shortest))
+        .orElse(this);
   }
 
   /// The same for a later cut that has all these drops. It keeps as much as still fits.

@@ -138,6 +138,11 @@ record CapacityCells(
     return new CapacityCells(context, same, cells, allowance, limits, places);
   }
 
+  /// A flow over so few takes milliseconds.
+  boolean areFew() {
+    return cells.size() < MIN_CELLS;
+  }
+
   CapacitySearch siteSearch() {
     return new CapacitySearch(problem(), cells);
   }

@@ -32,6 +32,9 @@ final class CapacityRadiusStrategy implements PlanStrategy {
   /// With more sites, each search has time for one run only.
   static final int MAX_SITES_FOR_SEVERAL_RUNS = 100;
 
+  /// With so few, a search that was cut short can afford one more flow.
+  private static final int MAX_SITES_TO_SHORTEN = 10;
+
   /// With few sites, the best of several runs beats a longer one.
   private static final int MAX_ROUNDS_FOR_FEW_SITES = 1_500;
 
@@ -304,6 +307,12 @@ final class CapacityRadiusStrategy implements PlanStrategy {
           start,
           FIRST_SITE_ROUNDS,
           overtime.share(CapacitySearch.ANNEALING_SHARE));
+    }
+    // Sites that were bisected, or opened late in a flow, may do with a shorter chord.
+    if (best != null
+        && radius() > 0
+        && (on.areFew() || (k <= MAX_SITES_TO_SHORTEN && !hadFullRun))) {
+      offer(Objects.requireNonNull(best).shortened(overtime));
     }
     if (radius() > 0) {
       if (!bound.holdsOn(on)) {

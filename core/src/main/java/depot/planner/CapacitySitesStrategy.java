@@ -100,15 +100,9 @@ final class CapacitySitesStrategy implements PlanStrategy {
 
   /// Sites are opened at the radius that was asked for, and may then do with a shorter one.
   private CellAssignment shortened(AssignedCut found) {
-    Points sites = found.newSites();
-    CapacityCells on = found.on();
     return found.assigned().sites().size() > MAX_SITES_FOR_SEVERAL_RUNS
         ? found.assigned()
-        : context
-            .untimedScheduler()
-            .compute(loop -> on.assignment(on.cells(), sites, 0, loop).byLengthening(sites.size()))
-            .filter(shortest -> shortest.chord() <= chord)
-            .orElse(found.assigned());
+        : found.shortened(context.untimedScheduler()).assigned();
   }
 
   /// Completes whatever sites there are on a cut, greedily, and returns cells for about that many.

@@ -50,8 +50,7 @@ final class PlainSearches implements AutoCloseable {
   private volatile boolean boundHolds = true;
   private boolean startWasTried;
 
-  private PlainSearches(
-      StrategyContext context, Problem problem, Cut cut, Allowance allowance) {
+  private PlainSearches(StrategyContext context, Problem problem, Cut cut, Allowance allowance) {
     this.context = context;
     this.problem = problem;
     this.cut = cut;
@@ -62,13 +61,15 @@ final class PlainSearches implements AutoCloseable {
     this.certificate = Certificate.none(problem.space());
   }
 
-  /// Empty if as much as a site's mean demand may be left out, or the heap is small.
+  /// Empty if more than a few drops may be left out, or the heap is small.
   static Optional<PlainSearches> start(
       StrategyContext context, Cut cut, Allowance allowance, Scheduler scheduler) {
     Problem problem = Problem.of(context.question(), context.space(), context.question().k());
     if (scheduler.isOver()
         || (long) MIN_CELLS_PER_SITE * problem.k() > context.planner().maxCells()
-        || allowance.uncovered() > allowance.total() / problem.k()) {
+        || allowance.uncovered() > allowance.total() / problem.k()
+        || dropsLeftOut(cut, allowance)
+            > Math.max(MAX_FURTHER_SITES, negligibleSites(problem.k()))) {
       return Optional.empty();
     }
     return Optional.of(new PlainSearches(context, problem, cut, allowance));
@@ -121,10 +122,14 @@ final class PlainSearches implements AutoCloseable {
   private static Optional<Problem> problemForBound(
       StrategyContext context, Cut cut, Allowance allowance) {
     int k = context.question().k();
-    long drops = allowance.uncovered() / (allowance.total() / cut.inArea().drops());
+    long drops = dropsLeftOut(cut, allowance);
     return drops > negligibleSites(k)
         ? Optional.empty()
         : Optional.of(Problem.of(context.question(), context.space(), k + (int) drops));
+  }
+
+  private static long dropsLeftOut(Cut cut, Allowance allowance) {
+    return allowance.uncovered() / (allowance.total() / cut.inArea().drops());
   }
 
   private static int negligibleSites(int k) {

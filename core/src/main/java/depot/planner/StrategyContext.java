@@ -58,7 +58,8 @@ record StrategyContext(
 
   /// The question's threads, for work that ends by itself and that a plan cannot do without.
   Scheduler untimedScheduler() {
-    return Scheduler.unlimited(question.effectiveThreads(), planner.seed()).unless(deadline.cancelled());
+    return Scheduler.unlimited(question.effectiveThreads(), planner.seed())
+        .unless(deadline.cancelled());
   }
 
   /// The question's threads, for some seconds from now.

@@ -43,10 +43,14 @@ final class Horizon {
       return false;
     }
     double[] hidden = level(63 - Long.numberOfLeadingZeros(square / FIRST_SQUARE));
-    double first = direction(bottom > 0 || (top >= 0 && right < 0) ? right : left,
-        left > 0 || (right >= 0 && bottom > 0) ? bottom : top);
-    double last = direction(top < 0 || (bottom <= 0 && right < 0) ? right : left,
-        left > 0 || (right >= 0 && top < 0) ? top : bottom);
+    double first =
+        direction(
+            bottom > 0 || (top >= 0 && right < 0) ? right : left,
+            left > 0 || (right >= 0 && bottom > 0) ? bottom : top);
+    double last =
+        direction(
+            top < 0 || (bottom <= 0 && right < 0) ? right : left,
+            left > 0 || (right >= 0 && top < 0) ? top : bottom);
     return first <= last
         ? covers(hidden, first, last)
         : covers(hidden, first, FULL_TURN) && covers(hidden, 0, last);

@@ -99,9 +99,7 @@ final class NearestSiteCheck implements RuleCheck {
   int[] firstOf(int[] tied, Points places, int place, Comparator<Integer> order) {
     Comparator<Integer> byRule =
         Comparator.comparingDouble(site -> places.tieBreaker(place, plan.sites(), site));
-    return new int[] {
-      IntStream.of(tied).boxed().min(byRule.thenComparing(order)).orElseThrow()
-    };
+    return new int[] {IntStream.of(tied).boxed().min(byRule.thenComparing(order)).orElseThrow()};
   }
 
   /// Those of some tied sites whose figures admit a drop at this distance; if none does, all.

@@ -89,7 +89,7 @@ final class ReferenceCapacities {
   void reportUnconfirmed(long weight, VerificationErrors errors) {
     errors.require(
         rule.unit() != Capacity.Unit.TIMES_MEAN || stated.meanOf() >= weight,
-        "the capacity is from the mean of a weight of %s, but the drops weigh %s. If the rest arrived during the search, only the cluster can confirm that: use 'depot verify --url'",
+        "the capacity is from the mean of a weight of %s, but the drops weigh %s. If the rest arrived during the search, only the cluster's archive can confirm that: use 'depot verify --url' while it has the plan",
         Weights.decimal(stated.meanOf()),
         Weights.decimal(weight));
   }

@@ -6,11 +6,13 @@ import depot.KCenter;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.index.Segment;
 import depot.plan.Capacity;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.ServiceRules;
 import depot.query.LocalDropSource;
+import depot.query.NetQuery;
 import depot.search.Deadline;
 import depot.search.schedule.WorkClock;
 import java.time.InstantSource;
@@ -81,6 +83,35 @@ class SearchesUnderARuleTest {
     Plan plan = plan(question, Deadline.after(0, () -> nanos.addAndGet(5_000_000)), standby);
 
     assertThat(plan.leastSites()).isBetween(240, 250);
+  }
+
+  @Test
+  void aCoverThatLeavesOutManyDropsSpendsNothingOnThePlainSearches() {
+    Points places = new Points(SQUARE.space(), new SplittableRandom(2).doubles(100_000).toArray());
+    var drops = new GrowingDrops(places, Segment.of(places), 0);
+
+    var _ = PartialCoverTest.ask(drops, Question.sites(20).withCover(0.999), drops.clock, null);
+
+    assertThat(drops.queries).isNotEmpty().noneMatch(NetQuery.class::isInstance);
+  }
+
+  @Test
+  void aSmallPlanHasTheShortestAssignmentToItsSites() {
+    for (int seed = 0; seed < 100; seed++) {
+      var random = new SplittableRandom(seed);
+      var places = new Points(SQUARE.space(), random.doubles(50).map(it -> it * it).toArray());
+      long[] weights = random.ints(25, 7, 20).mapToLong(it -> 1L << it).toArray();
+      KCenter drops = KCenter.of(List.of(new Drops(places, null, weights))).reproducible(1);
+      Question question = Question.of(1 + seed % 4, 0).withCapacity("1x");
+      question = seed % 3 == 0 ? question : question.withCover(0.98);
+
+      Plan plan = drops.solve(question);
+      long each = plan.details(Capacity.Outcome.class).orElseThrow().perDepot();
+      var same = new Capacity(Capacity.Unit.WEIGHT, each, List.of(), List.of());
+      Plan score = drops.solve(Question.score(plan.sites()).withRules(question.rules().with(same)));
+
+      assertThat(plan.radius()).as("seed %s", seed).isLessThanOrEqualTo(1.001 * score.radius());
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package depot.verify;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.KCenter;
@@ -41,7 +42,8 @@ class TiedWeightsTest {
       plan.details(PartialCover.Outcome.class)
           .ifPresent(cover ->
               assertThat(cover.beyond().sites())
-                  .allMatch(near -> plan.statistics().radii()[near.site()] > plan.radius()));
+                  .allMatch(near ->
+                      requireNonNull(plan.statistics()).radii()[near.site()] > plan.radius()));
     }
   }
 

@@ -17,7 +17,10 @@ final class OsmImport extends GraphHopper {
         new OSMReader(getBaseGraph(), getOSMParsers(), getReaderConfig()) {
           @Override
           protected boolean isBarrierNode(ReaderNode node) {
-            if (node.hasTags() && !node.hasTag("barrier") && !isAnotherFeature(node) && access.isBarrier(node)) {
+            if (node.hasTags()
+                && !node.hasTag("barrier")
+                && !isAnotherFeature(node)
+                && access.isBarrier(node)) {
               node.setTag("barrier", "yes");
             }
             return super.isBarrierNode(node);

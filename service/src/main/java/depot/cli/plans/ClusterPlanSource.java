@@ -1,7 +1,5 @@
 package depot.cli.plans;
 
-import static java.util.stream.Collectors.toSet;
-
 import depot.cli.common.Measure;
 import depot.cli.common.PlanSummaryText;
 import depot.cli.common.ShutdownCleanup;
@@ -20,6 +18,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -27,7 +27,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.NullNode;
@@ -147,8 +146,18 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
     var client = new PartitionClient(connection);
     int partitions = client.partitionsAt(plan.id());
     new ClusterDrops(client, threads, terminal).read(plan, share, work, sink);
-    return new ShareFile.Reading(
-        SOURCE, IntStream.range(0, partitions).boxed().collect(toSet()), 0, 0);
+    Set<Integer> covered = plan.coverage().partitions();
+    var due = new TreeSet<Integer>();
+    for (int partition = 0; partition < partitions; partition++) {
+      // A restored cluster does not know when a partition was added. An empty one hides nothing.
+      if (covered.contains(partition)
+          || plan.missing().contains(partition)
+          || !plan.question().scope().includes(partition)
+          || client.version(partition, 0).currentVersion() > 0) {
+        due.add(partition);
+      }
+    }
+    return new ShareFile.Reading(SOURCE, due, 0, 0);
   }
 
   @Override

@@ -262,12 +262,12 @@ public final class VerifyCommand implements Callable<Integer> {
     VerificationResult verdict = verifier.finish(read.partitions(), threads);
     faults.addAll(verdict.faults());
     faults.addAll(falseFields);
-    if (!verifier.dropsMayHaveGrown()) {
+    boolean overFiles = !(source instanceof ClusterPlanSource);
+    if (overFiles ? !verifier.dropsMayHaveGrown() : !isArchived) {
       faults.addAll(verifier.unconfirmed());
-    } else if (!isArchived) {
+    } else if (overFiles) {
       verifier.unconfirmed().forEach(figure -> notes.add("Not checked: " + figure));
     }
-    boolean overFiles = !(source instanceof ClusterPlanSource);
     if (overFiles) {
       faults.addAll(FilePlanSource.falseRejectedRows(plan, read.badRows()));
     }

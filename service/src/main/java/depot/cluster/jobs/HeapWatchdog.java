@@ -144,7 +144,8 @@ final class HeapWatchdog {
     synchronized (this) {
       if (reserve.isGone()) {
         reserve.forget();
-        if (budget.evictAll() < budget.heapBytes() / MIN_RELIEF_DIVISOR && running.stream().noneMatch(Watch::isStopped)) {
+        if (budget.evictAll() < budget.heapBytes() / MIN_RELIEF_DIVISOR
+            && running.stream().noneMatch(Watch::isStopped)) {
           running.reversed().stream()
               .max(Comparator.comparingLong(watch -> watch.bytes))
               .ifPresent(Watch::restrain);
