@@ -8,7 +8,6 @@ import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
-import depot.plan.FormatLevel;
 import depot.spatial.Area;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -121,19 +120,6 @@ public final class PartitionClient {
             GeoJsonPolygons.read("the allowed area", json.toString().getBytes(UTF_8), _ -> {}))
         .map(
             polygons -> new Area(Space.named(shape.path("space").asString()), polygons, List.of()));
-  }
-
-  /// Call it before opening a load of weighted or dated drops, which would otherwise stay open and
-  /// empty.
-  ///
-  /// @throws IOException unless the cluster can store weights and dates
-  public void requireColumns() throws IOException {
-    // A node of release 0.1 does not state the level.
-    if (shapeJson().path("formatLevel").asInt(0) < FormatLevel.RELEASE_0_2) {
-      throw new IOException(
-          "dates and weights need format level %s, and the cluster is below it; nothing was sent. Upgrade or remove the nodes that 'depot status' shows at a lower level"
-              .formatted(FormatLevel.RELEASE_0_2));
-    }
   }
 
   private JsonNode shapeJson() throws IOException {

@@ -6,7 +6,6 @@ import depot.coreset.ZOrderRange;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Coverage;
-import depot.plan.FormatLevel;
 import depot.plan.Scope;
 import depot.query.AncestryQuery;
 import depot.query.AuditQuery;
@@ -232,10 +231,7 @@ public record Cut(
     }
     int level = NestedGrid.levelFor(space, error);
     var newer = new NetQuery(space, level, MAX_ARRIVED_CELLS, earlier, ZOrderRange.all(space));
-    return ask(drops.formatLevel() < FormatLevel.RELEASE_0_2 || sites.isEmpty()
-            ? newer
-            : new UncoveredArrivalsQuery(sites, radius, newer))
-        .points();
+    return ask(sites.isEmpty() ? newer : new UncoveredArrivalsQuery(sites, radius, newer)).points();
   }
 
   public AuditResult tally(Points sites) {

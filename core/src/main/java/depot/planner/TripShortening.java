@@ -3,7 +3,6 @@ package depot.planner;
 import depot.coreset.CountedCells;
 import depot.cut.Cut;
 import depot.geometry.Points;
-import depot.plan.FormatLevel;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.ShorterTrips;
@@ -146,7 +145,6 @@ final class TripShortening {
 
   private boolean isWorth(double seconds, double auditSeconds, Cut cut, NetSource nets) {
     return context.space().axes() == 2
-        && cut.drops().formatLevel() >= FormatLevel.RELEASE_0_2
         && seconds > MIN_AUDITS * auditSeconds
         && seconds
             > MIN_AUDITS * auditSeconds + SECONDS_PER_NET_CELL * coarseNet(nets).points().size();

@@ -1,7 +1,6 @@
 package depot.lab.tree;
 
 import depot.cluster.catalog.ClusterMap;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
@@ -83,11 +82,6 @@ final class ModelCluster implements ClusterMap, PartitionAccess {
   @Override
   public long epoch() {
     return 1;
-  }
-
-  @Override
-  public int formatLevel() {
-    return FormatLevels.supported().newest();
   }
 
   @Override

@@ -46,7 +46,6 @@ public final class ExpireCommand implements Callable<Integer> {
     YearMonth month = Days.parseMonth(before);
     try (Terminal terminal = Terminal.of(spec);
         ClusterConnection connection = cluster.connect()) {
-      new PartitionClient(connection).requireColumns();
       String what =
           new RemovalEverywhere("expiry", "run it again", PartitionClient.Counts::planned, dryRun)
               .run(connection, terminal, (client, partition) -> client.expire(partition, month));

@@ -121,9 +121,6 @@ final class LoadOptions {
                     area -> strays.computeIfAbsent(chunk.file(), _ -> stray(chunk, area))),
             terminal);
 
-    if (loads.hasColumns() || period != null) {
-      new PartitionClient(connection).requireColumns();
-    }
     for (FileLoads.FilePart part : loads.distinct()) {
       BadInputException refusal = strays.get(part.file());
       if (refusal != null

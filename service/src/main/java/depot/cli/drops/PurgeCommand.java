@@ -11,7 +11,6 @@ import depot.client.ApiRequest;
 import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
 import depot.cluster.backup.BackupJob;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.membership.ClusterStatus;
 import depot.cluster.partition.PurgePoint;
 import depot.cluster.purge.NodePurge;
@@ -74,11 +73,6 @@ public final class PurgeCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     try (Terminal terminal = Terminal.of(spec);
         ClusterConnection connection = cluster.connect()) {
-      // The nodes of earlier versions confirm a purge that has passed over removed drops.
-      int level = ClusterStatus.fetch(connection).formatLevel();
-      if (level < FormatLevels.RELEASE_0_2) {
-        throw new IOException(FormatLevels.notReached(FormatLevels.RELEASE_0_2, level));
-      }
       List<PurgePoint> points = begin(connection);
       Deadline deadline = Timeouts.after(Duration.ofSeconds(waitSeconds));
       var withdrawn = new TreeSet<Long>();

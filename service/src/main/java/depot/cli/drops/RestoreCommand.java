@@ -5,7 +5,6 @@ import depot.cli.common.ExitCode;
 import depot.cli.common.ParallelTasks;
 import depot.cli.common.Terminal;
 import depot.client.ClusterConnection;
-import depot.client.ClusterException;
 import depot.client.LoadClient;
 import depot.client.PartitionClient;
 import depot.client.RemovalClient;
@@ -80,9 +79,6 @@ public final class RestoreCommand implements Callable<Integer> {
           part -> layouts.put(part, backup.requireIntact(directory, part)));
       RoadMapBackup roads = RoadMapBackup.in(directory);
       List<RoadMapBackup.Entry> maps = roads.readIntact(backup.roadsSha256());
-      if (layouts.values().stream().anyMatch(layout -> layout.weighted() || layout.dated())) {
-        new PartitionClient(connection).requireColumns();
-      }
       if (!backup.partitions().stream().allMatch(BackupManifest.Part::hasIds)) {
         terminal.warn(
             "this backup is from a version that kept no batch ids, so a batch that it holds counts twice if it is sent again");
@@ -93,7 +89,7 @@ public final class RestoreCommand implements Callable<Integer> {
           group -> requireNoOtherDrops(client, group, backup));
       List<BackupManifest.Part> parts =
           backup.partitions().stream().filter(BackupManifest.Part::hasHistory).toList();
-      begin(client, parts);
+      client.beginRestore(parts.stream().map(BackupManifest.Part::partition).toList());
       // All are opened first: from then on a partition holds other batches back until it is
       // restored.
       var loads = new ConcurrentHashMap<BackupManifest.Part, Load>();
@@ -138,19 +134,6 @@ public final class RestoreCommand implements Callable<Integer> {
           PARTITIONS_AT_ONCE,
           partition ->
               new RemovalClient(connection, false).expire(partition, Days.yearMonth(before)));
-    }
-  }
-
-  private static void begin(LoadClient client, List<BackupManifest.Part> parts) throws IOException {
-    try {
-      client.beginRestore(parts.stream().map(BackupManifest.Part::partition).toList());
-    } catch (ClusterException refusal) {
-      if (refusal.status() != 404) {
-        throw refusal;
-      }
-      throw new IOException(
-          "this cluster runs an earlier release, which would make plans of a part of the backup; nothing was sent. Restore into a cluster of this release",
-          refusal);
     }
   }
 

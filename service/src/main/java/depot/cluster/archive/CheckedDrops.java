@@ -235,11 +235,6 @@ public final class CheckedDrops implements DropSource {
   }
 
   @Override
-  public int formatLevel() {
-    return drops.formatLevel();
-  }
-
-  @Override
   public boolean acceptsWrites() {
     return drops.acceptsWrites();
   }

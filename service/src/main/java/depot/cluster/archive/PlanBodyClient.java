@@ -1,7 +1,6 @@
 package depot.cluster.archive;
 
 import depot.cluster.catalog.ClusterMap;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
@@ -183,9 +182,6 @@ final class PlanBodyClient {
 
   /// Begins to send a back to the other nodes on which its body is likely to be saved.
   Staging stage(Supplier<byte[]> encoder) {
-    if (topology.map().formatLevel() < FormatLevels.RELEASE_0_2) {
-      return Staging.NONE;
-    }
     CompletableFuture<byte[]> back =
         CompletableFuture.supplyAsync(encoder, Thread::startVirtualThread);
     return new Staging(

@@ -26,7 +26,7 @@ public record FormatLevels(int oldest, int newest) {
   public static final int RELEASE_0_3 = 6;
 
   /// A cluster at a lower level is opened and raised, and takes no request for its data until then.
-  public static final int OLDEST_SERVED = FULLER_RECORDS;
+  public static final int OLDEST_SERVED = RELEASE_0_2;
 
   public FormatLevels {
     if (oldest < FIRST || newest < oldest) {

@@ -3,7 +3,6 @@ package depot.cluster.roads;
 import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.DiskLevel;
 import depot.cluster.catalog.ExpectedRevision;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
@@ -241,10 +240,6 @@ public final class ClusterRoads implements AutoCloseable {
       throw new IllegalArgumentException(
           "roads need drops with a latitude and a longitude, and this cluster's are of space "
               + space);
-    }
-    Optional<String> tooOld = topology.objectionToFormatLevel(FormatLevels.RELEASE_0_2);
-    if (tooOld.isPresent()) {
-      throw new IllegalArgumentException(tooOld.get());
     }
   }
 }

@@ -1,7 +1,6 @@
 package depot.cluster.tree;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.Marks;
@@ -226,9 +225,7 @@ public final class AggregationTree {
 
   /// A pin whose failure is noted nowhere. Returns the partitions that answered.
   private Set<Integer> probe(SortedSet<Integer> partitions, Deadline deadline) {
-    boolean padded = topology.map().formatLevel() >= FormatLevels.RELEASE_0_2;
-    var pin =
-        new TreeOperation.Pin(padded ? TreeOperation.Kind.PADDED_PIN : TreeOperation.Kind.PIN);
+    var pin = new TreeOperation.Pin(TreeOperation.Kind.PADDED_PIN);
     return new Root(Priority.NORMAL, _ -> {})
         .pinOnCurrentMap(pin, partitions, deadline)
         .partitions();
@@ -335,15 +332,7 @@ public final class AggregationTree {
       }
       Priority raised =
           owner.priority() == Priority.SCHEDULED ? Priority.SCHEDULED_FINAL : Priority.FINAL;
-      return new QueryOwner(
-          finalOwnerId,
-          formatLevel() < FormatLevels.RELEASE_0_2 ? owner.priority() : raised,
-          owner.request());
-    }
-
-    @Override
-    public int formatLevel() {
-      return topology.map().formatLevel();
+      return new QueryOwner(finalOwnerId, raised, owner.request());
     }
 
     @Override

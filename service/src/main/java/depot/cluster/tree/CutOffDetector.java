@@ -1,6 +1,5 @@
 package depot.cluster.tree;
 
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
@@ -264,10 +263,7 @@ final class CutOffDetector {
   }
 
   private Stream<String> usable(List<Member> nodes) {
-    return others(nodes)
-        .filter(node -> node.formatLevels().newest() >= FormatLevels.RELEASE_0_2)
-        .map(Member::id)
-        .filter(node -> !failures.isSuspected(node));
+    return others(nodes).map(Member::id).filter(node -> !failures.isSuspected(node));
   }
 
   private Stream<String> otherPlanners() {

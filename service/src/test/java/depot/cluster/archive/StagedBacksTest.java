@@ -54,15 +54,6 @@ class StagedBacksTest {
   }
 
   @Test
-  void nothingIsSentAheadAtLevel4() throws Exception {
-    network.setFormatLevel(4);
-    assertThat(nodesSentTheWholeBody(stage(PLAN))).hasSize(3);
-    assertThat(network.sent)
-        .extracting(FakeNetwork.Sent::method)
-        .doesNotContain("archive.stage-back", "archive.put-front");
-  }
-
-  @Test
   void backsTakeOnlyAShareOfTheHeap() {
     var backs = new StagedBacks(16 * 1_000);
     assertThat(backs.add(new byte[600])).isTrue();

@@ -91,6 +91,20 @@ class BootstrapTest {
   }
 
   @Test
+  void norBesideOneOfTheFirstRelease() {
+    List<Member> founders =
+        network.members().stream()
+            .map(node -> UpgradeWhileFormingTest.earlier(node, FormatLevels.FULLER_RECORDS))
+            .toList();
+    CatalogMap old = new MapChange.Found(cluster.toString(), map.config(), founders).firstMap();
+    answerGreetings(UpgradeWhileFormingTest.earlier(seed, FormatLevels.FULLER_RECORDS), old);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(answerGreetings(joiner, old)::identify)
+        .withMessageContainingAll("format level 4", "before 0.2.0", "Stop every node");
+  }
+
+  @Test
   void suchANodeStopsNoOtherOnceTheLevelHasRisen() throws InterruptedException {
     answerGreetings(earlier(seed), mapAtLevel3());
 
