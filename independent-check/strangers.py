@@ -22,7 +22,7 @@ class Strangers:
         what_ifs = ["/v1/plans/latest?name=what-if", "/v1/plans/1", "/v1/plans/1/certificate.csv", "/v1/plans/1/sites.csv",
                     "/v1/plans/1/sites.geojson", "/v1/plans/1/candidate-sites.csv"]
         what_ifs += ["/v1/plans?name=what-if", "/v1/requests/a"]
-        reads = ["/v1/density"]
+        reads = ["/v1/density", "/v1/plans", "/v1/plans/latest"]
         return [("PUT", "/v1/partitions/0/batches/stranger", batch, ["ingest"]),
                 ("PUT", "/v1/partitions/0/loads/stranger", b"{}", ["ingest"]),
                 ("POST", "/v1/partitions/0/loads/stranger/close", b"", ["ingest"]),

@@ -79,6 +79,17 @@ def insist(*arguments, seconds=200, **options):
     return result
 
 
+def insist_at_revision(*arguments, **options):
+    """The same for a change of a load that nobody else changes. Its late copies then do nothing."""
+    revision = 0
+    for _ in range(5):
+        event, body = result = insist(*arguments, headers={"Depot-If-Revision": str(revision)}, **options)
+        if event["status"] != 412:
+            break
+        revision = body["revision"]
+    return result
+
+
 def command(name, *arguments, patience=150, nodes=None, **about):
     """Runs a command against every node's URL, and kills it once `patience` is over."""
     urls, event = ",".join(node.url for node in nodes or random.sample(NODES, len(NODES))), {"start": now(), "patience": patience}

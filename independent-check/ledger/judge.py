@@ -158,7 +158,7 @@ class Judge:
                 self.expect(excused and event["status"] == 409, 3, "a good write was refused", event)
         for event in self.of["closed write"]:
             earlier = [other for other in self.of["open"] + self.of["close"] if other["key"] == self.ops[event["key"]]["load"] and other["start"] < event["start"]]
-            if all(other["status"] == 200 for other in earlier):  # An opening that got no answer may yet take effect.
+            if all(other["status"] in (200, 412) for other in earlier):  # An opening that got no answer may yet take effect.
                 self.expect(event["status"] in (0, 408, 409, 429, 503), 11, "a closed load did not refuse a batch", event)
         for span in self.of["slow syncs"]:
             for key in (key for key, sent in self.sent.items() if span["start"] < sent < span["end"] - span["delay"] and self.answer.get(key, {}).get("version")):
@@ -253,14 +253,7 @@ class Judge:
             for name, load in loads.items():
                 saved, rows = self.saved_rows(load, None), load["manifest"]["rows"]
                 if saved or self.retracted[load["key"]] < NEVER:
-                    self.expect((name in listed) == (0 < saved < rows and not self.closed_late(load)), 79, f"load {name} has {saved} of {rows} rows; listed as open: {name in listed}")
-
-    def closed_late(self, load: dict) -> bool:
-        """A closing that got no answer may take effect after the next opening. The load must then say so, and have refused a batch since."""
-        opened = max((event["end"] for event in self.of["open"] if event["key"] == load["key"] and event["status"] == 200), default=NEVER)
-        return (any(event["key"] == load["key"] and event["status"] in (0, 503) for event in self.of["close"])
-                and any(self.ops[event["key"]].get("load") == load["key"] and event["status"] == 409 and event["start"] > opened for event in self.of["write"])
-                and any((entry["id"], entry["state"]) == (load["name"], "complete") for event in self.of["final loads"] if event["status"] == 200 for entry in event["body"]["loads"]))
+                    self.expect((name in listed) == (0 < saved < rows), 79, f"load {name} has {saved} of {rows} rows; listed as open: {name in listed}")
 
     def check_restore(self):
         for restored in self.of["restored"]:
@@ -681,7 +674,7 @@ def forgeries(judge):
     waited = last("write", lambda event: event["status"] == 200 and judge.ops[event["key"]]["does"] == "save"
                   and any(span["start"] < judge.sent[event["key"]] < span["end"] - span["delay"] for span in judge.of["slow syncs"]))
     yield "a batch that was acknowledged before its second sync", 1, waited, lambda event: event.update(end=judge.sent[event["key"]] + 0.01), None
-    closed = last("closed write", lambda event: all(other["status"] == 200 for other in judge.of["open"] + judge.of["close"] if other["key"] == judge.ops[event["key"]]["load"]))
+    closed = last("closed write", lambda event: all(other["status"] in (200, 412) for other in judge.of["open"] + judge.of["close"] if other["key"] == judge.ops[event["key"]]["load"]))
     yield "a batch that a closed load took", 11, closed, lambda event: event.update(status=200), None
     spread = last("status", lambda event: event["status"] == 200 and event["body"]["state"] == "healthy" and event["body"].get("groups"))
     yield "a healthy cluster in one zone", 99, spread, lambda event: event["body"].update(zones=dict.fromkeys(event["body"]["zones"], "one")), None

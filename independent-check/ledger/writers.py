@@ -13,7 +13,7 @@ from pathlib import Path
 import numpy as np
 
 import judge
-from exchanges import COUNTER, EVENTS, GIVEN_MARKS, LOADS, MARKS, OPS, STOP, call, command, insist, note, now
+from exchanges import COUNTER, EVENTS, GIVEN_MARKS, LOADS, MARKS, OPS, STOP, call, command, insist, insist_at_revision, note, now
 from judge import AREA, QUIET_AREA, fingerprint, rows_of
 from nodes import ARGS, NODES, SETUP
 
@@ -140,7 +140,7 @@ def loader(rng):
     insist("open", "PUT", load["key"], load["manifest"], key=load["key"], timeout=3)
     send(ops[0]), STOP.wait(rng.uniform(0, 3))
     if fate == "close":
-        insist("close", "POST", load["key"] + "/close", key=load["key"], timeout=3), STOP.wait(rng.uniform(0, 3))
+        insist_at_revision("close", "POST", load["key"] + "/close", key=load["key"], timeout=3), STOP.wait(rng.uniform(0, 3))
         note("sending", keys=[ops[1]["key"]]), send(ops[1], call, "closed write")
         insist("open", "PUT", load["key"], load["manifest"], key=load["key"], timeout=3)
     if fate == "race":
