@@ -1,6 +1,6 @@
 # `assign` and `compare` overlooked dates that they did not read
 
-> VL2, VL2b
+> VL2, VL2b, VH2
 
 **Found by.** An independent tester of files, `assign`, `compare` and `verify`.
 
@@ -8,8 +8,8 @@
 
 **Cause.** The guard against unread dates looked only inside the file, at the usual formats, and at few names.
 
-**Fix.** `ColumnSample` takes directories for columns, tries the formats that `DatePatterns` infers, and knows names that end in `ed`, `at` or `on`.
+**Fix.** `ColumnSample` takes directories for columns, tries the formats that `DatePatterns` infers, and knows more names. A tester of that fix found further names, and directories that need a format (VH2).
 
-**Cost.** A few more files need `--undated include`. A bare number under any other name is still no date, since it may be an order's number, and new orders without dates must keep working.
+**Cost.** A few more files need `--undated include`. A bare number under any other name is still no date, since it may be an order's number, and new orders without dates must keep working. That part of VH2 is open.
 
 **Tests.** `PlanRowsTest.datesInDirectoriesThatAreNotReadAreRefused`, `PlanRowsTest.datesThatAreNotReadAreRefused`.

@@ -46,3 +46,4 @@ ewkb = shapely.to_wkb(shapely.set_srid(pair.to_crs(3857).geometry.to_numpy(), 38
 pq.write_table(pa.table({"geom": pa.array(ewkb, pa.binary())}), "ewkb.parquet", store_schema=False)
 pair.translate(0.5).to_frame("geometry").assign(x=[10.5, 13.5], y=[60, 60]).to_parquet("moved-xy.parquet")
 pandas.DataFrame({"lat": [49.0, 52.0], "lon": [8.0, 12.0]}, index=pandas.RangeIndex(7, 11, 2, name="id")).to_parquet("depots-range-index.parquet")
+pq.write_table(pq.read_table("depots-range-index.parquet").slice(1), "depots-range-index-part.parquet")

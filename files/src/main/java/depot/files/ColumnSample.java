@@ -24,7 +24,7 @@ public final class ColumnSample {
   private static final Pattern NUMBER = Pattern.compile("\\d+([.,]\\d+)?");
   private static final Pattern COUNT = Pattern.compile("\\d+([ ',.]\\d{3})*(\\.0+)?");
   private static final Pattern NAME_OF_DATES =
-      Pattern.compile("(?i).*(date|datum|day|time|epoch|([_ ]|ed)(at|on)$|ed$|(^|_)(ts|dt)$).*");
+      Pattern.compile("(?i).*(date|datum|fecha|jour|giorno|day|time|epoch|([_ ]|ed)(at|on)$|(liefer|(^|_))tag$|(deliver|creat|shipp|order|dispatch|complet|receiv)ed$|delivery$|(^|_)(ts|dt|ds|data|dia|ymd)$).*");
 
   private final Map<String, List<String>> valuesByName = new LinkedHashMap<>();
 
@@ -102,7 +102,7 @@ public final class ColumnSample {
     for (String name : columnsOfDates()) {
       sources.add(DateSource.of(Optional.of(name), Optional.empty(), Optional.empty()));
     }
-    valuesByName.forEach((name, values) -> {
+    withDirectories().forEach((name, values) -> {
       for (String pattern : DatePatterns.fitting(values)) {
         sources.add(DateSource.of(Optional.of(name), Optional.of(pattern), Optional.empty()));
       }
@@ -114,7 +114,7 @@ public final class ColumnSample {
   /// code fits some format, so that takes a month's name, or a column's name that says so.
   public Optional<String> columnOfDates() {
     Stream<String> formatted =
-        valuesByName.entrySet().stream()
+        withDirectories().entrySet().stream()
             .filter(column ->
                 DatePatterns.fitting(column.getValue()).stream()
                     .anyMatch(pattern ->
@@ -125,13 +125,9 @@ public final class ColumnSample {
   }
 
   /// The columns of which most values are dates. A bare number may be an id or a postcode, so it is
-  /// a date only under a name that says so. A directory such as `day=2026-03-04` is a column too.
+  /// a date only under a name that says so.
   public List<String> columnsOfDates() {
-    var columns = new LinkedHashMap<>(valuesByName);
-    file.valuesInPath()
-        .forEach((name, value) ->
-            columns.putIfAbsent(name, value.isEmpty() ? List.of() : List.of(value)));
-    return columns.entrySet().stream()
+    return withDirectories().entrySet().stream()
         .filter(column -> {
           boolean named = NAME_OF_DATES.matcher(column.getKey()).matches();
           long dates =
@@ -143,5 +139,14 @@ public final class ColumnSample {
         })
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /// A directory such as `day=2026-03-04` is a column too.
+  private Map<String, List<String>> withDirectories() {
+    var columns = new LinkedHashMap<>(valuesByName);
+    file.valuesInPath()
+        .forEach((name, value) ->
+            columns.putIfAbsent(name, value.isEmpty() ? List.of() : List.of(value)));
+    return columns;
   }
 }

@@ -399,10 +399,7 @@ final class GeoJsonChunkReader implements ChunkReader {
         values.add(used == number(given) ? given.toString() : Double.toString(used));
       }
     }
-    if (feature.has("id")
-        && feature.path("properties").propertyNames().stream()
-            .map(String::strip)
-            .noneMatch("id"::equalsIgnoreCase)) {
+    if (feature.has("id") && !feature.path("properties").has("id")) {
       names.add("id");
       values.add(JsonValue.asField(feature.get("id")));
     }

@@ -1,6 +1,7 @@
 package depot.lab.tree;
 
 import depot.cluster.catalog.ClusterMap;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
@@ -82,6 +83,11 @@ final class ModelCluster implements ClusterMap, PartitionAccess {
   @Override
   public long epoch() {
     return 1;
+  }
+
+  @Override
+  public int formatLevel() {
+    return FormatLevels.supported().newest();
   }
 
   @Override

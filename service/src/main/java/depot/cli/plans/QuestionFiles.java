@@ -1,5 +1,6 @@
 package depot.cli.plans;
 
+import java.util.Set;
 import depot.cli.common.FileOptions;
 import depot.cli.common.PlanSummaryText;
 import depot.formats.BadInputException;
@@ -109,7 +110,7 @@ final class QuestionFiles {
         columns(
             isCsvOfPlan(file, rows.getFirst())
                 ? rows.stream().map(QuestionFiles::unguarded).toList()
-                : rows),
+                : rows.stream().map(withPropertyAsId(file, rows)).toList()),
         file,
         rows.getFirst().layout());
   }
@@ -120,6 +121,28 @@ final class QuestionFiles {
             && row.names().contains(SiteCodes.ID)
             && (row.names().containsAll(List.of("drops", "radius"))
                 || row.names().contains("townDistance")));
+  }
+
+  /// In GeoJSON, `id` may be only a feature's number. A property such as `ID` takes its place if it
+  /// tells the features apart.
+  private static UnaryOperator<RowText> withPropertyAsId(Path file, List<RowText> rows) {
+    boolean hasBetter =
+        file.toString().matches("(?is).*json[ls]?(\\.gz)?")
+            && rows.stream()
+                .flatMap(row -> row.names().stream())
+                .filter(name -> !name.equals(SiteCodes.ID) && name.strip().equalsIgnoreCase(SiteCodes.ID))
+                .distinct()
+                .map(name -> rows.stream().map(row -> row.get(name)).filter(it -> !it.isBlank()).toList())
+                .anyMatch(ids -> !ids.isEmpty() && Set.copyOf(ids).size() == ids.size());
+    return row -> {
+      int own = row.names().indexOf(SiteCodes.ID);
+      if (!hasBetter || own < 0) {
+        return row;
+      }
+      var names = new ArrayList<>(row.names());
+      names.set(own, "feature_id");
+      return new RowText(RowText.distinctNames(names), row.values(), row.coordinates(), row.layout());
+    };
   }
 
   private static RowText unguarded(RowText row) {

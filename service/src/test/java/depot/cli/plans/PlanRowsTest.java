@@ -1,5 +1,6 @@
 package depot.cli.plans;
 
+import depot.KnownBug;
 import static depot.cli.CommandRun.depot;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -108,6 +109,9 @@ class PlanRowsTest {
     "deliveredAt, 1777593600",
     "date, 13052026",
     "date, 260501",
+    "fecha, 20260501",
+    "Liefertag, 20260501",
+    "delivery, 20260501",
     "slot, 2026-May-01",
     "created_at, 1777593600"
   })
@@ -121,7 +125,7 @@ class PlanRowsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"day=2026-05-01", "dt=20260501", "at=2026-05-01%2010%3A00%3A00"})
+  @CsvSource({"day=2026-05-01", "dt=20260501", "ds=20260501", "at=2026-05-01%2010%3A00%3A00"})
   void datesInDirectoriesThatAreNotReadAreRefused(String folder) throws IOException {
     score(ROWS, APRIL.replace("--date-column=day", "--date=2026-04-02"));
     String column = folder.substring(0, folder.indexOf('='));
@@ -197,9 +201,26 @@ class PlanRowsTest {
   }
 
   @Test
+  void soAreDirectoriesThatNeedAFormat() throws IOException {
+    score(ROWS, APRIL);
+    Files.createDirectories(directory.resolve("slot=2026-May-01"));
+
+    assign(write("slot=2026-May-01/part-0.csv", "lat,lon\n40,-100\n")).complains("'slot'");
+  }
+
+  @Test
+  void bareNumbersUnderAnyNameAreNotTakenForNoDates() throws IOException {
+    score(ROWS, APRIL);
+
+    CommandRun run = assign(write("orders.csv", "lat,lon,dostawa\n40,-100,20260501\n"));
+
+    KnownBug.expectFailure("VH2", "Assigned 1 row", () -> assertThat(run.out()).isEmpty());
+  }
+
+  @Test
   void rowsWithNoDateAreNewOrdersButAreNotComparedUnasked() throws IOException {
     score(ROWS, APRIL);
-    Path orders = write("orders.csv", "lat,lon,zip,order\n40,-100,46032,20260501\n");
+    Path orders = write("orders.csv", "lat,lon,zip,order,billed\n40,-100,46032,20260501,45000\n");
 
     assertThat(assign(orders).exits(0).out()).contains("Assigned 1 row");
     compare(orders).complains("--undated");

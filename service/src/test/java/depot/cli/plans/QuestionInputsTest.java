@@ -82,6 +82,27 @@ class QuestionInputsTest {
     assertThat(labels(depots)).map(SiteLabel::id).containsExactly(7L);
   }
 
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', textBlock = """
+      {"Id": null} | {"Id": null} | 4 | 5
+      {"Id": 0}    | {"Id": 0}    | 4 | 5
+      {"ID": 7}    | {}           | 7 | 8
+      """)
+  void aPropertyThatTellsNoFeaturesApartIsNoId(String first, String second, long firstId, long secondId) throws IOException {
+    String feature =
+        "{\"type\": \"Feature\", \"id\": N, \"properties\": P, \"geometry\": {\"type\": \"Point\", \"coordinates\": [N, 49]}}\n";
+    Path depots = write("depots.geojsonl",
+        feature.replace("N", "4").replace(" P,", first + ",") + feature.replace("N", "5").replace(" P,", second + ","));
+
+    assertThat(labels(depots)).map(SiteLabel::id).containsExactly(firstId, secondId);
+  }
+
+  /// It is the second row of that frame, with the whole frame's metadata.
+  @Test
+  void aRangeIndexOfOtherRowsIsNotRead() throws IOException {
+    assertThat(labels(INPUTS.resolve("depots-range-index-part.parquet"))).map(SiteLabel::id).containsExactly(0L);
+  }
+
   @Test
   void besideDecimalCommasAPointInAnIdIsNoFraction() throws IOException {
     assertThat(labels(write("depots.csv", "lat;lon;id\n49,1;8,5;1.000\n52,1;12,5;2.000\n")))
