@@ -1,6 +1,6 @@
 # Small faults of `verify`, `assign` and `compare`
 
-> VL8
+> VL8, VH6
 
 **Found by.** An independent tester of files, `assign`, `compare` and `verify`.
 
@@ -10,6 +10,6 @@
 
 **Fix.** A pipe is taken to have the plan's columns. `assign` reads files in the order given. The refusal gives the site's place. That id is 1000. A fifth report is no bug: rows with a count of 0 are said to be beyond a radius that "was not made for them", which is true.
 
-**Cost.** A pipe that lacks a noted column is refused; give it as a file.
+**Cost.** A pipe that lacks a noted column is refused, which is open as VH6. That is less bad than calling a true plan false.
 
 **Tests.** `PlanRowsTest.aPipeIsVerifiedByThePlansColumns`, `PlanRowsTest.filesAreAssignedInTheOrderGivenAndKeepTheirPartitions`, `QuestionInputsTest.besideDecimalCommasAPointInAnIdIsNoFraction`, `RoadsOverFilesTest`.

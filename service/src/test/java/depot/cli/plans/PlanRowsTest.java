@@ -149,6 +149,13 @@ class PlanRowsTest {
   }
 
   @Test
+  void norAreTheyIfAWindowLeavesOthersOut() throws IOException {
+    Path own = score("lat,lon,day\n40,-100,2026-05-01\n" + "40.1,-100,2026-04-01\n".repeat(4), "--capacity=2.25 " + APRIL);
+
+    assertThat(assign(own).exits(0).out()).contains("Assigned 4 rows", "left out 1");
+  }
+
+  @Test
   void weightsThatAddUpToTheNumberOfDropsAreStillRequired() throws IOException {
     score("lat,lon,kg\n40,-100,0.5\n41,-100,1.5\n", "--weight-column=kg --capacity=1.75");
     Files.delete(plan().resolve(PlanFiles.COLUMNS));
@@ -192,12 +199,24 @@ class PlanRowsTest {
   @Test
   void aPipeIsVerifiedByThePlansColumns() throws Exception {
     score(ROWS, "--count-column=n --weight-column=kg " + APRIL);
+
+    depot("verify", plan(), pipeOf(ROWS)).exits(0);
+  }
+
+  @Test
+  void soIsOneWithARowForEachDrop() throws Exception {
+    score("lat,lon,n\n40,-100,2\n", "--count-column=n");
+
+    CommandRun run = depot("verify", plan(), pipeOf("lat,lon\n40,-100\n40,-100\n"));
+
+    KnownBug.expectFailure("VH6", "'n'", () -> assertThat(run.err()).isEmpty());
+  }
+
+  private Path pipeOf(String rows) throws Exception {
     Path pipe = directory.resolve("pipe");
     assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
-    var writing = new FutureTask<>(() -> Files.writeString(pipe, ROWS));
-    Thread.ofPlatform().daemon().start(writing);
-
-    depot("verify", plan(), pipe).exits(0);
+    Thread.ofPlatform().daemon().start(new FutureTask<>(() -> Files.writeString(pipe, rows)));
+    return pipe;
   }
 
   @Test
