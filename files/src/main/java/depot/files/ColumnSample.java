@@ -24,7 +24,8 @@ public final class ColumnSample {
   private static final Pattern NUMBER = Pattern.compile("\\d+([.,]\\d+)?");
   private static final Pattern COUNT = Pattern.compile("\\d+([ ',.]\\d{3})*(\\.0+)?");
   private static final Pattern NAME_OF_DATES =
-      Pattern.compile("(?i).*(date|datum|fecha|jour|giorno|day|time|epoch|([_ ]|ed)(at|on)$|(liefer|(^|_))tag$|(deliver|creat|shipp|order|dispatch|complet|receiv)ed$|delivery$|(^|_)(ts|dt|ds|data|dia|ymd)$).*");
+      Pattern.compile(
+          "(?i).*(date|datum|fecha|jour|giorno|day|time|epoch|([_ ]|ed)(at|on)$|(liefer|(^|_))tag$|(deliver|creat|shipp|order|dispatch|complet|receiv)ed$|delivery$|(^|_)(ts|dt|ds|data|dia|ymd)$).*");
 
   private final Map<String, List<String>> valuesByName = new LinkedHashMap<>();
 
@@ -102,11 +103,12 @@ public final class ColumnSample {
     for (String name : columnsOfDates()) {
       sources.add(DateSource.of(Optional.of(name), Optional.empty(), Optional.empty()));
     }
-    withDirectories().forEach((name, values) -> {
-      for (String pattern : DatePatterns.fitting(values)) {
-        sources.add(DateSource.of(Optional.of(name), Optional.of(pattern), Optional.empty()));
-      }
-    });
+    withDirectories()
+        .forEach((name, values) -> {
+          for (String pattern : DatePatterns.fitting(values)) {
+            sources.add(DateSource.of(Optional.of(name), Optional.of(pattern), Optional.empty()));
+          }
+        });
     return sources;
   }
 

@@ -1,8 +1,8 @@
 package depot.files;
 
-import tools.jackson.databind.JsonNode;
 import dev.hardwood.reader.ParquetFileReader;
 import java.util.Optional;
+import tools.jackson.databind.JsonNode;
 
 /// A named index of evenly spaced integers, which pandas keeps in a Parquet file's metadata in
 /// place of a column.
@@ -14,7 +14,8 @@ record PandasRangeIndex(String name, long start, long step) {
     long step = index.path("step").asLong(0);
     return index.path("name").isString()
             && step != 0
-            && Math.ceilDiv(index.path("stop").asLong(0) - start, step) == file.getFileMetaData().numRows()
+            && Math.ceilDiv(index.path("stop").asLong(0) - start, step)
+                == file.getFileMetaData().numRows()
         ? Optional.of(new PandasRangeIndex(index.path("name").asString(), start, step))
         : Optional.empty();
   }

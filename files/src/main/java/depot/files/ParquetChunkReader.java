@@ -81,7 +81,14 @@ final class ParquetChunkReader implements ChunkReader {
     this.schema =
         ParquetProjection.of(
             file.toString(), reader, options.columns(), options.rules(), options.keepText());
-    this.index = options.keepText() ? PandasRangeIndex.of(reader).filter(it -> schema.textFields().stream().map(ParquetField::name).noneMatch(it.name()::equalsIgnoreCase)) : Optional.empty();
+    this.index =
+        options.keepText()
+            ? PandasRangeIndex.of(reader)
+                .filter(it ->
+                    schema.textFields().stream()
+                        .map(ParquetField::name)
+                        .noneMatch(it.name()::equalsIgnoreCase))
+            : Optional.empty();
     this.textNames =
         RowText.distinctNames(
             Stream.concat(

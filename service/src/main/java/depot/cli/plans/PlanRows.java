@@ -156,7 +156,7 @@ final class PlanRows {
             .map(it -> it.beyond().weight())
             .orElse(BigDecimal.ZERO);
     BigDecimal total = Weights.decimal(Arrays.stream(weights).sum()).add(unserved);
-    return total.compareTo(BigDecimal.valueOf(plan.coverage().drops() - plan.dropsLeftOut())) == 0
+    return total.compareTo(BigDecimal.valueOf(plan.coverage().drops())) == 0
         && (unserved.signum() > 0
             || IntStream.range(1, starts.length)
                 .allMatch(box ->

@@ -1,6 +1,5 @@
 package depot.cli.plans;
 
-import java.util.Set;
 import depot.cli.common.FileOptions;
 import depot.cli.common.PlanSummaryText;
 import depot.formats.BadInputException;
@@ -26,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 
@@ -130,9 +130,11 @@ final class QuestionFiles {
         file.toString().matches("(?is).*json[ls]?(\\.gz)?")
             && rows.stream()
                 .flatMap(row -> row.names().stream())
-                .filter(name -> !name.equals(SiteCodes.ID) && name.strip().equalsIgnoreCase(SiteCodes.ID))
+                .filter(name ->
+                    !name.equals(SiteCodes.ID) && name.strip().equalsIgnoreCase(SiteCodes.ID))
                 .distinct()
-                .map(name -> rows.stream().map(row -> row.get(name)).filter(it -> !it.isBlank()).toList())
+                .map(name ->
+                    rows.stream().map(row -> row.get(name)).filter(it -> !it.isBlank()).toList())
                 .anyMatch(ids -> !ids.isEmpty() && Set.copyOf(ids).size() == ids.size());
     return row -> {
       int own = row.names().indexOf(SiteCodes.ID);
@@ -141,7 +143,8 @@ final class QuestionFiles {
       }
       var names = new ArrayList<>(row.names());
       names.set(own, "feature_id");
-      return new RowText(RowText.distinctNames(names), row.values(), row.coordinates(), row.layout());
+      return new RowText(
+          RowText.distinctNames(names), row.values(), row.coordinates(), row.layout());
     };
   }
 

@@ -1,11 +1,11 @@
 package depot.cli.plans;
 
-import depot.KnownBug;
 import static depot.cli.CommandRun.depot;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import depot.KnownBug;
 import depot.cli.CommandRun;
 import depot.formats.PlanFiles;
 import depot.plan.Plan;
@@ -150,7 +150,10 @@ class PlanRowsTest {
 
   @Test
   void norAreTheyIfAWindowLeavesOthersOut() throws IOException {
-    Path own = score("lat,lon,day\n40,-100,2026-05-01\n" + "40.1,-100,2026-04-01\n".repeat(4), "--capacity=2.25 " + APRIL);
+    Path own =
+        score(
+            "lat,lon,day\n40,-100,2026-05-01\n" + "40.1,-100,2026-04-01\n".repeat(4),
+            "--capacity=2.25 " + APRIL);
 
     assertThat(assign(own).exits(0).out()).contains("Assigned 4 rows", "left out 1");
   }

@@ -83,16 +83,23 @@ class QuestionInputsTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
-      {"Id": null} | {"Id": null} | 4 | 5
-      {"Id": 0}    | {"Id": 0}    | 4 | 5
-      {"ID": 7}    | {}           | 7 | 8
-      """)
-  void aPropertyThatTellsNoFeaturesApartIsNoId(String first, String second, long firstId, long secondId) throws IOException {
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"Id": null} | {"Id": null} | 4 | 5
+          {"Id": 0}    | {"Id": 0}    | 4 | 5
+          {"ID": 7}    | {}           | 7 | 8
+          """)
+  void aPropertyThatTellsNoFeaturesApartIsNoId(
+      String first, String second, long firstId, long secondId) throws IOException {
     String feature =
         "{\"type\": \"Feature\", \"id\": N, \"properties\": P, \"geometry\": {\"type\": \"Point\", \"coordinates\": [N, 49]}}\n";
-    Path depots = write("depots.geojsonl",
-        feature.replace("N", "4").replace(" P,", first + ",") + feature.replace("N", "5").replace(" P,", second + ","));
+    Path depots =
+        write(
+            "depots.geojsonl",
+            feature.replace("N", "4").replace(" P,", first + ",")
+                + feature.replace("N", "5").replace(" P,", second + ","));
 
     assertThat(labels(depots)).map(SiteLabel::id).containsExactly(firstId, secondId);
   }
@@ -100,7 +107,9 @@ class QuestionInputsTest {
   /// It is the second row of that frame, with the whole frame's metadata.
   @Test
   void aRangeIndexOfOtherRowsIsNotRead() throws IOException {
-    assertThat(labels(INPUTS.resolve("depots-range-index-part.parquet"))).map(SiteLabel::id).containsExactly(0L);
+    assertThat(labels(INPUTS.resolve("depots-range-index-part.parquet")))
+        .map(SiteLabel::id)
+        .containsExactly(0L);
   }
 
   @Test
