@@ -304,10 +304,9 @@ class PlanJobRunnerTest {
         .allMatch(label -> label.id() >= first.nextSiteId());
   }
 
-  /// Such a cluster throws rather than send the query for counted cells.
   @Test
   void aDefaultQuestionIsAnsweredDuringAnUpgrade() throws Exception {
-    network.setFormatLevel(FormatLevels.RELEASE_0_2 - 1);
+    network.setFormatLevel(FormatLevels.OLDEST_SERVED);
 
     assertThat(planOf(answer("a", Question.of(1, 1))).sites().size()).isOne();
   }
