@@ -3,15 +3,24 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from cases import open_bug
+from cases import mended, open_bug
 from cluster import Node, alike, formed, kill, members, places, start, until, unwritable
 
 
+@mended("SL4b", r"0 partitions took no write")
+def power_cut_with_one_compiler() -> str:
+    """The next case, with the option that `depot up` gives to nodes that outnumber their cores."""
+    return power_cut_on_few_cores("-XX:TieredStopAtLevel=1")
+
+
 @open_bug("SL4", r"[1-9]\d* partitions took no write")
-def power_cut_on_few_cores():
-    """Eleven nodes on three cores restart while 32 writers wait. The 60 s count from when the last one serves."""
+def power_cut_on_few_cores(jvm: str = "") -> str:
+    """Eleven nodes on three cores restart while 32 writers wait. The 60 s count from when the last one serves.
+
+    They need about that long, so this holds in some runs.
+    """
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:3])
-    nodes = formed(alike(11, 32, jvm="-XX:MaxRAM=1g"), catalog_size=5)
+    nodes = formed(alike(11, 32, jvm=f"-XX:MaxRAM=1g {jvm}"), catalog_size=5)
     for partition in range(32):
         nodes[0].save(partition, "first", places(100))
     kill(nodes)
