@@ -262,7 +262,9 @@ public final class FakeNetwork implements ClusterMap {
 
   @Override
   public Optional<Member> member(String id) {
-    return Optional.of(members.get(Integer.parseInt(id.substring(1))));
+    return id.isEmpty()
+        ? Optional.empty()
+        : Optional.of(members.get(Integer.parseInt(id.substring(1))));
   }
 
   @Override

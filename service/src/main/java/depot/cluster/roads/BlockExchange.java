@@ -5,6 +5,7 @@ import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
+import depot.cluster.catalog.ZoneSpread;
 import depot.cluster.membership.BoundedFanOut;
 import depot.cluster.rpc.MessageCodec;
 import depot.cluster.rpc.Peers;
@@ -157,13 +158,23 @@ final class BlockExchange {
     return files.renew(manifest);
   }
 
-  /// Has the keepers fetch a map, and returns once enough machines hold it.
+  /// Has the keepers fetch a map, and returns once enough machines hold it. As for a plan, those
+  /// must span two zones of three or more.
   void copyToKeepers(String manifest, Duration timeout) throws IOException {
-    long machines = machines(confirming(keepers(), COPY, manifest, timeout));
+    List<Member> keepers = keepers();
+    List<Member> holders = confirming(keepers, COPY, manifest, timeout);
+    long machines = machines(holders);
     if (machines < topology.map().copiesToSave()) {
       throw new IOException(
           "the road map is on only %s of the %s machines that it needs. See 'depot status', and add it again"
               .formatted(machines, topology.map().copiesToSave()));
+    }
+    if (topology.map().copiesToSave() > 1
+        && new ZoneSpread(keepers).zones().size() > 2
+        && new ZoneSpread(holders).zones().size() == 1) {
+      throw new IOException(
+          "the road map is only in zone %s, and needs a second. See 'depot status' for nodes that are down or full, and add it again"
+              .formatted(holders.getFirst().zone()));
     }
   }
 

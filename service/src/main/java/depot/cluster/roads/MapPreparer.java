@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /// Turns the uploaded blocks of a file into a map that can be listed. A planner does it, since only
 /// a planner has the heap to read the file: it checks it, and stores its stops as pages.
 final class MapPreparer {
-  private static final RpcMethod<Upload, Reply> PREPARE =
+  static final RpcMethod<Upload, Reply> PREPARE =
       RpcMethod.of("roads.prepare", Upload.class, Reply.class);
   private static final Duration COPY_TIMEOUT = Duration.ofMinutes(10);
   private static final int MAX_JOBS = 16;
@@ -52,6 +53,9 @@ final class MapPreparer {
   private final LoadedMaps loaded;
   private final Map<Upload, Future<RoadMapListing>> jobs = new ConcurrentHashMap<>();
 
+  /// By planner, while a later one is at work. To ask them again would start their work again.
+  private final Map<Upload, Map<String, String>> failuresSoFar = new ConcurrentHashMap<>();
+
   MapPreparer(
       Topology topology, Peers peers, BlockFiles files, BlockExchange blocks, LoadedMaps loaded) {
     this.topology = topology;
@@ -62,24 +66,40 @@ final class MapPreparer {
     peers.serve(PREPARE, (upload, _) -> poll(upload));
   }
 
-  /// Empty while a planner is at work on it.
+  /// Empty while a planner is at work on it. If one fails, as on a full disk, the next is asked.
   ///
   /// @throws IllegalArgumentException if the planner refuses it
   Optional<RoadMapListing> prepare(List<String> file) throws IOException {
+    var upload = new Upload(file);
+    var failures =
+        new TreeMap<>(Objects.requireNonNullElse(failuresSoFar.remove(upload), Map.of()));
     Reply reply =
         peers
             .select(() ->
-                topology.map().membersWith(NodeRole.PLANNER).stream().map(Member::id).toList())
-            .firstAnswer(node ->
-                peers.tryCall(
-                    node, PREPARE, new Upload(file), Timeouts.CALL.plus(Timeouts.SLOW_CALL)))
+                topology.map().membersWith(NodeRole.PLANNER).stream()
+                    .map(Member::id)
+                    .filter(node -> !failures.containsKey(node))
+                    .toList())
+            .firstAnswer(node -> {
+              Optional<Reply> answer =
+                  peers.tryCall(node, PREPARE, upload, Timeouts.CALL.plus(Timeouts.SLOW_CALL));
+              answer.map(Reply::failure).ifPresent(reason -> failures.put(node, reason));
+              return answer.filter(it -> it.failure == null);
+            })
             .orElseThrow(() ->
                 new IOException(
-                    "no planner answers, and one must check the road map. See 'depot status'"));
+                    failures.isEmpty()
+                        ? "no planner answers, and one must check the road map. See 'depot status'"
+                        : "planner %s: %s"
+                            .formatted(failures.firstKey(), failures.firstEntry().getValue())));
     if (reply.refusal != null) {
       throw new IllegalArgumentException(reply.refusal);
-    } else if (reply.failure != null) {
-      throw new IOException(reply.failure);
+    }
+    if (reply.map == null && !failures.isEmpty()) {
+      if (failuresSoFar.size() >= MAX_JOBS) {
+        failuresSoFar.clear();
+      }
+      failuresSoFar.put(upload, failures);
     }
     return Optional.ofNullable(reply.map);
   }
