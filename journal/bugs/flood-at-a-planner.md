@@ -13,7 +13,8 @@ The others wait, which takes no processor time, and get 429 after 1.5 s. Each pa
 
 Under the same floods, all 26 plans then came in time on nodes that had run under load for half a minute.
 
-**What is left.** In a flood that began seconds after the nodes had started, 2 of 3 plans were still refused. Cold code is too slow there, and nothing is held back until a lag has been measured; a test that is expected to fail shows the latter.
+**What is left.** In a flood that began seconds after the nodes had started, 2 of 3 plans were still refused. Cold code is too slow there, and nothing was held back until the measuring thread, which waits behind the flood, had woken.
+A measurement that is overdue now counts as a lag; that flood has not been run again. Whatever arrives in the first 75 ms is still admitted, as a test that is expected to fail shows.
 An allowance that began small would hold up every honest burst.
 
 **Cost.** Only on a node that is short of processor time. On those three cores a backfill took about a sixth longer, and about half as many large batches were saved in the flood. Batches for a partition that has just got stuck can delay others by a second.

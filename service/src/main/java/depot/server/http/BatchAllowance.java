@@ -72,6 +72,7 @@ final class BatchAllowance {
   private long workingBytes;
   private int workingLarge;
   private boolean measuring;
+  private long adjustedNanos;
 
   BatchAllowance() {
     this(Starvation::measureLag, System::nanoTime);
@@ -102,11 +103,18 @@ final class BatchAllowance {
 
   private synchronized Turn enter(String partition, int bytes) {
     var turn = new Turn(shares.computeIfAbsent(partition, _ -> new Share()), bytes);
+    // The measuring thread waits behind the flood too, so its report may come far too late.
+    Duration overdue =
+        Duration.ofNanos(nanoClock.getAsLong() - adjustedNanos).minus(Timing.Http.LAG_CHECK_DELAY);
+    if (measuring && overdue.compareTo(Timing.Http.MAX_LAG) > 0) {
+      followLag(overdue);
+    }
     if (!tryAdmit(turn)) {
       waiting.addLast(turn);
     }
     if (!measuring) {
       measuring = true;
+      adjustedNanos = nanoClock.getAsLong();
       Threads.virtual("batch-allowance").start(this::adjustWhileInUse);
     }
     return turn;
@@ -166,13 +174,18 @@ final class BatchAllowance {
 
   /// Says whether any batch is being worked on, or the allowance has yet to recover.
   private synchronized boolean adjust(Duration lag) {
-    allowedBytes =
-        lag.compareTo(Timing.Http.MAX_LAG) > 0
-            ? Math.max(MIN_BYTES, Math.min(allowedBytes, workingBytes) / 2)
-            : Math.min(MAX_BYTES, allowedBytes + allowedBytes / 8);
+    followLag(lag);
     setStuckOnesAside();
     waiting.removeIf(this::tryAdmit);
     measuring = !working.isEmpty() || allowedBytes < MAX_BYTES;
     return measuring;
+  }
+
+  private void followLag(Duration lag) {
+    allowedBytes =
+        lag.compareTo(Timing.Http.MAX_LAG) > 0
+            ? Math.max(MIN_BYTES, Math.min(allowedBytes, workingBytes) / 2)
+            : Math.min(MAX_BYTES, allowedBytes + allowedBytes / 8);
+    adjustedNanos = nanoClock.getAsLong();
   }
 }

@@ -119,6 +119,19 @@ class BatchAllowanceTest {
         () -> assertThat(turns.size()).as("batches ahead of a plan").isLessThan(384));
   }
 
+  @Test
+  void aMeasurementThatIsOverdueHoldsBatchesBackAlready() throws InterruptedException {
+    var firstLag = new CompletableFuture<Duration>();
+    var cold = new BatchAllowance(firstLag::join, nanos::get);
+    for (int batch = 0; batch < 384; batch++) {
+      cold.take("0", 1, Duration.ZERO).ifPresent(turns::add);
+      nanos.addAndGet(Duration.ofMillis(2).toNanos());
+    }
+    firstLag.complete(Duration.ZERO);
+
+    assertThat(turns).as("those of the first 75 ms").hasSize(38);
+  }
+
   /// Nothing but the lag of virtual threads differs from an idle node, which would take them all.
   @Test
   void aNodeWhoseThreadsLagHoldsBatchesBackAndAnswersOtherRequests() throws IOException {
