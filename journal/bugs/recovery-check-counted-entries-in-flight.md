@@ -18,6 +18,17 @@ and an independent checker has seen a recovery take 63.8 s. Two real causes are 
 **Still open.** With the new check, `FaultsIT` missed its 60 s in three runs of three, on eight cores that other clusters shared, beside a load average of 120 to 300 on 32.
 The misses were real: plans refused for lack of processor, a replica still copying small files (before that fix), a partition with no leader, and an upgrade that was not healthy in time. The last two are not traced.
 
+Three later runs had eight cores, beside a load average of 100 to 200. The last two had [the rarer polls](retry-storm.md).
+
+| The cores were shared with | Worst recovery | |
+|---|---|---|
+| Builds | 8.7 s | Passed, so backing off does not itself slow a recovery much |
+| Builds, and a whole run of CI | 43.0 s | Passed |
+| Those, four loops of tests and another cluster | 61.1 s | **Failed** |
+
+In that failure the last copy and move were logged 20 s after the faults, but the planners could not keep up with two questions a second. In that minute they published 73 plans and refused 21.
+The catalog also refused 39 cuts, most of them under 5 s old and so overtaken, and each cost another pin and audit. A question of no seconds does not reserve its first cut; doing so while others queue has not been tried.
+
 A failed test now keeps the logs of its processes, and quotes their ends (`FailureLogs`).
 
 **Tests.** `RecoveryCheckTest`, `PlanRepairTest.manyPlansAreMovedSideBySide`, `FailureLogsTest`.
