@@ -12,4 +12,4 @@
 
 **Cost.** Such a file has no name, and holds its disk until a garbage collection. On a small heap a plan may wait for the rewriting after a small retraction.
 
-**Tests.** `ShortOfRoomTest.partOfAMonthIsOnTheHeapOnlyIfItFits`, `ShortOfRoomTest.aRetractionWhoseViewDoesNotFitIsMerged`.
+**Tests.** `ShortOfRoomTest.partOfAMonthIsOnTheHeapOnlyIfItFits`, `ShortOfRoomTest.aRetractionWhoseViewDoesNotFitIsMerged`, and `lab/tests/known_issues/run K42 LE11`.

@@ -28,4 +28,7 @@ Those three were reasoned about, and not built. On real buildings, with k = 20:
 A drop on an island is slow to snap, since every stop in reach must be shown to lie across water; boxes of stops in the shadow of one piece are skipped.
 An import reads the extract up to three more times. The file grows by 16 bytes a piece, which can outweigh the roads of a coast. Legs are still straight, so a place that has no dry line to any stop is off the map even if a footpath leads there. Twelve of the 13 more on Malta stand together on one headland.
 
+**Still open,** and with no fix, on a map without water. An island and a field 890 m from the same road give the same map and the same drop, so no rule can refuse one and serve the other.
+The coasts of the map page are right only to about a kilometre, and would put drops on the mainland off the map.
+
 **Tests.** `OsmWaterTest`, `ShoresTest`.

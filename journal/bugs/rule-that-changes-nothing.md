@@ -10,6 +10,6 @@
 
 **Fix.** `PlainSearches` tries those first, and goes on with them unless the rule matters. A plain certificate becomes one of boxes (`ProvedBoxes`), so it is a floor under any capacity. See [the decision](../decisions/plain-searches-under-a-rule.md).
 
-**Cost.** Where a capacity does bind, or a cover leaves out less than a site's mean demand, the rule's own searches have 15% less time. The plain searches are not tried with under 200 KB of heap for each site.
+**Cost.** Where a capacity does bind, or a cover leaves out [only a few drops](wide-covers-lost-search-time.md), the rule's own searches have 15% less time. The plain searches are not tried with under 200 KB of heap for each site.
 
 **Tests.** `SearchesUnderARuleTest.aRuleThatChangesNothingCostsNothing`.

@@ -12,4 +12,4 @@
 
 **Cost.** The proof can again run some seconds past the time on busy cores.
 
-**Tests.** None of its own: the code is as it was before.
+**Tests.** `SearchesUnderARuleTest.theLastProofOfTheFewestSitesIsNotCutShort`.

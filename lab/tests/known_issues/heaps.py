@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from cases import mended
-from cluster import Node, batch, depot, formed, places, road_grid, until
+from cluster import WORK, Node, batch, formed, places, road_grid, spawn, until
 
 SMALL_MACHINE = "-XX:MaxRAM=512m"
 NONE_ENDED = "0 data nodes and 0 planners ran out of heap"
@@ -66,11 +66,12 @@ def small_retractions():
 
 @mended("LI5", NONE_ENDED)
 def map_that_just_fits():
-    """A planner of 256 MiB accepts a map of 71 MiB, and gets a question with a drop at every stop."""
+    """A planner of 256 MiB gets a map of 71 MiB, which it may refuse for its size, and a question with a drop at every stop."""
     file, stops = road_grid(228)
     data, planners = split_cluster(1, SMALL_MACHINE, SMALL_MACHINE)
     data[0].save(0, "drops", stops)
-    depot("roads", "add", file, "--name", "country", "--url", data[0].url)
+    refused = spawn("roads", "add", file, "--name", "country", "--url", data[0].url).wait(900)
+    assert not refused or "needs a planner with a heap of at least" in (WORK / "commands.log").read_text()
     return ask(data, planners, k=200, seconds=40, factor=2, roads="country")
 
 
@@ -82,3 +83,12 @@ def many_sites():
         data[0].save(partition, "drops", places(500000, partition).round(6))
     require_a_plain_plan(data[0])
     return ask(data, planners, k=100000, seconds=120, factor=2, capacity="2x")
+
+
+@mended("UH3", r"the covers got \[201, 201, 201\]")
+def covers_for_many_sites() -> str:
+    """A planner of 256 MiB gets covers for 2,000 sites, over a million drops of uneven density."""
+    data, _ = split_cluster(2, "-Xmx256m", "-Xmx256m")
+    data[0].save(0, "drops", places(700_000).round(6))
+    data[0].save(1, "drops", np.random.default_rng(1).uniform([38, -100], [40.8, -97.2], (370_000, 2)).round(6))
+    return f"the covers got {[data[0].plan(k=2000, seconds=15, cover=share)[0] for share in ('99%', '99.9%', '80%')]}"

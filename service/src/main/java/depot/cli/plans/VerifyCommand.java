@@ -261,12 +261,12 @@ public final class VerifyCommand implements Callable<Integer> {
     VerificationResult verdict = verifier.finish(read.partitions(), threads);
     faults.addAll(verdict.faults());
     faults.addAll(falseFields);
-    boolean overFiles = !(source instanceof ClusterPlanSource);
-    if (overFiles ? !verifier.dropsMayHaveGrown() : !isArchived) {
+    if (!verifier.dropsMayHaveGrown()) {
       faults.addAll(verifier.unconfirmed());
-    } else if (overFiles) {
+    } else if (!isArchived) {
       verifier.unconfirmed().forEach(figure -> notes.add("Not checked: " + figure));
     }
+    boolean overFiles = !(source instanceof ClusterPlanSource);
     if (overFiles) {
       faults.addAll(FilePlanSource.falseRejectedRows(plan, read.badRows()));
     }
