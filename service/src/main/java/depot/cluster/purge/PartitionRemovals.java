@@ -102,7 +102,7 @@ final class PartitionRemovals implements PlanPurge.Removals {
       throws IOException {
     return peers
         .select(() -> topology.map().replicas(partition).stream().map(Member::id).toList())
-        .firstAnswer(call::apply)
+        .firstAnswer(call)
         .orElseThrow(() -> unavailable(partition));
   }
 
