@@ -127,7 +127,8 @@ class Cluster:
             self._require_unexpired(partition, load, sha256, _points.first_date(days))
         own = {"partition": partition, "id": load, "rows": len(array), "savedRows": int}
         evidence = self._compare_with_old_loads(partition, load, drops, array) if by_hash else {}
-        opened = self._connection.json("PUT", path, {**manifest, **evidence}, CONDITIONAL, expect=own)
+        opening = {**manifest, **evidence, "thousandths": int(thousandths.sum())}
+        opened = self._connection.json("PUT", path, opening, CONDITIONAL, expect=own)
         if opened["savedRows"] == len(array):
             return 0
         batch_rows = opened["batchRows"]

@@ -26,6 +26,9 @@ _MAX_WRITTEN_BINARY_PLACES = 6
 _MAX_MEANT_BINARY_PLACES = 8
 _PLACES_HEX_DIGITS = 32
 _SHARE_PREFIX = "00000000"
+_DECIMALS_PREFIX = "fffffff"
+_MAX_FEW_COORDINATES = 32
+_MAX_DECIMALS = 8
 _SKETCH_SUMS = 8
 _SKETCH_GRID_BITS = 23
 _SKETCH_BLOCK = 1 << 16
@@ -310,7 +313,19 @@ def fingerprints(drops: Any, array: np.ndarray, space: str) -> list[str]:
     if unconverted is not None and (unconverted[:, ::-1] != array).any():
         readings.append(unconverted.astype(np.float32))
     sketch = _SHARE_PREFIX + default_id(_sketch(array.ravel()))[len(_SHARE_PREFIX) :]
-    return [*dict.fromkeys(map(default_id, readings)), sketch]
+    of_floats, *others = dict.fromkeys(map(default_id, readings))
+    return [_with_decimals(of_floats, array), *others, sketch]
+
+
+def _with_decimals(of_floats: str, array: np.ndarray) -> str:
+    """Two tiny loads with as many decimals, of which neither is of floats, are not one rounded in two ways."""
+    if array.size > _MAX_FEW_COORDINATES:
+        return of_floats
+    decimals = max(len(np.format_float_positional(it).partition(".")[2]) for it in array.ravel())
+    if decimals > _MAX_DECIMALS or (np.abs(array - array.astype(np.float32)) <= 0.51 * 10.0**-decimals).all():
+        return of_floats
+    tag = f"{_DECIMALS_PREFIX}{decimals}"
+    return tag + of_floats[len(tag):]
 
 
 def _sketch(coordinates: np.ndarray) -> np.ndarray:

@@ -23,6 +23,7 @@ import java.util.UUID;
 import java.util.function.UnaryOperator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /// Opens, fills, lists and closes loads. Every call is safe to repeat, and any number of clients
 /// may send the same load at once. Safe for any number of threads.
@@ -52,12 +53,14 @@ public final class LoadClient {
     return openAt(path(partition, manifest.id()), LoadJson.write(manifest));
   }
 
-  /// The same, but a new load is also refused if a sample of its rows shows that it repeats one
-  /// that release 0.2.0 saved.
-  public Load open(int partition, LoadManifest manifest, LoadSample sample) throws IOException {
-    return openAt(
-        path(partition, manifest.id()),
-        LoadJson.write(manifest).set("sample", LoadJson.write(sample)));
+  /// The same, but a new load is also refused if the partition cannot take its weight, or if a
+  /// sample of its rows shows that it repeats one that release 0.2.0 saved.
+  public Load open(
+      int partition, LoadManifest manifest, long thousandths, Optional<LoadSample> sample)
+      throws IOException {
+    ObjectNode opening = LoadJson.write(manifest).put("thousandths", thousandths);
+    sample.ifPresent(rows -> opening.set("sample", LoadJson.write(rows)));
+    return openAt(path(partition, manifest.id()), opening);
   }
 
   /// The same with the admin token, which cannot save the load's batches, but can retract them.

@@ -26,7 +26,8 @@ public final class LoadJson {
           "period",
           "parts",
           "fingerprints",
-          "sample");
+          "sample",
+          "thousandths");
 
   /// A load as it was listed may be sent back as its own manifest.
   private static final List<String> LISTED_MEMBERS =
@@ -99,6 +100,17 @@ public final class LoadJson {
       }
     }
     return readManifest(id, json);
+  }
+
+  /// What an opening says that all its rows weigh, or 0.
+  ///
+  /// @throws IllegalArgumentException if that is no whole number from 0
+  public static long readThousandths(JsonNode opening) {
+    JsonNode stated = opening.path("thousandths");
+    if (opening.hasNonNull("thousandths") && !(stated.canConvertToLong() && stated.asLong() >= 0)) {
+      throw new IllegalArgumentException("thousandths is a whole number from 0");
+    }
+    return stated.asLong(0);
   }
 
   /// The member `sample` of an opening.

@@ -92,10 +92,8 @@ public record Load(
   public Optional<String> overlapWith(LoadManifest other) {
     if ((!isOpen() && savedRows == 0) || id().equals(other.id())) {
       return Optional.empty();
-    } else if (manifest.parts().contains(other.id())
-        || other.fingerprints().stream()
-            .filter(other::isOfWholeFile)
-            .anyMatch(manifest.parts()::contains)) {
+    } else if (manifest.hasPart(other.id())
+        || other.fingerprints().stream().filter(other::isOfWholeFile).anyMatch(manifest::hasPart)) {
       return Optional.of(
           "these rows are a part of load '%s' of partition %s, so they would count twice. To send that load again, give all its files and --period %s; if these are new deliveries, give a new id with --load"
               .formatted(id(), partition, manifest.period().orElseThrow()));

@@ -31,6 +31,11 @@ public record LoadManifest(
   /// as with a standing order, so it counts only if they are all the rows of one of the two.
   public static final String SHARE_PREFIX = "00000000";
 
+  /// A fingerprint that begins so, and then with a digit, is of the floats nearest to rows that
+  /// have so many decimals and are no floats. Two such files with the same digit are not one
+  /// rounded in two ways.
+  public static final String DECIMALS_PREFIX = "fffffff";
+
   public static final int MAX_PARTS = 10_000;
   public static final int MAX_ID_CHARS = 128;
   public static final int MAX_BATCH_ROWS = 65_536;
@@ -94,7 +99,20 @@ public record LoadManifest(
 
   /// Whether this is its id, or a fingerprint of its whole file.
   public boolean isKnownAs(String hash) {
-    return id.equals(hash) || (fingerprints.contains(hash) && isOfWholeFile(hash));
+    return agree(id, hash)
+        || (isOfWholeFile(hash) && fingerprints.stream().anyMatch(own -> agree(own, hash)));
+  }
+
+  boolean hasPart(String hash) {
+    return parts.stream().anyMatch(part -> agree(part, hash));
+  }
+
+  private static boolean agree(String one, String other) {
+    if (!one.startsWith(DECIMALS_PREFIX) && !other.startsWith(DECIMALS_PREFIX)) {
+      return one.equals(other);
+    }
+    int tag = DECIMALS_PREFIX.length() + 1;
+    return !one.equals(other) && one.regionMatches(tag, other, tag, PLACES_HEX_DIGITS - tag);
   }
 
   boolean isOfWholeFile(String fingerprint) {

@@ -389,11 +389,23 @@ final class PartitionContents {
     return runs.retainedBytes() > Math.max(settings.allowedRetainedBytes(), runs.liveBytes() / 8);
   }
 
+  long leastWeight() {
+    long negligible = Weights.MAX / 100;
+    if (memtable.weight() + weightOfRuns() < negligible) {
+      return 0;
+    }
+    long weight = memtable.weight() + removals.netWeight(runs.live(), space);
+    return weight < negligible ? 0 : weight;
+  }
+
+  private long weightOfRuns() {
+    return runs.live().stream().mapToLong(run -> run.segment().weight()).sum();
+  }
+
   /// The runs of replicas differ, so a refusal depends only on the weight that they all agree on.
   private void requireRoomFor(long weight) {
     long room = Weights.MAX - memtable.weight() - weight;
-    if (runs.live().stream().mapToLong(run -> run.segment().weight()).sum() > room
-        && removals.netWeight(runs.live(), space) > room) {
+    if (weightOfRuns() > room && removals.netWeight(runs.live(), space) > room) {
       throw new RefusedException(
           "the drops of partition %s may weigh %,d in all, and this batch would take them past that, so it was not saved. Give weights in a larger unit, or use more partitions"
               .formatted(partition, Weights.MAX / Weights.UNIT));

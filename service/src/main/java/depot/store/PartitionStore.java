@@ -504,6 +504,12 @@ public final class PartitionStore implements AutoCloseable {
     return contents.lastRemoval;
   }
 
+  /// Its weight in thousandths, but 0 below 1% of the limit, which spares a pass over pending
+  /// erasures.
+  public synchronized long leastWeight() {
+    return contents.leastWeight();
+  }
+
   public synchronized long retractedLoads() {
     return contents.loads.retracted();
   }

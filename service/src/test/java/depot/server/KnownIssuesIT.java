@@ -54,7 +54,7 @@ class KnownIssuesIT {
 
     CommandRun second = node.ingest(7, "lat,lon\n50.0000016,2");
 
-    expectFailure("TG8", "are the rows of load", () -> assertThat(second.err()).isEmpty());
+    assertThat(second.exits(0).out()).contains("Saved 1 new row");
   }
 
   /// A body with no digest is taken only on loopback.

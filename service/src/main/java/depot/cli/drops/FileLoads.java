@@ -12,7 +12,6 @@ import depot.files.DropFiles;
 import depot.formats.BadInputException;
 import depot.formats.RowRules.Edition;
 import depot.geometry.Drops;
-import depot.geometry.Points;
 import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.load.LoadPeriod;
@@ -137,18 +136,20 @@ final class FileLoads {
 
   /// Opens a part's load, with all that may show it to repeat another.
   Load open(FilePart part, LoadClient client) throws IOException {
+    int partition = part.partition();
+    FileScan scan = Objects.requireNonNull(scans.get(part.file()));
     if (givenId.isPresent()) {
-      return client.open(part.partition(), manifestOf(part));
+      return client.open(
+          partition, manifestOf(part), scan.thousandths(partition), Optional.empty());
     }
     LoadManifest manifest =
         manifestOf(part).withFingerprints(namesOf(readingsOf(part.file()).limit(2), part));
-    if (earlier.withoutFingerprints(part.partition()).stream()
-        .noneMatch(it -> it.rows() == manifest.rows())) {
-      return client.open(part.partition(), manifest);
-    }
-    Points places = Objects.requireNonNull(scans.get(part.file())).sample(part.partition());
-    return client.open(
-        part.partition(), manifest, new LoadSample(List.of(manifest.rows()), places));
+    Optional<LoadSample> sample =
+        earlier.withoutFingerprints(partition).stream()
+            .filter(it -> it.rows() == manifest.rows())
+            .findAny()
+            .map(it -> new LoadSample(List.of(it.rows()), scan.sample(partition)));
+    return client.open(partition, manifest, scan.thousandths(partition), sample);
   }
 
   /// The other ids under which a release that kept no fingerprints may have saved a part.

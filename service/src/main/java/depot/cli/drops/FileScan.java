@@ -94,6 +94,10 @@ final class FileScan {
     return Optional.ofNullable(firstDayByPartition.get(partition)).map(LocalDate::ofEpochDay);
   }
 
+  long thousandths(int partition) {
+    return thousandthsByPartition.getOrDefault(partition, 0L);
+  }
+
   int heaviestPartition() {
     return Collections.max(thousandthsByPartition.entrySet(), Map.Entry.comparingByValue())
         .getKey();

@@ -7,19 +7,25 @@ import depot.files.DropFiles;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.load.LoadManifest;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.stream.Stream;
 
 /// The [fingerprints][LoadManifest#fingerprints] of one reading of a file: the ids of its places
 /// rounded to floats, both as they were read and as they were before any conversion, and that of
 /// their [PlaceSketch]. Parsers, writers, projections and processors differ in the digits that
 /// these leave out. It takes the file's chunks in order.
 final class Fingerprints {
+  /// No more are all within a float's rounding of another file's by chance.
+  private static final int MAX_FEW_COORDINATES = 32;
+
+  private static final int MAX_DECIMALS = 8;
+
+  private final List<Double> firstCoordinates = new ArrayList<>();
   private final RowHasher asRead = new RowHasher();
   private final RowHasher unconverted = new RowHasher();
   private final PlaceSketch sketch = new PlaceSketch();
@@ -27,6 +33,9 @@ final class Fingerprints {
 
   void add(DropFiles.Chunk chunk, SortedMap<Integer, Drops> byPartition) {
     asRead.add(asFloats(chunk.drops().places()));
+    Arrays.stream(chunk.drops().places().coordinates())
+        .limit(MAX_FEW_COORDINATES + 1L - firstCoordinates.size())
+        .forEach(firstCoordinates::add);
     unconverted.add(asFloats(chunk.unconverted()));
     sketch.add(chunk.drops().places());
     byPartition.forEach((partition, rows) ->
@@ -36,11 +45,10 @@ final class Fingerprints {
   /// By partition. Each also has the sketch of its own share, which may be sent again by itself,
   /// unless that is a single row. Call it once, after the last chunk.
   Map<Integer, List<String>> finish() {
-    List<String> ofFile =
-        Stream.of(asRead, unconverted)
-            .filter(hasher -> hasher.rows() > 0)
-            .map(Fingerprints::idOf)
-            .toList();
+    var ofFile = new ArrayList<>(List.of(withDecimals(idOf(asRead))));
+    if (unconverted.rows() > 0) {
+      ofFile.add(idOf(unconverted));
+    }
     var byPartition = new HashMap<Integer, List<String>>();
     sketchesOfShares.forEach((partition, share) -> {
       var all = new ArrayList<>(ofFile);
@@ -53,6 +61,22 @@ final class Fingerprints {
       byPartition.put(partition, all);
     });
     return byPartition;
+  }
+
+  /// See [LoadManifest#DECIMALS_PREFIX].
+  private String withDecimals(String ofFloats) {
+    int decimals =
+        firstCoordinates.stream()
+            .map(it -> BigDecimal.valueOf(it).stripTrailingZeros().scale())
+            .reduce(0, Math::max);
+    boolean mayBeFloats =
+        firstCoordinates.stream()
+            .allMatch(it -> Math.abs(it - it.floatValue()) <= Math.pow(10, -decimals) * 0.51);
+    if (firstCoordinates.size() > MAX_FEW_COORDINATES || decimals > MAX_DECIMALS || mayBeFloats) {
+      return ofFloats;
+    }
+    String tag = LoadManifest.DECIMALS_PREFIX + decimals;
+    return tag + ofFloats.substring(tag.length());
   }
 
   private static String idOf(RowHasher hasher) {

@@ -341,7 +341,8 @@ sealed interface PartitionCommand {
     }
   }
 
-  /// Changes nothing. Its answer is a page of loads, and the month of the latest expiry.
+  /// Changes nothing. Its answer is a page of loads, and the month of the latest expiry. Its
+  /// `digest` is the [PartitionStore#leastWeight].
   record ListLoads(int partition, LoadQuery query) implements PartitionCommand {
     @Override
     public byte[] encode() {

@@ -354,7 +354,13 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
           current ->
               Optional.of(
                   new PartitionReply(
-                      Kind.DONE, 0, current.expiredBefore(), 0, "", false, current.loads(query)));
+                      Kind.DONE,
+                      0,
+                      current.expiredBefore(),
+                      current.leastWeight(),
+                      "",
+                      false,
+                      current.loads(query)));
       case PartitionCommand.Restore(int _, String restoreId, var loads, var receipts) ->
           current -> {
             current.restore(restoreId, receipts, loads, rules);

@@ -138,7 +138,8 @@ public final class NodePurge {
                         removals,
                         planners,
                         catalog,
-                        Thread::sleep)));
+                        Thread::sleep,
+                        System::nanoTime)));
     peers.serve(STEP, (request, _) -> step(request));
     peers.serve(REVISION, (_, _) -> revision.get());
   }

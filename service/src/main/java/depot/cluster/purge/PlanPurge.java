@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,7 +64,8 @@ final class PlanPurge {
       Removals removals,
       Planners planners,
       CatalogLog catalog,
-      Sleeper sleeper) {}
+      Sleeper sleeper,
+      LongSupplier nanoClock) {}
 
   /// What is then left for each node to delete.
   ///

@@ -55,6 +55,7 @@ final class RequestWait {
       credit(WATCH_PAUSE);
       awaited.replaceAll((_, left) -> left.minus(WATCH_PAUSE));
       double waitedSeconds = (System.nanoTime() - toldNanos) / 1e9;
+      long askedNanos = cluster.nanoClock().getAsLong();
       RecentRequests requests = cluster.planners().requests(removedSites);
       List<OpenRequest> older = olderThan(waitedSeconds, requests.open());
       note(older);
@@ -67,6 +68,13 @@ final class RequestWait {
         note(requests.open());
         return;
       }
+      // On starved cores the calls take far longer than the pauses. Their time counts only now,
+      // since
+      // the replies may be from its beginning.
+      Duration calls = Duration.ofNanos(cluster.nanoClock().getAsLong() - askedNanos);
+      credit(calls);
+      awaited.replaceAll((_, left) -> left.minus(calls));
+      note(older);
     }
   }
 

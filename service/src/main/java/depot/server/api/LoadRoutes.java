@@ -9,6 +9,7 @@ import depot.cluster.partition.Batch;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PartitionReply;
 import depot.formats.LoadJson;
+import depot.geometry.Weights;
 import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.load.LoadSample;
@@ -92,6 +93,7 @@ public final class LoadRoutes {
     JsonNode opening = parse(() -> json(call, MAX_MANIFEST_BYTES));
     LoadManifest manifest =
         fingerprinted(parse(() -> LoadJson.readOpening(idOrAliased(call), opening)));
+    requireRoom(partition, manifest.id(), parse(() -> LoadJson.readThousandths(opening)));
     parse(() -> LoadJson.readSample(opening, topology.map().space()))
         .ifPresent(sample -> requireNoRepeat(call, partition, manifest, sample));
     if (manifest.restore()) {
@@ -114,6 +116,21 @@ public final class LoadRoutes {
     }
     Load opened = loads(partition, answer).getFirst();
     return HttpReply.json(200, LoadJson.write(LoadPrivacy.of(call).shown(opened, id(call), true)));
+  }
+
+  /// Otherwise a new load would save its first batches, and never finish.
+  private void requireRoom(int partition, String id, long thousandths) throws InterruptedException {
+    if (thousandths == 0) {
+      return;
+    }
+    PartitionReply known =
+        host.listLoads(partition, new LoadQuery("", id, "", ""), Timing.CLIENT_COMMIT);
+    if (loads(partition, known).isEmpty() && thousandths > Weights.MAX - known.digest()) {
+      throw new ProblemException(
+          409,
+          "the drops of partition %s may weigh %,d in all, and this load would take them past that, so it was not opened. Give weights in a larger unit, or use more partitions"
+              .formatted(partition, Weights.MAX / Weights.UNIT));
+    }
   }
 
   /// A load that has been opened before keeps its answer.

@@ -76,7 +76,7 @@ class CountsOnceIT {
     Path area = Files.writeString(root.resolve("area.geojson"), box(-180, 0, 180, 80));
     cluster =
         TestCluster.up(
-            root.resolve("cluster"), 1, 50, "--single-copy", "--", "--allowed-area=" + area);
+            root.resolve("cluster"), 1, 56, "--single-copy", "--", "--allowed-area=" + area);
     connection = cluster.connect();
   }
 
@@ -224,6 +224,27 @@ class CountsOnceIT {
     double[] moved = Arrays.stream(exact).map(it -> it + 1e-5).toArray();
     send(client, new Points(Space.GEO, moved));
     assertThat(held()).isEqualTo(140_000);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"COMMAND", "PYTHON"})
+  void aLoadThatItsPartitionCannotTakeIsNotOpened(Client client) throws Exception {
+    ingest("lat,lon,kg\n1,1,399999932000\n", "--weight-column=kg").exits(0);
+
+    assertThat(send(client, ROWS.select(new int[70_000]))).contains("was not opened");
+    assertThat(new LoadClient(connection).listOpen(OptionalInt.of(partition))).isEmpty();
+    assertThat(held()).isOne();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"COMMAND", "PYTHON"})
+  void aRowWithinAFloatOfAnotherIsNewUnlessRoundingExplainsIt(Client client) throws Exception {
+    send(Client.COMMAND, Points.of(Space.GEO, 50.0000011, 2));
+    assertThat(send(client, Points.of(Space.GEO, 50.000001, 2))).contains("twice");
+    assertThat(send(client, Points.of(Space.GEO, 50, 2))).contains("twice");
+
+    send(client, Points.of(Space.GEO, 50.0000001, 2));
+    assertThat(held()).isEqualTo(2);
   }
 
   private static String defaultId(String text, String... options) throws IOException {

@@ -13,6 +13,7 @@ import depot.cluster.archive.Requester;
 import depot.cluster.archive.SamplePlans;
 import depot.cluster.jobs.OpenRequest;
 import depot.cluster.jobs.RecentRequests;
+import depot.cluster.jobs.UnpublishedJobs;
 import depot.cluster.rpc.Timeouts;
 import depot.cut.Cut;
 import depot.geometry.Points;
@@ -29,12 +30,14 @@ import depot.store.RemovedPlaces;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -112,7 +115,8 @@ class PlanPurgeTest {
             removals,
             watches.getFirst(),
             () -> 9,
-            _ -> atPause.accept(++pauses));
+            _ -> atPause.accept(++pauses),
+            () -> 0);
     purge = new PlanPurge(cluster);
   }
 
@@ -178,6 +182,32 @@ class PlanPurgeTest {
     purge.run();
 
     assertThat(purge.withdrawn()).hasSize(2).isEqualTo(ids);
+  }
+
+  @Test
+  void slowCallsCountTowardsTheWaitForRequests() throws Exception {
+    var nanos = new AtomicLong();
+    PlanPurge.Planners slow =
+        _ -> {
+          nanos.addAndGet(Duration.ofMillis(500).toNanos());
+          return new RecentRequests(List.of(), List.of(), true);
+        };
+    var wait =
+        new RequestWait(
+            new PlanPurge.Cluster(
+                archive,
+                cluster.space(),
+                cluster.cuts(),
+                cluster.removals(),
+                slow,
+                cluster.catalog(),
+                cluster.sleeper(),
+                nanos::get));
+    wait.credit(UnpublishedJobs.LINGER_TIME.minusSeconds(4));
+
+    wait.await(PlaceFilter.EMPTY, _ -> {});
+
+    assertThat(pauses).as("of half a second each").isEqualTo(5);
   }
 
   @Test
