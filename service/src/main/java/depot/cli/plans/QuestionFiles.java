@@ -170,11 +170,22 @@ final class QuestionFiles {
       String lower = name.toLowerCase(Locale.ROOT);
       boolean known =
           lower.matches("name|id") && !names.contains(lower) && !columns.containsKey(lower);
-      boolean strips = padded || lower.equals(SiteCodes.ID);
+      boolean isId = lower.equals(SiteCodes.ID);
       columns.put(
           known ? lower : name,
-          rows.stream().map(row -> strips ? row.get(written).strip() : row.get(written)).toList());
+          rows.stream()
+              .map(row ->
+                  isId ? idIn(row, written) : padded ? row.get(written).strip() : row.get(written))
+              .toList());
     }
     return new SiteColumns(columns);
+  }
+
+  /// An id may have a fraction of zero, but beside decimal commas `1.000` is a thousand.
+  private static String idIn(RowText row, String column) {
+    String id = row.get(column).strip();
+    return row.layout().decimalMark() == ',' && id.matches("[1-9]\\d{0,2}\\.000")
+        ? id.replace(".", "")
+        : id;
   }
 }
