@@ -1,6 +1,6 @@
 # After an abandoned restore, half-restored partitions were complete
 
-> K17
+> K17, VG3
 
 **Found by.** A reader of the list of known limits.
 
@@ -12,7 +12,7 @@
 
 A batch whose drops an unfinished `depot restore` had brought still counted twice if it was sent again. A drop does not name its batch, and only the operator knows whether those drops are the last copy.
 So the command is refused until it is told to keep or to discard them. Discarding is a retraction: an erasure of everywhere would have the next purge withdraw every plan.
-Restoring the batch ids first would instead acknowledge batches whose drops are absent. For the same reason, a partition that has all its drops and only some ids cannot discard.
+Restoring the batch ids first would instead acknowledge batches whose drops are absent. For the same reason, a partition that has all its drops and any of the ids cannot discard. At first, one with all the ids kept its drops without saying so (VG3).
 
 **Cost.** One more command for the operator, and an option. A log entry of format level 6, which rewrites the partition while it takes no batches.
 

@@ -1,6 +1,6 @@
 # An erasure missed an added partition, or took its later drops
 
-> VO2, VO4
+> VO2, VO4, VG1, VG4
 
 **Found by.** An independent tester of the operator's tools.
 
@@ -9,7 +9,8 @@
 **Cause.** The catalog recorded the scope before partition 0 had accepted anything. And only those two knew it.
 
 **Fix.** The catalog hears after partition 0 has accepted. Before a partition opens, it gets a receipt for each erasure that the catalog knows, which its backups keep. `depot backup` copies partition 0 again if partitions were added meanwhile.
-The catalog keeps 128 erasures. An older one, or one made just as the partition opens, is known only to partition 0, as before.
+The catalog keeps 128 erasures. An older one, or one made just as the partition opens, is known only to partition 0, as before. So is one from before a restore, or of 0.2.0: **that stays open** (VG4). A backup could bring the catalog's list back, which was not tried.
+At first those receipts passed for batches that a restored cluster lacked, and kept removals from their backup (VG1).
 
 **Cost.** A log entry of format level 6. A partition that is added after an erasure begins at version 1.
 

@@ -1,6 +1,6 @@
 # A file that 0.2.0 saved with counts counted again without them
 
-> TG4, UB4
+> TG4, TG4b, UB4, VG2, VG5, VG6
 
 **Found by.** An independent tester of the fixes.
 
@@ -15,7 +15,8 @@ We first held that two cases had no fix. With the real 0.2.0, 15 of 16 files cou
 - *An unknown `--date-format`.* The column's values show it: `DatePatterns` tries each order of their fields.
 - *Python.* It makes the same guesses from the frame's other columns.
 - *A parser that changes the last bits.* No hash survives that, but the cluster has the drops. If an old load has as many rows, the opening brings 32 of them, and is refused if the partition has those to other digits.
-  That answer would confirm a guessed address, so a token that may not export is refused whenever a coordinate has over 15 digits.
+  That answer would confirm a guessed address, so **a token that may not export is not checked, and its rows still count twice** (TG4b). Refusing it whenever a coordinate had over 15 digits refused 16 of 20 honest days (VG2), and was undone.
+  The sample prefers unrounded rows: an even one missed a file with 1% of those (VG6). Python first tried every choice of columns, which took 23 s for a wide frame (VG5); it now compares sizes first.
 
 Looking the sample up for every load of a similar size would have needed no guesses, but would refuse each day's file of a firm whose customers return.
 What is left cannot be told from [an overlapping export](../../README.md#known-issues): a bare array, without the column that set rows aside; a file of which over half was set aside; and, through the command, rows that were both set aside and parsed otherwise.

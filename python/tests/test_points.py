@@ -36,7 +36,7 @@ class PointsTest(unittest.TestCase):
 
     def test_a_frame_shows_the_rows_that_the_options_of_an_ingest_kept(self):
         for values, repeats in (([2.5, 0, 1.5], [1, 0, 1]), ([2, 0, 3], [2, 0, 3]), (["05|12|26", "45|13|26", "6 Dec 26"], [1, 0, 1])):
-            found = _readings.repeats(pandas.DataFrame({"on": values}), 3, {None})
+            found = _readings.repeats(pandas.DataFrame({"on": values}), 3, {None}, {sum(repeats)})
             self.assertIn(repeats, [it.tolist() for it in found])
 
     def test_rows_that_name_their_axes_in_another_order_are_refused(self):

@@ -2,7 +2,7 @@
 import os
 import shutil
 
-from cases import mended
+from cases import mended, open_bug
 from cluster import DEPOT, WORK, Node, depot, kill, places, spawn, square, start, until
 from rollbacks import verdict_on_plans, with_store
 
@@ -49,10 +49,15 @@ def erasure_that_was_first_refused() -> str:
 
 
 @mended("VO4", r"it took 0 from the added partition")
-def erasure_after_a_restore_without_partition_0() -> str:
+def erasure_after_a_restore_without_partition_0(restored_before: bool = False) -> str:
     node = alone(1)
     node.save(0, "first", places(1000))
     erased(node, 0)
+    if restored_before:
+        depot("backup", "--out", WORK / "files", "--url", node.url)
+        destroy([node])
+        node = alone(1)
+        depot("restore", WORK / "files", "--url", node.url)
     add_partition_with_a_drop(node)
     depot("backups", "take", "--url", node.url)
     destroy([node])
@@ -64,6 +69,11 @@ def erasure_after_a_restore_without_partition_0() -> str:
     assert until(lambda: node.status().get("drops") == 1, 30), "partition 1 was not restored"
     erased(node, 0)
     return f"it took {erased(node, 1)} from the added partition"
+
+
+@open_bug("VG4", r"it took 1 from the added partition")
+def the_same_for_an_erasure_from_before_another_restore() -> str:
+    return erasure_after_a_restore_without_partition_0(restored_before=True)
 
 
 @mended("VO5", r"plans are refused for the loss, a partial one lacks \[1\], and a backup exits with 1")

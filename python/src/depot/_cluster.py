@@ -187,10 +187,8 @@ class Cluster:
             return {}
         sizes = {it["rows"] for it in old}
         matched = set()
-        for repeats in _readings.repeats(drops, len(array), {it.get("period") for it in old}):
-            if (rows := int(repeats.sum())) not in sizes:
-                continue
-            matched.add(rows)
+        for repeats in _readings.repeats(drops, len(array), {it.get("period") for it in old}, sizes):
+            matched.add(int(repeats.sum()))
             places = _points.default_id(np.repeat(array, repeats, axis=0))
             same = [] if places == load else self._loads(partition, sha256=places)
             if other := next(filter(_may_lack_fingerprints, same), None):
@@ -200,7 +198,9 @@ class Cluster:
                     " give a new id as load="
                 )
                 raise DepotError(detail, 409, {"detail": detail})
-        sample = array[:: max(1, len(array) // _SAMPLED_ROWS)][:_SAMPLED_ROWS]
+        # Parsers differ only on coordinates with many digits.
+        unrounded = array[(array.round(9) != array).any(axis=1)][:_SAMPLED_ROWS]
+        sample = np.concatenate([unrounded, array[:: max(1, len(array) // _SAMPLED_ROWS)]])[:_SAMPLED_ROWS]
         return {"sample": {"rows": sorted(matched), "coordinates": sample.ravel().tolist()}} if matched else {}
 
     def _require_in_area(self, partition: int, load: str, array: np.ndarray, area: "dict[str, Any]") -> None:

@@ -17,35 +17,58 @@ _MONTH = re.compile("(jan)|(feb)|(mar)|(apr)|(may)|(jun)|(jul)|(aug)|(sep)|(oct)
 _TIME_OF_DAY = re.compile(r"\d\d?(:\d\d)+(\.\d+)?")
 _FIELD_ORDERS = ("ymd", "dmy", "mdy")
 _SAMPLED_VALUES = 100
+_FEW_REJECTS = 10
+_GAP = -1
 
 
-def repeats(frame: Any, rows: int, periods: "set[Optional[str]]") -> Iterator[np.ndarray]:
-    """How many drops each row gives, under each choice of counts, weights, dates and period."""
+def repeats(frame: Any, rows: int, periods: "set[Optional[str]]", sizes: "set[int]") -> Iterator[np.ndarray]:
+    """How many drops each row gives, under each choice of counts, weights, dates and period that has one of the sizes."""
     counts = [np.ones(rows, np.int64)]
     weighed, dated = [np.ones(rows, bool)], [np.ones(rows, bool)]
-    for name in _points.column_names(frame):
-        column = _points.to_objects(frame[name])
-        if column.shape != (rows,):
-            continue
-        distinct: dict[str, int] = {}
-        of_row = np.array([distinct.setdefault(str(value).strip(), len(distinct)) for value in column])
-        texts = list(distinct)
-        gaps = np.array([text in _points.GAPS for text in texts])[of_row]
-        numbers = np.array([_number(text) for text in texts])[of_row]
-        whole = (numbers >= 0) & (numbers % 1 == 0)
+    columns = [np.asarray(_points.decoded(frame[name])) for name in _points.column_names(frame)]
+    columns = [column for column in columns if column.shape == (rows,)]
+    for numbers in filter(np.size, map(_numbers, columns)):
+        gaps = np.isnan(numbers)
+        whole, weights = (numbers >= 0) & (numbers == np.rint(numbers)), _points.are_weights(numbers)
         # A frame's gap may have been a blank, which is allowed, or a word such as NULL.
         for allowed in (gaps, np.zeros(rows, bool)):
             if _is_most(whole, gaps):
                 counts.append(np.where(whole, numbers, allowed).astype(np.int64))
-            if _is_most(weights := _points.are_weights(numbers), gaps):
+            if _is_most(weights, gaps):
                 weighed.append(weights | allowed)
-        for days in _days(texts, of_row, gaps):
+    counts = [count for count in counts if _may_leave(int(count.sum()), sizes)]
+    for column in columns if counts else ():
+        for days in _days(column):
             for period in periods:
                 within = _points.are_in_period(days, period)
-                dated += [within, within | gaps]
-    for count in _distinct(counts):
-        for has_weight in _distinct(weighed):
-            yield from (count * (has_weight & has_date) for has_date in _distinct(dated))
+                dated += [within, within | (days == _GAP)]
+    bad_weights, bad_dates = ([np.flatnonzero(~good) for good in _distinct(masks)] for masks in (weighed, dated))
+    totals = [(count, count.sum()) for count in _distinct(counts)]
+    for rejects in itertools.starmap(np.union1d, itertools.product(bad_weights, bad_dates)):
+        for count, total in totals:
+            if total - count[rejects].sum() in sizes:
+                kept = count.copy()
+                kept[rejects] = 0
+                yield kept
+
+
+def _may_leave(drops: int, sizes: "set[int]") -> bool:
+    """As in the command, at most about half are taken to have been set aside."""
+    return any(drops // 2 - _FEW_REJECTS <= size <= drops for size in sizes)
+
+
+def _first_values(column: np.ndarray) -> "list[str]":
+    texts = (str(value).strip() for value in column)
+    return list(itertools.islice((text for text in texts if text not in _points.GAPS), _SAMPLED_VALUES))
+
+
+def _numbers(column: np.ndarray) -> np.ndarray:
+    """NaN for a gap, and -1 for what is neither a count nor a weight. Empty unless most values are numbers."""
+    sample = _first_values(column)
+    if 2 * sum(_number(text) >= 0 for text in sample) <= len(sample):
+        return np.empty(0)
+    numbers = column.astype(float) if column.dtype.kind in "fiu" else np.array([_number(str(it).strip()) for it in column])
+    return np.where(np.abs(numbers) >= 1e12, -1.0, numbers)
 
 
 def _distinct(arrays: "list[np.ndarray]") -> "list[np.ndarray]":
@@ -57,19 +80,23 @@ def _is_most(good: np.ndarray, gaps: np.ndarray) -> bool:
 
 
 def _number(text: str) -> float:
-    """-1 for what is neither a count nor a weight."""
     try:
-        return float(text) if 0 <= float(text) < 1e12 else -1.0
+        return float("nan" if text in _points.GAPS else text)
     except ValueError:
         return -1.0
 
 
-def _days(texts: "list[str]", of_row: np.ndarray, gaps: np.ndarray) -> Iterator[np.ndarray]:
-    """Each row's day, or 0, for each order of the fields under which most rows have one."""
-    sample = [texts[index] for index in of_row[~gaps][:_SAMPLED_VALUES]]
+def _days(column: np.ndarray) -> Iterator[np.ndarray]:
+    """Each row's day, or 0 if it is bad, for each order of the fields under which most rows have one."""
+    if column.dtype.kind == "M":
+        yield np.where(np.isnat(column), _GAP, column.astype("datetime64[D]").astype(np.int64).clip(0))
+        return
+    sample = _first_values(column)
     for order in _FIELD_ORDERS:
         if 2 * sum(_day(text, order) > 0 for text in sample) > len(sample):
-            yield np.array([_day(text, order) for text in texts])[of_row]
+            texts = [_TIME_OF_DAY.sub(" ", str(value).strip()) for value in column]
+            days = {text: _GAP if text in _points.GAPS else _day(text, order) for text in set(texts)}
+            yield np.array([days[text] for text in texts])
 
 
 def _day(text: str, order: str) -> int:

@@ -1,8 +1,6 @@
 package depot.load;
 
 import depot.geometry.Points;
-import java.math.BigDecimal;
-import java.util.Arrays;
 import java.util.List;
 
 /// A few rows of a load that is being opened. A load that [has only a
@@ -12,9 +10,6 @@ import java.util.List;
 /// @param rows how many the load has, and would have if it were read in other ways
 public record LoadSample(List<Long> rows, Points places) {
   public static final int MAX_PLACES = 32;
-
-  /// Every parser agrees on the double of a decimal with no more digits.
-  private static final int EXACT_DIGITS = 15;
 
   public LoadSample {
     rows = List.copyOf(rows);
@@ -29,11 +24,5 @@ public record LoadSample(List<Long> rows, Points places) {
     return load.manifest().lacksFingerprints()
         && load.savedRows() > 0
         && rows.contains(load.manifest().rows());
-  }
-
-  /// Whether parsers may differ on a coordinate, or it may have been rounded to a float.
-  public boolean hasUncertainDigits() {
-    return Arrays.stream(places.coordinates())
-        .anyMatch(it -> BigDecimal.valueOf(it).stripTrailingZeros().precision() > EXACT_DIGITS);
   }
 }

@@ -470,10 +470,11 @@ public final class PartitionStore implements AutoCloseable {
     return contents.loads.close(restoreId, EntryRules.ORIGINAL);
   }
 
-  /// Ends an unfinished restore so that no batch of its backup can count twice: it retracts the
-  /// drops, unless it has all their batch ids too.
+  /// Ends an unfinished restore and retracts its drops, so that no batch of its backup counts
+  /// twice.
   ///
-  /// @throws RefusedException if it is no restore, or has only some of those ids
+  /// @throws RefusedException if it is no restore, or has brought batch ids, which would then stand
+  ///   for absent drops
   public synchronized Load discardRestore(String restoreId) throws IOException {
     requireOpen();
     Load load = contents.loads.require(restoreId);
@@ -481,12 +482,11 @@ public final class PartitionStore implements AutoCloseable {
       if (contents.runs.live().stream()
           .flatMap(run -> run.receipts().stream())
           .anyMatch(BatchReceipt::restored)) {
-        requireRestored(restoreId, contents.version());
-      } else {
-        remover.retractRestore(restoreId);
-        compaction.noteRemoval();
-        notifyAll();
+        throw new RefusedException("partition %s has batch ids of its backup".formatted(partition));
       }
+      remover.retractRestore(restoreId);
+      compaction.noteRemoval();
+      notifyAll();
     }
     return finishRestore(restoreId, contents.version());
   }

@@ -28,7 +28,9 @@ final class Remover {
   private static final byte[] RETRACTION_PREFIX = {(byte) 0xFD};
   private static final byte[] ERASURE_PREFIX = {(byte) 0xFC};
   private static final byte[] ORDER_PREFIX = {(byte) 0xF9};
-  private static final byte[] EXEMPTION_PREFIX = {(byte) 0xF8};
+
+  /// The first half of an exemption's id: "EXEMPTED" in ASCII.
+  static final long EXEMPTION_ID_PREFIX = 0x4558454D50544544L;
 
   /// Backups keep only receipts that have drops. A removal's true count is in its [Removal].
   private static final int NOMINAL_DROPS = 1;
@@ -178,7 +180,7 @@ final class Remover {
   }
 
   private static Digest exemptionId(long erasure) {
-    return derive(EXEMPTION_PREFIX, new Digest(0, erasure));
+    return new Digest(EXEMPTION_ID_PREFIX, erasure);
   }
 
   /// Retracts every drop of a partition that has had nothing but the batches of a restore.

@@ -12,9 +12,9 @@ public final class RunChanges {
   /// @param shareOfDigest a version's digest is the sum of this over the changes up to it
   /// @param drops of a batch. A removal's is positive, and counts nothing
   public record Change(BatchKey key, long version, long shareOfDigest, int drops) {
-    /// Whether it only uses up a version, and stands for nothing that a client sent.
+    /// Whether it stands for nothing that a client sent.
     public boolean isFiller() {
-      return drops == 0;
+      return drops == 0 || key.id().high() == Remover.EXEMPTION_ID_PREFIX;
     }
   }
 

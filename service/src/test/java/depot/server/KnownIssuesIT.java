@@ -57,6 +57,22 @@ class KnownIssuesIT {
     assertThat(second.exits(0).out()).contains("Saved 1 new row");
   }
 
+  /// The first load is opened as release 0.2.0 did, and the second has another parser's last bit.
+  @Test
+  void aLoadWithoutFingerprintsIsFoundToOtherDigitsWithTheIngestToken() throws IOException {
+    String load = "/v1/partitions/4/loads/" + "ab".repeat(16);
+    String manifest = "{\"rows\": 1, \"sha256\": \"%s\"}".formatted("ab".repeat(32));
+    assertThat(node.send("ingest", "PUT", load, manifest).statusCode()).isEqualTo(200);
+    assertThat(
+            node.send("ingest", "PUT", load + "/batches/0", "[[%s,2]]".formatted(100.0 / 3))
+                .statusCode())
+        .isEqualTo(200);
+
+    String said = node.ingest(4, "lat,lon\n%s,2".formatted(Math.nextUp(100.0 / 3))).out();
+
+    expectFailure("TG4b", "Saved 1 new row", () -> assertThat(said).doesNotContain("Saved 1"));
+  }
+
   /// A body with no digest is taken only on loopback.
   @Test
   void aDamagedBodyWithoutADigestIsRefused() {

@@ -38,9 +38,7 @@ final class StoredHistory {
   /// Whether it has every batch and removal of another history up to a version, in any order, as
   /// after they have been sent again.
   boolean hasEveryChangeOf(StoredHistory other, long upTo) throws IOException {
-    if (image.version() + image.laterReceipts().size() < upTo) {
-      return false;
-    }
+
     long common = 0;
     for (StoredPartition.Run run : other.image.runs().reversed()) {
       if (agreesWith(other, run.to())) {

@@ -95,6 +95,7 @@ public final class LoadRoutes {
         fingerprinted(parse(() -> LoadJson.readOpening(idOrAliased(call), opening)));
     requireRoom(partition, manifest.id(), parse(() -> LoadJson.readThousandths(opening)));
     parse(() -> LoadJson.readSample(opening, topology.map().space()))
+        .filter(_ -> call.aliases().isEmpty())
         .ifPresent(sample -> requireNoRepeat(call, partition, manifest, sample));
     if (manifest.restore()) {
       requireAdministrator(call);
@@ -150,12 +151,10 @@ public final class LoadRoutes {
               .filter(it -> !it.manifest().hasSamePlacesAs(manifest))
               .findFirst();
     } while (earlier.isEmpty() && !page.isEmpty());
-    LoadPrivacy privacy = LoadPrivacy.of(call);
-    Optional<String> objection =
-        earlier.flatMap(load -> samples.objection(sample, load, privacy.aliases().isEmpty()));
+    Optional<String> objection = earlier.flatMap(load -> samples.objection(sample, load));
     if (objection.isPresent()
         && page(call, partition, new LoadQuery("", manifest.id(), "", "")).isEmpty()) {
-      throw new ProblemException(409, privacy.shownRefusal(objection.get(), id(call)));
+      throw new ProblemException(409, objection.get());
     }
   }
 

@@ -90,6 +90,21 @@ class ResentChangesTest {
   }
 
   @Test
+  void anExemptionIsNoBatchThatAClusterCouldLack() throws IOException {
+    partition().exemptFrom(List.of(7L, 8L));
+    partition().exemptFrom(List.of(9L));
+    save("a", 1);
+    long backup = cluster.take(4).id();
+    loseEverything();
+    save("a", 1);
+    erase();
+
+    cluster.storeRemovals();
+
+    assertThat(cluster.dropsOfBackup(backup)).isEmpty();
+  }
+
+  @Test
   void aBatchCountsOnceAfterItsRestoredDropsWereDiscarded() throws IOException {
     restoreDrops();
 
