@@ -96,14 +96,15 @@ final class RollbackCheck implements BackupSchedule.Duty {
   }
 
   private boolean compare(Unseen unseen) throws IOException {
-    // Partitions that the map has lost are added again, so that they can be listed as missing.
-    return cluster.records().recordLossesAmong(unseen.versions())
-        && (unseen
+    boolean compared = cluster.records().recordLossesAmong(unseen.versions());
+    // Partitions that the map has lost are added again, even while others are silent.
+    return (unseen
                 .versions()
                 .partitions()
                 .tailSet(cluster.topology().map().plannedPartitions())
                 .isEmpty()
-            || commit(new MapChange.PlanPartitions(unseen.partitions())));
+            || commit(new MapChange.PlanPartitions(unseen.partitions())))
+        && compared;
   }
 
   /// @param adopted whether this cluster descends from what others wrote there too. From format
