@@ -1,5 +1,6 @@
 package depot.cli.plans;
 
+import depot.KnownBug;
 import static depot.cli.CommandRun.depot;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -108,6 +109,9 @@ class PlanRowsTest {
     "deliveredAt, 1777593600",
     "date, 13052026",
     "date, 260501",
+    "fecha, 20260501",
+    "Liefertag, 20260501",
+    "delivery, 20260501",
     "slot, 2026-May-01",
     "created_at, 1777593600"
   })
@@ -121,7 +125,7 @@ class PlanRowsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"day=2026-05-01", "dt=20260501", "at=2026-05-01%2010%3A00%3A00"})
+  @CsvSource({"day=2026-05-01", "dt=20260501", "ds=20260501", "at=2026-05-01%2010%3A00%3A00"})
   void datesInDirectoriesThatAreNotReadAreRefused(String folder) throws IOException {
     score(ROWS, APRIL.replace("--date-column=day", "--date=2026-04-02"));
     String column = folder.substring(0, folder.indexOf('='));
@@ -142,6 +146,13 @@ class PlanRowsTest {
 
     assign(own).exits(0);
     assertThat(comparison(own).path("drops").asLong()).isEqualTo(4);
+  }
+
+  @Test
+  void norAreTheyIfAWindowLeavesOthersOut() throws IOException {
+    Path own = score("lat,lon,day\n40,-100,2026-05-01\n" + "40.1,-100,2026-04-01\n".repeat(4), "--capacity=2.25 " + APRIL);
+
+    assertThat(assign(own).exits(0).out()).contains("Assigned 4 rows", "left out 1");
   }
 
   @Test
@@ -188,18 +199,47 @@ class PlanRowsTest {
   @Test
   void aPipeIsVerifiedByThePlansColumns() throws Exception {
     score(ROWS, "--count-column=n --weight-column=kg " + APRIL);
+
+    depot("verify", plan(), pipeOf(ROWS)).exits(0);
+  }
+
+  @Test
+  void soIsOneWithARowForEachDrop() throws Exception {
+    score("lat,lon,n\n40,-100,2\n", "--count-column=n");
+
+    CommandRun run = depot("verify", plan(), pipeOf("lat,lon\n40,-100\n40,-100\n"));
+
+    KnownBug.expectFailure("VH6", "'n'", () -> assertThat(run.err()).isEmpty());
+  }
+
+  private Path pipeOf(String rows) throws Exception {
     Path pipe = directory.resolve("pipe");
     assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
-    var writing = new FutureTask<>(() -> Files.writeString(pipe, ROWS));
-    Thread.ofPlatform().daemon().start(writing);
+    Thread.ofPlatform().daemon().start(new FutureTask<>(() -> Files.writeString(pipe, rows)));
+    return pipe;
+  }
 
-    depot("verify", plan(), pipe).exits(0);
+  @Test
+  void soAreDirectoriesThatNeedAFormat() throws IOException {
+    score(ROWS, APRIL);
+    Files.createDirectories(directory.resolve("slot=2026-May-01"));
+
+    assign(write("slot=2026-May-01/part-0.csv", "lat,lon\n40,-100\n")).complains("'slot'");
+  }
+
+  @Test
+  void bareNumbersUnderAnyNameAreNotTakenForNoDates() throws IOException {
+    score(ROWS, APRIL);
+
+    CommandRun run = assign(write("orders.csv", "lat,lon,dostawa\n40,-100,20260501\n"));
+
+    KnownBug.expectFailure("VH2", "Assigned 1 row", () -> assertThat(run.out()).isEmpty());
   }
 
   @Test
   void rowsWithNoDateAreNewOrdersButAreNotComparedUnasked() throws IOException {
     score(ROWS, APRIL);
-    Path orders = write("orders.csv", "lat,lon,zip,order\n40,-100,46032,20260501\n");
+    Path orders = write("orders.csv", "lat,lon,zip,order,billed\n40,-100,46032,20260501,45000\n");
 
     assertThat(assign(orders).exits(0).out()).contains("Assigned 1 row");
     compare(orders).complains("--undated");
