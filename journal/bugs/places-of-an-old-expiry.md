@@ -1,6 +1,6 @@
 # A purge left a plan that was given a place which 0.2.0 had expired
 
-> RV2b
+> RV2b, VG7
 
 **Found by.** A reviewer of the purge.
 
@@ -8,8 +8,8 @@
 
 **Cause.** That release recorded no places for an expiry.
 
-**Fix.** An expiry's receipt now says whether it did. In a plan from before one that did not, every given place without a drop counts as removed. A later plan was given its places when those drops were gone.
+**Fix.** An expiry's receipt now says whether it did. In a plan from before one that did not, every given place without a drop counts as removed. **A later plan that was given such a place stays** (VG7). Nothing tells it from any other plan with a fixed depot, and every purge would withdraw them all.
 
 **Cost.** A purge also withdraws those older plans whose fixed depots, candidates or areas never were on a drop. Nothing can tell them apart.
 
-**Tests.** `lab/tests/known_issues/run RV2b`.
+**Tests.** `lab/tests/known_issues/run RV2b VG7`.
