@@ -23,9 +23,15 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Rows that a plan may never have seen, read by the rules that made it. Rows that lack the
@@ -85,10 +91,29 @@ final class PlanRows {
       requireKnownPartitions(files);
     }
     return switch (use) {
-      case NEAREST_SITE -> files.asTables().inTurn();
-      case ASSIGNMENT -> new DropFiles(files.byPartition(), files.columns(), true, true, true);
+      case NEAREST_SITE ->
+          new DropFiles(inGivenOrder(each, paths), files.columns()).asTables().inTurn();
+      case ASSIGNMENT ->
+          new DropFiles(inGivenOrder(each, paths), files.columns(), true, true, true);
       case TOTALS -> files;
     };
+  }
+
+  /// Numbers the files anew. Where partitions matter, their names or rows state them.
+  private static SortedMap<Integer, DropFile> inGivenOrder(List<DropFile> files, List<Path> paths) {
+    var positions = new HashMap<Path, Integer>();
+    paths.forEach(path -> positions.putIfAbsent(path, positions.size()));
+    var ordered = new TreeMap<Integer, DropFile>();
+    files.stream()
+        .sorted(
+            Comparator.comparingInt(file ->
+                Stream.iterate(file.path(), Objects::nonNull, Path::getParent)
+                    .map(positions::get)
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .orElse(0)))
+        .forEachOrdered(file -> ordered.put(ordered.size(), file));
+    return ordered;
   }
 
   private void requireWeights(DropFiles files, NotedColumns noted) {
