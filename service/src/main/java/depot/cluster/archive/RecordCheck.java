@@ -27,10 +27,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,8 +46,15 @@ public final class RecordCheck implements CompleteCuts {
   private final PlanArchive archive;
   private final PlanChainClient chain;
   private final AggregationTree tree;
+  private final AtomicReference<Supplier<Marks>> unrecorded;
 
-  RecordCheck(Topology topology, PlanArchive archive, PlanChainClient chain, AggregationTree tree) {
+  RecordCheck(
+      Topology topology,
+      PlanArchive archive,
+      PlanChainClient chain,
+      AggregationTree tree,
+      AtomicReference<Supplier<Marks>> unrecorded) {
+    this.unrecorded = unrecorded;
     this.topology = topology;
     this.archive = archive;
     this.chain = chain;
@@ -69,6 +79,31 @@ public final class RecordCheck implements CompleteCuts {
     return isActive() ? submit(new RecordCommand.Read(null), timeout) : Snapshot.NONE;
   }
 
+  /// This node's plans must also descend from these versions, which are known from outside the
+  /// cluster.
+  public void alsoHoldPlansTo(Supplier<Marks> versions) {
+    unrecorded.set(versions);
+  }
+
+  /// The records, and those versions. A node that lacks a catalog must not use up its look at the
+  /// versions, so they come second; if the catalog has since recorded their loss, it refuses the
+  /// plan.
+  Snapshot readForPlan(Duration timeout) throws ArchiveUnavailableException {
+    Snapshot records = read(timeout);
+    List<Mark> all =
+        Stream.concat(
+                records.marks().list().stream(),
+                Objects.requireNonNull(unrecorded.get()).get().list().stream())
+            .distinct()
+            .toList();
+    return new Snapshot(
+        records.serial(),
+        new Marks(all),
+        records.restoring(),
+        records.abandoned(),
+        records.anyLoss());
+  }
+
   /// Whether the catalog lists a partition that a restore has yet to finish.
   public boolean isRestoring() throws ArchiveUnavailableException {
     return !read(Timing.CLIENT_READ).restoring().isEmpty();
@@ -89,7 +124,21 @@ public final class RecordCheck implements CompleteCuts {
     SortedSet<Integer> compared = cut.partitions();
     compared.removeAll(changed.partitions());
     compared.addAll(answer.coverage().partitions());
-    return new Comparison(records, cut.restrictedTo(compared), answer.result());
+    return withUnopened(new Comparison(records, cut.restrictedTo(compared), answer.result()));
+  }
+
+  /// A partition that has a mark and is not open was lost with the map, and has yet to be added
+  /// again.
+  private Comparison withUnopened(Comparison found) {
+    Marks marks = found.records().marks();
+    if (marks.partitions().tailSet(topology.map().partitions()).isEmpty()
+        || !topology.confirmPartitions()) {
+      return found;
+    }
+    var lacking = new HashSet<>(found.lacking().list());
+    lacking.addAll(
+        marks.restrictedTo(marks.partitions().tailSet(topology.map().partitions())).list());
+    return new Comparison(found.records(), found.compared(), new Marks(List.copyOf(lacking)));
   }
 
   /// Compares the versions that the partitions' leaders have. It pins none, since each pin would
@@ -272,7 +321,7 @@ public final class RecordCheck implements CompleteCuts {
       return List.of();
     }
     SortedSet<Integer> asked = partitions(hasLeader);
-    Comparison found = survey(asked, Timing.Archive.COUNT_TIMEOUT);
+    Comparison found = withUnopened(survey(asked, Timing.Archive.COUNT_TIMEOUT));
     asked.removeAll(found.compared().partitions());
     if (found.missing().isEmpty()
         && !Collections.disjoint(asked, found.records().marks().partitions())) {
