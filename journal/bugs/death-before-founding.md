@@ -26,3 +26,16 @@ Such a peer is not ignored afterwards, and may still count a forgotten vote. So 
 The model omits founding. The rule trusts the catalog, so it does not hold if that has lost the record, which takes the loss of a majority of its disks.
 
 **Tests.** `FoundingTest`, `PartitionFencesTest`, `UpgradeWhileFormingTest`, `LogReportTest.aLogOfAnEarlierFoundingConfirmsNothing`. [Two bugs that this fix brought in](after-a-second-founding.md) are mended.
+
+## A seed dies before the catalog's first election
+
+**Found by.** A developer, who killed a seed at 18 moments of a founding. The other two never went on, even 3 s after all three had begun to host the catalog. Each time the cluster formed once that seed was back, on its own disk or an empty one.
+
+**Cause.** The first map was submitted only in rounds in which every seed answered, though the group had a majority that could commit it.
+
+**Fix.** A seed goes on submitting what all had agreed to. It costs nothing.
+
+**What remains.** A seed that dies before it has told the others' replicas that it holds nothing is still awaited, as is one that never starts.
+Two blank seeds that went on alone could be two emptied ones, or an emptied one and one that missed the founding: the model's `COMMANDS_PRECEDE_THE_FOUNDING` loses an entry that way.
+
+**Tests.** `DeathWhileFoundingTest`.

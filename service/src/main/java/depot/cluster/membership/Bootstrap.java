@@ -88,6 +88,9 @@ public final class Bootstrap {
 
   private List<BootstrapMessage> lastAnswers = List.of();
 
+  /// What all the seeds last agreed to found.
+  private Optional<MapChange.Found> founding = Optional.empty();
+
   /// This node's answer to a caller.
   private volatile Function<Optional<RpcEndpoint>, BootstrapMessage> own;
 
@@ -408,6 +411,8 @@ public final class Bootstrap {
             .sorted(Comparator.comparing(Member::id))
             .toList();
     if (!poll.silentSeeds().isEmpty()) {
+      // A group that all of them have founded needs only a majority.
+      submitFounding(replicas);
       return poll.waitForSeeds().reason();
     }
     if (!isSeed || !messages.stream().allMatch(seed -> seed.belongsTo(cluster))) {
@@ -426,11 +431,17 @@ public final class Bootstrap {
       replicas.host(
           GroupAssignment.CATALOG, founders.stream().map(LocalReplicas::peer).toList(), catalog);
     }
-    Replica replica = replicas.get(GroupAssignment.CATALOG).orElseThrow();
-    var found = new MapChange.Found(cluster.toString(), config.orElseThrow(), founders);
-    // Only the leader's submission has an effect. The resulting map ends the wait.
-    replica.submit(CatalogState.founding(found), Timeouts.CALL).join();
+    founding = Optional.of(new MapChange.Found(cluster.toString(), config.orElseThrow(), founders));
+    submitFounding(replicas);
     return "founding the cluster with the other seeds";
+  }
+
+  /// Only the leader's submission has an effect. The resulting map ends the wait.
+  private void submitFounding(LocalReplicas replicas) {
+    if (founding.isPresent()) {
+      Replica replica = replicas.get(GroupAssignment.CATALOG).orElseThrow();
+      replica.submit(CatalogState.founding(founding.get()), Timeouts.CALL).join();
+    }
   }
 
   private Optional<BootstrapMessage> hello(RpcEndpoint node) {
