@@ -15,6 +15,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 class BudgetedJobsTest {
@@ -24,6 +25,24 @@ class BudgetedJobsTest {
   private final HeapBudget budget = new HeapBudget(96 * MIB);
   private final AtomicBoolean ranOut = new AtomicBoolean();
   private final List<String> warnings = new CopyOnWriteArrayList<>();
+
+  /// The threads that get a core in time to see that.
+  private volatile Predicate<Thread> awake = _ -> true;
+
+  private final class Reserve implements HeapWatchdog.Reserve {
+    @Override
+    public boolean isGone() {
+      return ranOut.get() && awake.test(Thread.currentThread());
+    }
+
+    @Override
+    public void forget() {
+      ranOut.set(false);
+    }
+
+    @Override
+    public void maintain(boolean halved) {}
+  }
 
   @Test
   void aQuestionThatCannotFitIsRefusedWithTheHeapThatItNeeds() {
@@ -68,11 +87,27 @@ class BudgetedJobsTest {
     assertThat(warnings).as("when it was hurried, and stopped").containsExactly("r", "r");
   }
 
+  @Test
+  void aPlanSeesThatTheHeapHasRunOutThoughTheWatchdogIsStarved() {
+    awake = Thread.currentThread()::equals;
+    RequestState end =
+        ask(
+            10,
+            deadline -> {
+              ranOut.set(true);
+              assertThat(deadline.passed()).isTrue();
+              assertThat(deadline.cancelled().getAsBoolean()).isFalse();
+              ranOut.set(true);
+              assertThat(deadline.cancelled().getAsBoolean()).isTrue();
+            });
+    assertThat(end).isInstanceOf(RequestState.Unanswerable.class);
+  }
+
   private RequestState ask(int k, Consumer<Deadline> search) {
     var jobs =
         new BudgetedJobs(
             budget,
-            new HeapWatchdog(budget, () -> () -> ranOut.getAndSet(false)),
+            new HeapWatchdog(budget, new Reserve()),
             (_, _, _, _) -> {
               throw new AssertionError("no map is named");
             },
