@@ -116,7 +116,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     partitionRoutes =
         new PartitionRoutes(
             topology,
-            partitions,
+            partitions.leaders(),
             new DropExporter(topology, peers, partitions),
             planning.records()::objectionTo,
             urls,
@@ -126,7 +126,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     loadRoutes =
         new LoadRoutes(
             topology,
-            partitions,
+            partitions.leaders(),
             partitionRoutes,
             recordRoutes,
             new LoadSampleCheck(planning::drops));
@@ -134,7 +134,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     policy.planRetention().ifPresent(retention -> planning.expireNamedPlans(retention));
     policy
         .dropRetentionMonths()
-        .ifPresent(months -> planning.expireOldDrops(topology, partitions, months));
+        .ifPresent(months -> planning.expireOldDrops(topology, partitions.leaders(), months));
     var purge =
         new NodePurge(
             topology,
@@ -145,14 +145,15 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             directory.resolve(NodeDirectory.GROUPS),
             directory.resolve(NodeDirectory.FOREIGN),
             List.of(directory.resolve("partitions"), directory.resolve("plans")));
-    removalRoutes = new RemovalRoutes(topology, partitions, partitionRoutes, purge);
-    expiryRoutes = new ExpiryRoutes(partitions, partitionRoutes, planning::agreedTime);
+    removalRoutes = new RemovalRoutes(topology, partitions.leaders(), partitionRoutes, purge);
+    expiryRoutes = new ExpiryRoutes(partitions.leaders(), partitionRoutes, planning::agreedTime);
     growthRoutes = new GrowthRoutes(catalog);
     opening =
         new PeriodicTask(
             "opening-partitions",
             Timing.Membership.RECONCILE_PERIOD,
-            new PartitionOpener(topology, catalog, catalogReplica, partitions)::openIfDue);
+            new PartitionOpener(topology, catalog, catalogReplica, partitions.leaders())
+                ::openIfDue);
     backups =
         new Backups(
             topology.map().identity(),

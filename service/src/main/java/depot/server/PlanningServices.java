@@ -22,7 +22,7 @@ import depot.cluster.jobs.PlannerCapacity;
 import depot.cluster.jobs.PlannerMembership;
 import depot.cluster.jobs.RecentRequests;
 import depot.cluster.partition.PartitionAccess;
-import depot.cluster.partition.PartitionHost;
+import depot.cluster.partition.PartitionLeaders;
 import depot.cluster.partition.PurgePoint;
 import depot.cluster.purge.DropRetention;
 import depot.cluster.purge.NodePurge;
@@ -345,7 +345,7 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
   }
 
   /// Starts to expire the dated drops that are older than so many months before the current one.
-  void expireOldDrops(Topology topology, PartitionHost partitions, int months) {
+  void expireOldDrops(Topology topology, PartitionLeaders partitions, int months) {
     var retention =
         new DropRetention(
             months,

@@ -85,9 +85,17 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
     try {
       boolean done = true;
       for (Mark each : disowned.list()) {
-        done = done && partitions.disown(each.partition(), each.version(), Timing.CLIENT_COMMIT);
+        done =
+            done
+                && partitions
+                    .leaders()
+                    .disown(each.partition(), each.version(), Timing.CLIENT_COMMIT);
       }
-      done = done && partitions.skipTo(mark.partition(), mark.version() + 1, Timing.CLIENT_COMMIT);
+      done =
+          done
+              && partitions
+                  .leaders()
+                  .skipTo(mark.partition(), mark.version() + 1, Timing.CLIENT_COMMIT);
       return done ? partitions.pin(mark.partition(), Timing.CLIENT_COMMIT) : Optional.empty();
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -170,7 +178,9 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
       PartitionReply reply =
           drops == RestoredDrops.DISCARD
               ? partitions.images().discard(load.partition(), load.id(), Timing.CLIENT_COMMIT)
-              : partitions.abandonRestore(load.partition(), load.id(), Timing.CLIENT_COMMIT);
+              : partitions
+                  .leaders()
+                  .abandonRestore(load.partition(), load.id(), Timing.CLIENT_COMMIT);
       if (reply.kind() == PartitionReply.Kind.REJECTED) {
         whole.add(load.partition());
       } else if (reply.kind() != PartitionReply.Kind.DONE) {

@@ -93,6 +93,7 @@ final class ClusterRestore {
               PartitionTransfers.requireDone(
                   cluster
                       .partitions()
+                      .leaders()
                       .openLoad(partition, loadOf(partition), Timing.CLIENT_COMMIT));
         });
     // Before the partitions, so that the schedule finds its map.
@@ -113,7 +114,7 @@ final class ClusterRestore {
                       partition, loadOf(partition).id(), contents.partitions().get(partition)));
           PartitionReply expiry =
               PartitionTransfers.requireDone(
-                  cluster.partitions().latestExpiry(partition, Timing.CLIENT_COMMIT));
+                  cluster.partitions().leaders().latestExpiry(partition, Timing.CLIENT_COMMIT));
           expiredBefore.accumulateAndGet((int) expiry.drops(), Math::min);
           // Partition 0 ends last, so the restore counts as unfinished until every step is done.
           if (partition > 0) {
@@ -143,6 +144,7 @@ final class ClusterRestore {
               PartitionTransfers.requireDone(
                   cluster
                       .partitions()
+                      .leaders()
                       .expire(partition, Days.yearMonth(before), false, Timing.CLIENT_COMMIT));
         });
   }
@@ -269,6 +271,7 @@ final class ClusterRestore {
         PartitionTransfers.requireDone(
                 cluster
                     .partitions()
+                    .leaders()
                     .listLoads(0, new LoadQuery("", "", "", "restore-"), Timing.CLIENT_COMMIT))
             .loads();
     var image =
@@ -281,6 +284,7 @@ final class ClusterRestore {
     return !PartitionTransfers.requireDone(
             cluster
                 .partitions()
+                .leaders()
                 .listLoads(partition, new LoadQuery("", id, "", ""), Timing.CLIENT_COMMIT))
         .loads()
         .isEmpty();

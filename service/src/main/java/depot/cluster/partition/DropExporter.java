@@ -182,7 +182,7 @@ public final class DropExporter {
   /// The latest version that any replica has applied, if most of them answer. Unlike a pin, it may
   /// lack acknowledged batches.
   public Optional<Coverage> unconfirmedCut(int partition) {
-    return unconfirmedLoads(partition, PartitionHost.NO_LOAD)
+    return unconfirmedLoads(partition, PartitionLeaders.NO_LOAD)
         .map(it ->
             Coverage.of(new Coverage.Entry(partition, it.version(), it.drops(), it.digest())));
   }

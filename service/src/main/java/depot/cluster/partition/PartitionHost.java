@@ -1,18 +1,8 @@
 package depot.cluster.partition;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import depot.cluster.catalog.DiskLevel;
-import depot.cluster.catalog.ExpectedRevision;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
-import depot.cluster.partition.PartitionReply.Kind;
 import depot.cluster.rpc.Peers;
-import depot.cluster.rpc.Timeouts;
-import depot.geometry.Days;
-import depot.geometry.Polygon;
-import depot.load.Load;
-import depot.load.LoadManifest;
 import depot.plan.Coverage;
 import depot.query.CoveredResult;
 import depot.query.PartitionQuery;
@@ -20,62 +10,39 @@ import depot.query.PartitionSnapshot;
 import depot.query.QueryWarmUp;
 import depot.raft.Replica;
 import depot.raft.StateMachine;
-import depot.runtime.Timing;
-import depot.search.Deadline;
 import depot.store.BackupReceipt;
-import depot.store.BatchPart;
 import depot.store.Digest;
 import depot.store.DurableFiles;
-import depot.store.LoadBatch;
-import depot.store.LoadQuery;
 import depot.store.PartitionStore;
 import depot.store.RemovedPlaces;
 import depot.store.SnapshotHandle;
 import depot.store.StoreSettings;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.time.YearMonth;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
-/// The partitions as one node sees them: its own replicas, and the forwarding of commands to every
-/// leader.
+/// One node's own replicas of partitions. Commands go through its [#leaders].
 public final class PartitionHost implements PartitionAccess, AutoCloseable {
-  private static final Duration BUSY_PAUSE = Duration.ofMillis(10);
-  private static final int PURGE_PADDING_BYTES = 1 << 20;
 
   /// A record takes up to about 500 bytes, so the loads get a quarter of the heap.
   private static final long MAX_LOAD_RECORDS = Runtime.getRuntime().maxMemory() / 2000;
-
-  private static final PartitionReply NO_ROOM =
-      PartitionReply.of(Kind.BUSY, "this node has too many batches in flight");
-
-  /// No load has this hash.
-  static final LoadQuery NO_LOAD = new LoadQuery("", "", "none", "");
 
   private final Topology topology;
   private final Path scratch;
   private final InstantSource clock;
   private final DiskSpaceGuard disk;
   private final Map<Integer, HostedPartition> hosted = new ConcurrentHashMap<>();
-  private final BatchAdmission admission = new BatchAdmission();
-  private final LeaderForwarder forwarder;
-  private final QuorumPins quorumPins;
+  private final PartitionLeaders leaders;
   private final LoadRoom loadRoom;
   private final CompactionThrottle throttle =
       new CompactionThrottle(System::nanoTime, LockSupport::parkNanos);
@@ -102,10 +69,13 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     this.scratch = scratch;
     this.clock = clock;
     this.disk = disk;
-    this.forwarder = new LeaderForwarder(topology, peers, this::find);
-    this.quorumPins = new QuorumPins(topology, peers, this::find);
+    this.leaders = new PartitionLeaders(topology, peers, this::find);
     this.loadRoom = new LoadRoom(topology, peers, this::hasRoomForLoads);
     this.maintenance = new PartitionMaintenance(hosted.values(), mergeThrottle);
+  }
+
+  public PartitionLeaders leaders() {
+    return leaders;
   }
 
   /// From now on it keeps summaries of its large replicas, in a directory of their own.
@@ -154,16 +124,6 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
         < MAX_LOAD_RECORDS;
   }
 
-  /// A removal, with a record of its places once every member can keep one.
-  private PartitionCommand recorded(PartitionCommand removal) {
-    if (topology.map().formatLevel() >= FormatLevels.RELEASE_0_3) {
-      return new PartitionCommand.Ordered(removal);
-    }
-    return topology.map().formatLevel() >= FormatLevels.RELEASE_0_2
-        ? new PartitionCommand.Recorded(removal)
-        : new PartitionCommand.Strict(removal);
-  }
-
   /// Frees what a replica held, once its group has been discarded.
   public void release(int partition) throws IOException {
     HostedPartition gone = hosted.remove(partition);
@@ -173,7 +133,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   }
 
   public PartitionImages images() {
-    return new PartitionImages(this, this::find);
+    return new PartitionImages(leaders, this::find);
   }
 
   /// Of this node's own replica, which may be behind.
@@ -232,129 +192,6 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     }
   }
 
-  /// The refusal that a batch would get now, if any, so that it need not be parsed first.
-  public Optional<PartitionReply> earlyRefusal(int partition) {
-    return admission.hasRoom(partition) ? Optional.empty() : Optional.of(NO_ROOM);
-  }
-
-  /// Waits for the leader of a partition that is known to lack one. A batch does so before it takes
-  /// memory or is admitted, which would keep out those of other partitions.
-  ///
-  /// @return the refusal, if there is still no leader
-  public Optional<PartitionReply> awaitLeader(int partition, Duration timeout)
-      throws InterruptedException {
-    var probe = new PartitionCommand.ListLoads(partition, NO_LOAD);
-    return forwarder.awaitLeader(probe, Timeouts.after(timeout))
-        ? Optional.empty()
-        : Optional.of(PartitionReply.of(Kind.UNKNOWN, "it has no leader"));
-  }
-
-  /// Has the partition's leader save a batch, from any node. Never answers [Kind#NOT_LEADER].
-  ///
-  /// @param timeout for each part of the batch
-  public PartitionReply save(int partition, Batch batch, Duration timeout)
-      throws InterruptedException {
-    return save(partition, batch, Optional.empty(), timeout);
-  }
-
-  /// Saves a batch of a load, under the id that follows from its position in the load.
-  public PartitionReply save(int partition, Batch batch, LoadBatch position, Duration timeout)
-      throws InterruptedException {
-    return save(partition, batch.in(position), Optional.of(position), timeout);
-  }
-
-  /// Has the partition's leader take a batch back, from any node. The answer holds the drops that
-  /// went, or would go; its version is 0 if the batch was never saved.
-  ///
-  /// @param timeout for each part of the batch
-  public PartitionReply retract(
-      int partition, Batch batch, Optional<LoadBatch> inLoad, boolean dryRun, Duration timeout)
-      throws InterruptedException {
-    List<PartitionCommand> parts =
-        parts(partition, inLoad.map(batch::in).orElse(batch), inLoad).stream()
-            .map(part -> recorded(new PartitionCommand.Retract(dryRun, part)))
-            .toList();
-    return dryRun ? sumOf(parts, timeout) : submitParts(parts, timeout);
-  }
-
-  /// Has the partition's leader remove the drops in some polygons, from any node, unless the
-  /// partition was added after this erasure.
-  ///
-  /// @throws ExpectedRevision.StaleException see [ErasureFence]
-  public PartitionReply erase(
-      int partition,
-      String id,
-      List<Polygon> polygons,
-      boolean dryRun,
-      ExpectedRevision expected,
-      Duration timeout)
-      throws InterruptedException {
-    Digest digest = Digest.of(List.of(id.getBytes(UTF_8)));
-    var erase = new PartitionCommand.Erase(partition, dryRun, digest, polygons);
-    Deadline deadline = Timeouts.after(timeout);
-    return topology.map().formatLevel() >= FormatLevels.RELEASE_0_3
-        ? new ScopedErasures(topology, forwarder, expected).submit(erase, deadline)
-        : forwarder.submit(recorded(erase), deadline);
-  }
-
-  /// Has the partition's leader remove the dated drops before a month, from any node.
-  public PartitionReply expire(int partition, YearMonth before, boolean dryRun, Duration timeout)
-      throws InterruptedException {
-    var expire = new PartitionCommand.Expire(partition, dryRun, Days.monthOf(before));
-    return forwarder.submit(
-        topology.map().formatLevel() >= FormatLevels.RELEASE_0_3 ? recorded(expire) : expire,
-        Timeouts.after(timeout));
-  }
-
-  /// The answer's `drops` is the month of the partition's latest expiry, or [Days#NONE].
-  public PartitionReply latestExpiry(int partition, Duration timeout) throws InterruptedException {
-    return listLoads(partition, NO_LOAD, timeout);
-  }
-
-  /// Begins to purge a partition, from any node. Empty if it has no leader that takes the entries,
-  /// or if some member runs a version whose purge passes over removed drops.
-  public Optional<PurgePoint> beginPurge(int partition, Duration timeout)
-      throws InterruptedException {
-    PartitionReply begun =
-        submitDespiteBusy(
-            new PartitionCommand.Recorded(new PartitionCommand.Purge(partition, 0)),
-            Timeouts.after(timeout));
-    PartitionReply last = begun;
-    for (long padded = 0;
-        last.kind() == Kind.DONE && padded <= Replica.MAX_LOG_FILE_BYTES;
-        padded += PURGE_PADDING_BYTES) {
-      last =
-          submitDespiteBusy(
-              new PartitionCommand.Recorded(
-                  new PartitionCommand.Purge(partition, PURGE_PADDING_BYTES)),
-              Timeouts.after(timeout));
-    }
-    return last.kind() == Kind.DONE
-        ? Optional.of(new PurgePoint(partition, begun.version(), begun.drops()))
-        : Optional.empty();
-  }
-
-  /// See [PartitionStore#sealRemovedPlaces]. From any node; empty if the partition does not answer.
-  public Optional<Long> sealRemovedPlaces(int partition, Duration timeout) {
-    return versionAfter(new PartitionCommand.SealPlaces(partition), timeout);
-  }
-
-  /// The same for [PartitionStore#forgetRemovedPlaces]. Returns the seal.
-  public Optional<Long> forgetRemovedPlaces(int partition, long seal, Duration timeout) {
-    return versionAfter(new PartitionCommand.ForgetPlaces(partition, seal), timeout);
-  }
-
-  private Optional<Long> versionAfter(PartitionCommand command, Duration timeout) {
-    try {
-      return Optional.of(submitDespiteBusy(command, Timeouts.after(timeout)))
-          .filter(reply -> reply.kind() == Kind.DONE)
-          .map(PartitionReply::version);
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      return Optional.empty();
-    }
-  }
-
   /// From this node's own replica, if it has reached the version.
   public Optional<RemovedPlaces> removedPlaces(int partition, long version) {
     return find(partition).flatMap(here -> here.removedPlaces(version));
@@ -399,160 +236,6 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     return assigned ? Optional.of("a replica that has not started") : Optional.empty();
   }
 
-  private PartitionReply sumOf(List<PartitionCommand> counts, Duration timeout)
-      throws InterruptedException {
-    PartitionReply sum = PartitionReply.of(List.of());
-    for (PartitionCommand count : counts) {
-      PartitionReply part = forwarder.submit(count, Timeouts.after(timeout));
-      if (part.kind() != Kind.DONE) {
-        return part;
-      }
-      sum =
-          new PartitionReply(Kind.DONE, part.version(), sum.drops() + part.drops(), 0, part.text());
-    }
-    return sum;
-  }
-
-  private PartitionReply save(
-      int partition, Batch batch, Optional<LoadBatch> inLoad, Duration timeout)
-      throws InterruptedException {
-    if (!admission.tryEnter(partition)) {
-      return NO_ROOM;
-    }
-    boolean leaderWasBusy = false;
-    try {
-      PartitionReply reply = submitParts(parts(partition, batch, inLoad), timeout);
-      leaderWasBusy = reply.kind() == Kind.BUSY;
-      return reply;
-    } finally {
-      admission.leave(partition, leaderWasBusy);
-    }
-  }
-
-  private static List<PartitionCommand.Save> parts(
-      int partition, Batch batch, Optional<LoadBatch> inLoad) {
-    long request = ThreadLocalRandom.current().nextLong();
-    int count = batch.blocks().size();
-    return IntStream.range(0, count)
-        .mapToObj(index ->
-            new PartitionCommand.Save(
-                partition,
-                new BatchPart(batch.key(), index, count),
-                request,
-                inLoad,
-                ByteBuffer.wrap(batch.blocks().get(index))))
-        .toList();
-  }
-
-  private PartitionReply submitParts(List<? extends PartitionCommand> parts, Duration timeout)
-      throws InterruptedException {
-    PartitionReply answer = PartitionReply.of(Kind.INCOMPLETE, "it has no drops");
-    for (int index = 0; index < parts.size() && answer.kind() == Kind.INCOMPLETE; index++) {
-      answer = forwarder.submit(parts.get(index), Timeouts.after(timeout));
-    }
-    // A repeat of an evicted part may still be on its way, and would complete the batch.
-    return answer.kind() == Kind.INCOMPLETE
-        ? PartitionReply.of(Kind.UNKNOWN, answer.text())
-        : answer;
-  }
-
-  /// Has the partition's leader begin or resume a load, from any node. The answer holds the load.
-  public PartitionReply openLoad(int partition, LoadManifest manifest, Duration timeout)
-      throws InterruptedException {
-    return openLoad(partition, manifest, ExpectedRevision.ANY, timeout);
-  }
-
-  /// @throws ExpectedRevision.StaleException if it would resume a closed load of another revision
-  public PartitionReply openLoad(
-      int partition, LoadManifest manifest, ExpectedRevision expected, Duration timeout)
-      throws InterruptedException {
-    return changeLoad(new PartitionCommand.OpenLoad(partition, manifest), expected, timeout);
-  }
-
-  /// Ends a load as it stands. The answer holds the load.
-  ///
-  /// @throws ExpectedRevision.StaleException if it is unfinished, and of another revision
-  public PartitionReply closeLoad(
-      int partition, String id, ExpectedRevision expected, Duration timeout)
-      throws InterruptedException {
-    return changeLoad(new PartitionCommand.CloseLoad(partition, id), expected, timeout);
-  }
-
-  /// Below format level 6 a load has no revision.
-  private PartitionReply changeLoad(
-      PartitionCommand change, ExpectedRevision expected, Duration timeout)
-      throws InterruptedException {
-    var strict = new PartitionCommand.Strict(change);
-    PartitionReply reply =
-        forwarder.submit(
-            topology.map().formatLevel() >= FormatLevels.RELEASE_0_3
-                ? new PartitionCommand.AtRevision(expected, strict)
-                : strict,
-            Timeouts.after(timeout));
-    if (reply.kind() == Kind.CONFLICT) {
-      expected.require(reply.version(), false);
-    }
-    return reply;
-  }
-
-  /// The answer holds a page of loads, read through the log and so never stale.
-  public PartitionReply listLoads(int partition, LoadQuery query, Duration timeout)
-      throws InterruptedException {
-    return forwarder.submit(
-        new PartitionCommand.ListLoads(partition, query), Timeouts.after(timeout));
-  }
-
-  /// See [PartitionStore#restore].
-  public PartitionReply restore(
-      int partition,
-      String restoreId,
-      List<BackupReceipt> receipts,
-      List<Load> loads,
-      Duration timeout)
-      throws InterruptedException {
-    return forwarder.submit(
-        new PartitionCommand.Strict(
-            new PartitionCommand.Restore(partition, restoreId, loads, receipts)),
-        Timeouts.after(timeout));
-  }
-
-  /// Ends a restore, if exactly its backup's drops and receipts are in. The answer holds the load.
-  public PartitionReply finishRestore(int partition, String restoreId, Duration timeout)
-      throws InterruptedException {
-    PartitionReply pinned =
-        forwarder.submit(new PartitionCommand.Pin(partition), Timeouts.after(timeout));
-    return pinned.kind() == Kind.DONE
-        ? forwarder.submit(
-            new PartitionCommand.FinishRestore(partition, restoreId, pinned.version()),
-            Timeouts.after(timeout))
-        : pinned;
-  }
-
-  /// Ends a restore as it stands, which the strict rules would refuse. The answer holds the load.
-  public PartitionReply abandonRestore(int partition, String restoreId, Duration timeout)
-      throws InterruptedException {
-    return submitDespiteBusy(
-        new PartitionCommand.CloseLoad(partition, restoreId), Timeouts.after(timeout));
-  }
-
-  /// Raises a partition to a version without changing a drop. Returns whether it is there or above.
-  ///
-  /// @param timeout for each step
-  public boolean skipTo(int partition, long version, Duration timeout) throws InterruptedException {
-    PartitionReply reached;
-    do {
-      reached =
-          submitDespiteBusy(new PartitionCommand.Skip(partition, version), Timeouts.after(timeout));
-    } while (reached.kind() == Kind.DONE && reached.version() < version);
-    return reached.kind() == Kind.DONE;
-  }
-
-  /// Ends the exports of a version. Returns whether that is known to be done.
-  public boolean disown(int partition, long version, Duration timeout) throws InterruptedException {
-    var command = new PartitionCommand.Disown(partition, version);
-    return submitDespiteBusy(command, Timeouts.after(timeout)).kind() == Kind.DONE;
-  }
-
   @Override
   public Optional<CoveredResult<Marks>> compare(
       int partition, Optional<Marks.Mark> pinned, Marks marks, Duration timeout) {
@@ -562,93 +245,12 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
 
   @Override
   public Optional<Coverage> pin(int partition, Duration timeout) {
-    Deadline deadline = Timeouts.after(timeout);
-    try {
-      PartitionReply answer = pinEitherWay(partition, deadline);
-      return answer.kind() == Kind.DONE
-          ? Optional.of(
-              Coverage.of(
-                      new Coverage.Entry(
-                          partition, answer.version(), answer.drops(), answer.digest()))
-                  .withOpenLoads(answer.loads().stream().map(Load::asOpenLoad).toList()))
-          : Optional.empty();
-    } catch (InterruptedException interruption) {
-      Thread.currentThread().interrupt();
-      return Optional.empty();
-    }
+    return leaders.pin(partition, timeout);
   }
 
   @Override
   public boolean isLed(int partition) {
-    return !isRecovering(partition) && forwarder.hasAnsweringLeader(partition);
-  }
-
-  /// After a power cut all replicas are, and their calls to each other would only slow that.
-  private boolean isRecovering(int partition) {
-    return find(partition).filter(here -> !here.replica().status().phase().running()).isPresent();
-  }
-
-  /// The log is tried first, because a pin there reaches every replica. If the leader may be gone,
-  /// the replicas are asked as well, and the first answer counts. A leader that is only slow is
-  /// awaited: more calls would slow it further.
-  private PartitionReply pinEitherWay(int partition, Deadline deadline)
-      throws InterruptedException {
-    var pinned = new CompletableFuture<PartitionReply>();
-    Thread.startVirtualThread(() -> {
-      try {
-        pinned.complete(
-            submitDespiteBusy(
-                new PartitionCommand.Pin(partition), deadline.orWhen(pinned::isDone)));
-      } catch (InterruptedException | RuntimeException | Error failure) {
-        pinned.completeExceptionally(failure);
-      }
-    });
-    try {
-      for (Duration wait = Timeouts.PING_AFTER; ; wait = Timeouts.ABANDON_CHECK) {
-        try {
-          return pinned.get(wait.toNanos(), TimeUnit.NANOSECONDS);
-        } catch (TimeoutException slow) {
-          if (forwarder.mayLackLeader(partition) && !isRecovering(partition)) {
-            break;
-          }
-        }
-      }
-      quorumPins.start(
-          partition,
-          pinned::isDone,
-          reply -> {
-            if (pinned.complete(reply)) {
-              retain(partition, reply.version());
-            }
-          });
-      return pinned.get();
-    } catch (ExecutionException bug) {
-      throw new IllegalStateException(bug.getCause());
-    } finally {
-      pinned.cancel(false);
-    }
-  }
-
-  /// Logs a pin that only two replicas know of, as soon as there is a leader.
-  private void retain(int partition, long version) {
-    try {
-      var _ =
-          submitDespiteBusy(
-              new PartitionCommand.Retain(partition, version),
-              Timeouts.after(Timing.CLIENT_COMMIT));
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    }
-  }
-
-  PartitionReply submitDespiteBusy(PartitionCommand command, Deadline deadline)
-      throws InterruptedException {
-    PartitionReply answer = forwarder.submit(command, deadline);
-    while (answer.kind() == Kind.BUSY && !deadline.passed()) {
-      Thread.sleep(BUSY_PAUSE);
-      answer = forwarder.submit(command, deadline);
-    }
-    return answer;
+    return leaders.isLed(partition);
   }
 
   @Override

@@ -24,11 +24,11 @@ public final class PartitionImages {
 
   private static final int MAX_LOOKS = 100;
 
-  private final PartitionHost host;
+  private final PartitionLeaders leaders;
   private final IntFunction<Optional<HostedPartition>> local;
 
-  PartitionImages(PartitionHost host, IntFunction<Optional<HostedPartition>> local) {
-    this.host = host;
+  PartitionImages(PartitionLeaders leaders, IntFunction<Optional<HostedPartition>> local) {
+    this.leaders = leaders;
     this.local = local;
   }
 
@@ -118,21 +118,21 @@ public final class PartitionImages {
   /// See [PartitionCommand.StageImage]. From any node.
   public PartitionReply stage(int partition, String restoreId, ImageChunk chunk, Duration timeout)
       throws InterruptedException {
-    return host.submitDespiteBusy(
+    return leaders.submitDespiteBusy(
         new PartitionCommand.StageImage(partition, restoreId, chunk), Timeouts.after(timeout));
   }
 
   /// See [PartitionCommand.DiscardRestore]. From any node.
   public PartitionReply discard(int partition, String restoreId, Duration timeout)
       throws InterruptedException {
-    return host.submitDespiteBusy(
+    return leaders.submitDespiteBusy(
         new PartitionCommand.DiscardRestore(partition, restoreId), Timeouts.after(timeout));
   }
 
   /// See [PartitionCommand.InstallImage]. From any node.
   public PartitionReply install(int partition, String restoreId, Duration timeout)
       throws InterruptedException {
-    return host.submitDespiteBusy(
+    return leaders.submitDespiteBusy(
         new PartitionCommand.InstallImage(partition, restoreId), Timeouts.after(timeout));
   }
 }

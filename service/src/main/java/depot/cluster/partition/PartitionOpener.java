@@ -24,7 +24,7 @@ public record PartitionOpener(
     MapCache cache,
     CatalogClient catalog,
     Supplier<Optional<Replica>> catalogReplica,
-    PartitionHost host) {
+    PartitionLeaders leaders) {
   public void openIfDue() throws IOException, InterruptedException {
     CatalogMap map = cache.map();
     if (map.plannedPartitions() == map.partitions()
@@ -34,7 +34,7 @@ public record PartitionOpener(
     }
     int before = Integer.MAX_VALUE;
     for (int partition = 0; partition < map.partitions() && before != Days.NONE; partition++) {
-      PartitionReply latest = host.latestExpiry(partition, Timing.CLIENT_READ);
+      PartitionReply latest = leaders.latestExpiry(partition, Timing.CLIENT_READ);
       requireDone(partition, latest);
       before = Math.min(before, (int) latest.drops());
     }
@@ -42,7 +42,8 @@ public record PartitionOpener(
         partition < map.plannedPartitions() && before != Days.NONE;
         partition++) {
       requireDone(
-          partition, host.expire(partition, Days.yearMonth(before), false, Timing.CLIENT_COMMIT));
+          partition,
+          leaders.expire(partition, Days.yearMonth(before), false, Timing.CLIENT_COMMIT));
     }
     List<Long> erasures =
         map.growth().erasures().orElse(List.of()).stream()
@@ -53,7 +54,7 @@ public record PartitionOpener(
         partition++) {
       requireDone(
           partition,
-          host.submitDespiteBusy(
+          leaders.submitDespiteBusy(
               new PartitionCommand.Exempt(partition, erasures),
               Timeouts.after(Timing.CLIENT_COMMIT)));
     }

@@ -1,3 +1,3 @@
 /// A partition as a replicated state machine, and forwarding to its leader; start at
-/// [PartitionHost].
+/// [PartitionHost] and [PartitionLeaders].
 package depot.cluster.partition;

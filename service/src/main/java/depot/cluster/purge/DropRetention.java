@@ -32,7 +32,7 @@ public final class DropRetention {
   /// calls.
   private static final int MAX_CALLS_PER_LOOK = 1_024;
 
-  /// See [PartitionHost#expire].
+  /// See [PartitionLeaders#expire].
   public interface Expirer {
     PartitionReply expire(int partition, YearMonth before, boolean dryRun, Duration timeout)
         throws InterruptedException;

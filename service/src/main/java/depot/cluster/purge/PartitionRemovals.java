@@ -65,7 +65,7 @@ final class PartitionRemovals implements PlanPurge.Removals {
     List<Long> seals =
         ofEachPartition(
             topology.map().partitions(),
-            partition -> partitions.sealRemovedPlaces(partition, Timing.CLIENT_COMMIT));
+            partition -> partitions.leaders().sealRemovedPlaces(partition, Timing.CLIENT_COMMIT));
     // One at a time, since each may be megabytes.
     for (int partition = 0; partition < seals.size(); partition++) {
       var request = new Request(partition, seals.get(partition));
@@ -94,8 +94,9 @@ final class PartitionRemovals implements PlanPurge.Removals {
         ofEachPartition(
             seals.size(),
             partition ->
-                partitions.forgetRemovedPlaces(
-                    partition, seals.get(partition), Timing.CLIENT_COMMIT));
+                partitions
+                    .leaders()
+                    .forgetRemovedPlaces(partition, seals.get(partition), Timing.CLIENT_COMMIT));
   }
 
   private <R> R fromAnyReplica(int partition, Function<String, Optional<R>> call)

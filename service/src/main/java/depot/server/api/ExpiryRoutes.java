@@ -1,6 +1,6 @@
 package depot.server.api;
 
-import depot.cluster.partition.PartitionHost;
+import depot.cluster.partition.PartitionLeaders;
 import depot.cluster.partition.PartitionReply;
 import depot.geometry.Days;
 import depot.runtime.Timing;
@@ -15,7 +15,8 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /// The expiry of old months, in one partition at a time.
-public record ExpiryRoutes(PartitionHost host, PartitionRoutes batches, InstantSource calendar) {
+public record ExpiryRoutes(
+    PartitionLeaders leaders, PartitionRoutes batches, InstantSource calendar) {
   public void addTo(Router router) {
     router
         .get("/v1/partitions/{p}/expiry", this::latest)
@@ -24,7 +25,7 @@ public record ExpiryRoutes(PartitionHost host, PartitionRoutes batches, InstantS
 
   private HttpReply latest(HttpCall call) throws InterruptedException {
     int partition = batches.partition(call);
-    PartitionReply latest = host.latestExpiry(partition, Timing.CLIENT_READ);
+    PartitionReply latest = leaders.latestExpiry(partition, Timing.CLIENT_READ);
     if (latest.kind() != PartitionReply.Kind.DONE) {
       throw new ProblemException(
           503, "partition %s is unavailable: %s".formatted(partition, latest.text()));
@@ -49,7 +50,7 @@ public record ExpiryRoutes(PartitionHost host, PartitionRoutes batches, InstantS
     return RemovalRoutes.reply(
         partition,
         "the restored backup has another expiry before " + before,
-        host.expire(partition, before, dryRun, Timing.CLIENT_COMMIT));
+        leaders.expire(partition, before, dryRun, Timing.CLIENT_COMMIT));
   }
 
   private void requireEnded(YearMonth before, int partition) throws InterruptedException {
@@ -58,7 +59,7 @@ public record ExpiryRoutes(PartitionHost host, PartitionRoutes batches, InstantS
       current = YearMonth.from(calendar.instant().atOffset(ZoneOffset.UTC));
     } catch (ProblemException dateUnknown) {
       // A repeat takes nothing, so it needs no date.
-      PartitionReply latest = host.latestExpiry(partition, Timing.CLIENT_READ);
+      PartitionReply latest = leaders.latestExpiry(partition, Timing.CLIENT_READ);
       if (latest.kind() == PartitionReply.Kind.DONE && Days.monthOf(before) <= latest.drops()) {
         return;
       }

@@ -6,7 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.Batch;
-import depot.cluster.partition.PartitionHost;
+import depot.cluster.partition.PartitionLeaders;
 import depot.cluster.partition.PartitionReply;
 import depot.formats.LoadJson;
 import depot.load.Load;
@@ -57,21 +57,21 @@ public final class LoadRoutes {
   record Page(List<Load> loads, boolean more) {}
 
   private final Topology topology;
-  private final PartitionHost host;
+  private final PartitionLeaders leaders;
   private final PartitionRoutes batches;
   private final RecordRoutes records;
   private final LoadSampleCheck samples;
 
   public LoadRoutes(
       Topology topology,
-      PartitionHost host,
+      PartitionLeaders leaders,
       PartitionRoutes batches,
       RecordRoutes records,
       LoadSampleCheck samples) {
     this.samples = samples;
     this.records = records;
     this.topology = topology;
-    this.host = host;
+    this.leaders = leaders;
     this.batches = batches;
   }
 
@@ -107,7 +107,7 @@ public final class LoadRoutes {
       records.skipIds();
     }
     PartitionReply answer =
-        host.openLoad(partition, manifest, Revisions.expectedBy(call), Timing.CLIENT_COMMIT);
+        leaders.openLoad(partition, manifest, Revisions.expectedBy(call), Timing.CLIENT_COMMIT);
     if (answer.kind() == PartitionReply.Kind.REJECTED
         || answer.kind() == PartitionReply.Kind.CONFLICT) {
       throw new ProblemException(409, LoadPrivacy.of(call).shownRefusal(answer.text(), id(call)));
@@ -162,7 +162,7 @@ public final class LoadRoutes {
             id,
             !RestoreId.matches(id),
             batch -> position(call, batch).batchId(),
-            batch -> host.save(partition, batch, position(call, batch), Timing.CLIENT_COMMIT),
+            batch -> leaders.save(partition, batch, position(call, batch), Timing.CLIENT_COMMIT),
             "sender");
     return batches.replyToBatch(
         call, partition, "batch %s of load '%s'".formatted(call.path("n"), id), outcome);
@@ -182,7 +182,7 @@ public final class LoadRoutes {
       return finishRestore(call, partition);
     }
     PartitionReply answer =
-        host.closeLoad(
+        leaders.closeLoad(
             partition, idOrAliased(call), Revisions.expectedBy(call), Timing.CLIENT_COMMIT);
     if (answer.kind() == PartitionReply.Kind.REJECTED) {
       throw new ProblemException(404, LoadPrivacy.of(call).shownRefusal(answer.text(), id(call)));
@@ -206,7 +206,7 @@ public final class LoadRoutes {
     }
     requireAdministrator(call);
 
-    PartitionReply answer = host.finishRestore(partition, id(call), Timing.CLIENT_COMMIT);
+    PartitionReply answer = leaders.finishRestore(partition, id(call), Timing.CLIENT_COMMIT);
     return closed(loads(partition, answer).getFirst());
   }
 
@@ -243,7 +243,8 @@ public final class LoadRoutes {
       throws InterruptedException {
     int partition = batches.partition(call);
     var _ =
-        loads(partition, host.restore(partition, id(call), receipts, loads, Timing.CLIENT_COMMIT));
+        loads(
+            partition, leaders.restore(partition, id(call), receipts, loads, Timing.CLIENT_COMMIT));
     return HttpReply.json(200, Map.of("partition", partition));
   }
 
@@ -321,7 +322,7 @@ public final class LoadRoutes {
 
   private List<Load> page(HttpCall call, int partition, LoadQuery query) {
     try {
-      PartitionReply answer = host.listLoads(partition, query, Timing.CLIENT_READ);
+      PartitionReply answer = leaders.listLoads(partition, query, Timing.CLIENT_READ);
       return loads(
           partition,
           answer.kind() == PartitionReply.Kind.UNKNOWN

@@ -8,7 +8,7 @@ import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.Batch;
 import depot.cluster.partition.DropExporter;
-import depot.cluster.partition.PartitionHost;
+import depot.cluster.partition.PartitionLeaders;
 import depot.cluster.partition.PartitionReply;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.formats.ColumnMapping;
@@ -72,7 +72,7 @@ public final class PartitionRoutes {
 
   private final Semaphore pagesInFlight = new Semaphore(MAX_PAGES_IN_FLIGHT, true);
   private final Topology topology;
-  private final PartitionHost host;
+  private final PartitionLeaders leaders;
   private final DropExporter exporter;
   private final ExportCheck exportCheck;
   private final Function<RpcEndpoint, String> urls;
@@ -81,7 +81,7 @@ public final class PartitionRoutes {
 
   public PartitionRoutes(
       Topology topology,
-      PartitionHost host,
+      PartitionLeaders leaders,
       DropExporter exporter,
       ExportCheck exportCheck,
       Function<RpcEndpoint, String> urls,
@@ -94,7 +94,7 @@ public final class PartitionRoutes {
             : Optional.of(Area.ofPlaces(topology.map().space(), allowedArea, List.of()));
     this.urls = urls;
     this.topology = topology;
-    this.host = host;
+    this.leaders = leaders;
     this.exporter = exporter;
     this.exportCheck = exportCheck;
   }
@@ -141,7 +141,7 @@ public final class PartitionRoutes {
             id,
             true,
             batch -> batch.key().id(),
-            batch -> host.save(partition, batch, Timing.CLIENT_COMMIT));
+            batch -> leaders.save(partition, batch, Timing.CLIENT_COMMIT));
     return replyToBatch(call, partition, "batch '%s'".formatted(id), outcome);
   }
 
@@ -185,11 +185,11 @@ public final class PartitionRoutes {
       BatchChange change,
       String... otherParameters)
       throws InterruptedException {
-    Optional<PartitionReply> noLeader = host.awaitLeader(partition, Timing.CLIENT_COMMIT);
+    Optional<PartitionReply> noLeader = leaders.awaitLeader(partition, Timing.CLIENT_COMMIT);
     if (noLeader.isPresent()) {
       throw tryAgain(503, partition, noLeader.get());
     }
-    Optional<PartitionReply> refusal = host.earlyRefusal(partition);
+    Optional<PartitionReply> refusal = leaders.earlyRefusal(partition);
     if (refusal.isPresent()) {
       throw tryAgain(429, partition, refusal.get());
     }
@@ -442,7 +442,7 @@ public final class PartitionRoutes {
   /// it.
   private long pinWhole(HttpCall call, int partition, AtomicBoolean unchecked) {
 
-    Optional<Coverage> confirmed = host.pin(partition, Timing.CLIENT_READ);
+    Optional<Coverage> confirmed = leaders.pin(partition, Timing.CLIENT_READ);
     Coverage pinned =
         confirmed
             .or(() -> rescues(call) ? exporter.unconfirmedCut(partition) : Optional.empty())
@@ -476,7 +476,7 @@ public final class PartitionRoutes {
   }
 
   private Coverage cutOf(int partition) {
-    return host.pin(partition, Timing.CLIENT_READ).orElseThrow(() -> unavailable(partition));
+    return leaders.pin(partition, Timing.CLIENT_READ).orElseThrow(() -> unavailable(partition));
   }
 
   private static ProblemException unavailable(int partition) {

@@ -4,7 +4,7 @@ import depot.client.RemovalAcknowledgment;
 import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
-import depot.cluster.partition.PartitionHost;
+import depot.cluster.partition.PartitionLeaders;
 import depot.cluster.partition.PartitionReply;
 import depot.cluster.purge.NodePurge;
 import depot.files.PolygonValidator;
@@ -33,15 +33,15 @@ public final class RemovalRoutes {
 
   private final ParseLimiter parsing = new ParseLimiter(Timing.CLIENT_READ);
   private final Topology topology;
-  private final PartitionHost host;
+  private final PartitionLeaders leaders;
   private final PartitionRoutes batches;
   private final NodePurge purge;
 
   public RemovalRoutes(
-      Topology topology, PartitionHost host, PartitionRoutes batches, NodePurge purge) {
+      Topology topology, PartitionLeaders leaders, PartitionRoutes batches, NodePurge purge) {
     this.purge = purge;
     this.topology = topology;
-    this.host = host;
+    this.leaders = leaders;
     this.batches = batches;
   }
 
@@ -65,7 +65,7 @@ public final class RemovalRoutes {
             false,
             batch -> batch.key().id(),
             batch ->
-                host.retract(
+                leaders.retract(
                     partition,
                     batch,
                     Optional.empty(),
@@ -90,7 +90,7 @@ public final class RemovalRoutes {
             false,
             batch -> LoadRoutes.position(call, batch).batchId(),
             batch ->
-                host.retract(
+                leaders.retract(
                     partition,
                     batch,
                     Optional.of(LoadRoutes.position(call, batch)),
@@ -115,9 +115,9 @@ public final class RemovalRoutes {
             ? polygons
             : Polygon.withSeams(topology.map().space(), polygons);
     PartitionReply outcome =
-        host.erase(partition, id, whole, dryRun, expected, Timing.CLIENT_COMMIT);
+        leaders.erase(partition, id, whole, dryRun, expected, Timing.CLIENT_COMMIT);
     if (outcome.kind() == PartitionReply.Kind.CONFLICT && whole.size() > polygons.size()) {
-      outcome = host.erase(partition, id, polygons, dryRun, expected, Timing.CLIENT_COMMIT);
+      outcome = leaders.erase(partition, id, polygons, dryRun, expected, Timing.CLIENT_COMMIT);
     }
     return reply(partition, "erasure '%s' was made with other polygons".formatted(id), outcome);
   }
@@ -128,7 +128,8 @@ public final class RemovalRoutes {
     requireFormatLevel();
     return HttpReply.json(
         200,
-        host.beginPurge(partition, Timing.CLIENT_COMMIT)
+        leaders
+            .beginPurge(partition, Timing.CLIENT_COMMIT)
             .orElseThrow(() ->
                 new ProblemException(
                     503,

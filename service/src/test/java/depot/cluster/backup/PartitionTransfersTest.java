@@ -68,7 +68,7 @@ class PartitionTransfersTest {
   @ValueSource(strings = {"n0", "n1", "n2"})
   void noReplicaThatIsBehindHidesARemoval(String behind) throws InterruptedException {
     cutOff(behind);
-    hosts.getFirst().expire(0, YearMonth.of(2026, 1), false, TIMEOUT);
+    hosts.getFirst().leaders().expire(0, YearMonth.of(2026, 1), false, TIMEOUT);
 
     assertThat(transfers.getFirst().lastRemoval(0)).isEqualTo(1);
   }

@@ -67,7 +67,7 @@ class BegunLoadsTest {
   void norIsAClosedOneResumed() throws Exception {
     open(ROOM, 2);
     save(ROOM, 0);
-    host.closeLoad(0, id(ROOM), ExpectedRevision.ANY, TIMEOUT);
+    host.leaders().closeLoad(0, id(ROOM), ExpectedRevision.ANY, TIMEOUT);
     fill();
 
     assertThat(open(ROOM, 2)).isEqualTo(Kind.REFUSED);
@@ -115,14 +115,17 @@ class BegunLoadsTest {
   }
 
   private Kind open(int load, int batches) throws InterruptedException {
-    return host.openLoad(0, new LoadManifest(id(load), batches, 1, "0".repeat(64), false), TIMEOUT)
+    return host.leaders()
+        .openLoad(0, new LoadManifest(id(load), batches, 1, "0".repeat(64), false), TIMEOUT)
         .kind();
   }
 
   private Kind save(int load, int index) throws InterruptedException {
     var batch = new Batch.Builder(Space.EUCLIDEAN_2);
     batch.add(Drops.of(Points.of(Space.EUCLIDEAN_2, load, index)));
-    return host.save(0, batch.build("a"), new LoadBatch(id(load), index, 1, ""), TIMEOUT).kind();
+    return host.leaders()
+        .save(0, batch.build("a"), new LoadBatch(id(load), index, 1, ""), TIMEOUT)
+        .kind();
   }
 
   private static String id(int load) {

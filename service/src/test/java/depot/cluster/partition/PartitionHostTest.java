@@ -115,7 +115,8 @@ class PartitionHostTest {
     network.dead.addAll(List.of("n0", "n1", "n2"));
     int writers = 30;
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      Callable<PartitionReply> write = () -> outsider().latestExpiry(0, Duration.ofSeconds(2));
+      Callable<PartitionReply> write =
+          () -> outsider().leaders().latestExpiry(0, Duration.ofSeconds(2));
       for (var reply : threads.invokeAll(Collections.nCopies(writers, write))) {
         assertThat(reply.get().kind()).isEqualTo(Kind.UNKNOWN);
       }
@@ -152,7 +153,7 @@ class PartitionHostTest {
     assertThat(host.purge(point)).isEmpty();
 
     // Another purge may have more to delete, such as the parts of an unfinished batch.
-    outsider().beginPurge(0, TIMEOUT);
+    outsider().leaders().beginPurge(0, TIMEOUT);
     await().atMost(TIMEOUT).until(() -> host.purge(point), Optional.of("its checkpoint")::equals);
     group.checkpoint("n0", root.resolve("purged-again"));
     group.checkpoints = new Replica.Checkpoints(4, 5, false);
@@ -198,7 +199,7 @@ class PartitionHostTest {
   void withNoLeaderNothingIsConfirmed() throws Exception {
     network.dead.add("n0");
     Duration brief = Duration.ofMillis(200);
-    assertThat(outsider().save(0, batch("a", 5), brief).kind()).isEqualTo(Kind.UNKNOWN);
+    assertThat(outsider().leaders().save(0, batch("a", 5), brief).kind()).isEqualTo(Kind.UNKNOWN);
     assertThat(hosts.get(1).pin(0, brief)).isEmpty();
   }
 
@@ -232,7 +233,7 @@ class PartitionHostTest {
     }
     Batch large = batch("large", 100_000);
 
-    PartitionReply afterEviction = outsider().save(0, large, TIMEOUT);
+    PartitionReply afterEviction = outsider().leaders().save(0, large, TIMEOUT);
     var leader = network.replicas(0).getFirst().endpoint();
     PartitionReply toLateRepeat =
         network
@@ -295,12 +296,13 @@ class PartitionHostTest {
     builder.add(Drops.weighted(drops(1), 2.5));
     Batch batch = builder.build("a");
     network.setFormatLevel(FormatLevels.FULLER_RECORDS);
-    assertThat(outsider().save(0, batch, TIMEOUT).text()).contains("needs format level 5");
-    assertThat(outsider().retract(0, batch, Optional.empty(), false, TIMEOUT).text())
+    assertThat(outsider().leaders().save(0, batch, TIMEOUT).text())
+        .contains("needs format level 5");
+    assertThat(outsider().leaders().retract(0, batch, Optional.empty(), false, TIMEOUT).text())
         .contains("needs format level 5");
 
     network.setFormatLevel(FormatLevels.RELEASE_0_2);
-    assertThat(outsider().save(0, batch, TIMEOUT).version()).isEqualTo(1);
+    assertThat(outsider().leaders().save(0, batch, TIMEOUT).version()).isEqualTo(1);
   }
 
   @Test
@@ -346,9 +348,14 @@ class PartitionHostTest {
     save("a", 5);
     var all = new Polygon(List.of(Points.of(Space.EUCLIDEAN_2, 0, 0, 2, 0, 0, 2, 0, 0)));
 
-    assertThat(outsider().erase(0, "e", List.of(all), true, ExpectedRevision.ANY, TIMEOUT).drops())
+    assertThat(
+            outsider()
+                .leaders()
+                .erase(0, "e", List.of(all), true, ExpectedRevision.ANY, TIMEOUT)
+                .drops())
         .isEqualTo(5);
-    assertThat(outsider().retract(0, batch("a", 5), Optional.empty(), true, TIMEOUT).drops())
+    assertThat(
+            outsider().leaders().retract(0, batch("a", 5), Optional.empty(), true, TIMEOUT).drops())
         .isEqualTo(5);
 
     assertThat(group.applied.stream().skip(1)).containsOnly(new PartitionCommand.Pin(0));
@@ -391,7 +398,7 @@ class PartitionHostTest {
   @Test
   void theEntriesOfLoadsAreStrict() throws Exception {
 
-    outsider().closeLoad(0, "a", ExpectedRevision.ANY, TIMEOUT);
+    outsider().leaders().closeLoad(0, "a", ExpectedRevision.ANY, TIMEOUT);
 
     var close = new PartitionCommand.CloseLoad(0, "a");
     assertThat(group.applied)
@@ -404,7 +411,7 @@ class PartitionHostTest {
   @Test
   void aBatchForAPartitionWithNoLeaderWaitsUnreadUntilThereIsOne() throws Exception {
     group.leader = "n3";
-    assertThat(outsider().save(0, batch("a", 1), Duration.ofMillis(100)).kind())
+    assertThat(outsider().leaders().save(0, batch("a", 1), Duration.ofMillis(100)).kind())
         .isEqualTo(Kind.UNKNOWN);
     var routes =
         new PartitionRoutes(
@@ -597,9 +604,9 @@ class PartitionHostTest {
   @Test
   void noPurgeBeginsWhileAMemberMayPassOverRemovedDrops() throws Exception {
     network.setFormatLevel(FormatLevels.FULLER_RECORDS);
-    assertThat(outsider().beginPurge(0, TIMEOUT)).isEmpty();
+    assertThat(outsider().leaders().beginPurge(0, TIMEOUT)).isEmpty();
     network.setFormatLevel(FormatLevels.RELEASE_0_2);
-    assertThat(outsider().beginPurge(0, TIMEOUT)).isPresent();
+    assertThat(outsider().leaders().beginPurge(0, TIMEOUT)).isPresent();
   }
 
   private PartitionHost outsider() {
@@ -607,7 +614,7 @@ class PartitionHostTest {
   }
 
   private PartitionReply save(String id, int drops) throws InterruptedException {
-    return outsider().save(0, batch(id, drops), TIMEOUT);
+    return outsider().leaders().save(0, batch(id, drops), TIMEOUT);
   }
 
   private long sent(RpcMethod<?, ?> method) {

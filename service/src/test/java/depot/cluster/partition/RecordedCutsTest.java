@@ -237,13 +237,16 @@ class RecordedCutsTest {
   void anErasureThatPartition0HasLostTakesNothingFromAYoungerOne() throws Exception {
     var everywhere = List.of(Polygon.rectangle(-180, -90, 180, 90));
     Path old = saveFirstBatches();
-    hosts.getFirst().erase(0, "once", everywhere, false, ExpectedRevision.ANY, TIMEOUT);
+    hosts.getFirst().leaders().erase(0, "once", everywhere, false, ExpectedRevision.ANY, TIMEOUT);
     // As if partition 1 had been added since.
     network.erasures.replaceAll(it -> new PartitionGrowth.ErasureCount(it.erasure(), 1));
     groups.getFirst().putBack(old);
 
     for (int partition : List.of(1, 0, 1)) {
-      hosts.getFirst().erase(partition, "once", everywhere, false, ExpectedRevision.ANY, TIMEOUT);
+      hosts
+          .getFirst()
+          .leaders()
+          .erase(partition, "once", everywhere, false, ExpectedRevision.ANY, TIMEOUT);
     }
 
     assertThat(pin(0).drops()).isZero();
@@ -255,7 +258,8 @@ class RecordedCutsTest {
   void anErasureOfUncertainScopeIsRefusedWhereItWasNotMade() throws Exception {
     var everywhere = List.of(Polygon.rectangle(-180, -90, 180, 90));
     PartitionHost host = hosts.getFirst();
-    long made = host.erase(1, "made", everywhere, false, ExpectedRevision.ANY, TIMEOUT).version();
+    long made =
+        host.leaders().erase(1, "made", everywhere, false, ExpectedRevision.ANY, TIMEOUT).version();
     for (String id : List.of("made", "missed")) {
       var first =
           new PartitionCommand.Erase(
@@ -264,13 +268,20 @@ class RecordedCutsTest {
               Digest.of(List.of(id.getBytes(UTF_8))),
               everywhere,
               new ErasureScope(1, false));
-      host.submitDespiteBusy(new PartitionCommand.Recorded(first), Timeouts.after(TIMEOUT));
+      host.leaders()
+          .submitDespiteBusy(new PartitionCommand.Recorded(first), Timeouts.after(TIMEOUT));
     }
     save(1, 3);
 
-    assertThat(host.erase(1, "made", everywhere, false, ExpectedRevision.ANY, TIMEOUT).version())
+    assertThat(
+            host.leaders()
+                .erase(1, "made", everywhere, false, ExpectedRevision.ANY, TIMEOUT)
+                .version())
         .isEqualTo(made);
-    assertThat(host.erase(1, "missed", everywhere, false, ExpectedRevision.ANY, TIMEOUT).text())
+    assertThat(
+            host.leaders()
+                .erase(1, "missed", everywhere, false, ExpectedRevision.ANY, TIMEOUT)
+                .text())
         .contains("use a new id");
     assertThat(pin(1).drops()).isEqualTo(3);
   }
@@ -337,9 +348,11 @@ class RecordedCutsTest {
               Digest.of(List.of(id.getBytes(UTF_8))),
               scope.exact() ? other : everywhere,
               scope);
-      host.submitDespiteBusy(new PartitionCommand.Recorded(first), Timeouts.after(TIMEOUT));
+      host.leaders()
+          .submitDespiteBusy(new PartitionCommand.Recorded(first), Timeouts.after(TIMEOUT));
 
-      assertThat(host.erase(1, id, everywhere, false, ExpectedRevision.ANY, TIMEOUT).text())
+      assertThat(
+              host.leaders().erase(1, id, everywhere, false, ExpectedRevision.ANY, TIMEOUT).text())
           .contains("use a new id");
       assertThat(pin(1).drops()).isEqualTo(3);
     }
@@ -375,17 +388,18 @@ class RecordedCutsTest {
     groups.getFirst().frozen.add("n0");
     save(0, 30);
     records().recordAll();
-    hosts.getFirst().retract(0, batch(1), Optional.empty(), false, TIMEOUT);
+    hosts.getFirst().leaders().retract(0, batch(1), Optional.empty(), false, TIMEOUT);
     records().recordAll();
     var west =
         new Polygon(List.of(Points.of(Space.EUCLIDEAN_2, -1, -1, 0.5, -1, 0.5, 2, -1, 2, -1, -1)));
     assertThat(
             hosts
                 .getFirst()
+                .leaders()
                 .erase(0, "e", List.of(west), false, ExpectedRevision.ANY, TIMEOUT)
                 .drops())
         .isPositive();
-    PurgePoint point = hosts.getFirst().beginPurge(0, TIMEOUT).orElseThrow();
+    PurgePoint point = hosts.getFirst().leaders().beginPurge(0, TIMEOUT).orElseThrow();
     await()
         .atMost(TIMEOUT)
         .until(() -> hosts.get(1).purge(point), Optional.of("its checkpoint")::equals);
@@ -482,7 +496,7 @@ class RecordedCutsTest {
   @Test
   void anOpenRestoreIsMissingThoughTheCatalogWasNotToldAndCanBeAbandoned() throws Exception {
     save(1, 2);
-    hosts.getFirst().openLoad(0, RESTORE, TIMEOUT);
+    hosts.getFirst().leaders().openLoad(0, RESTORE, TIMEOUT);
     assertRefused(UNSEARCHED, "a restore has not finished partitions [0]", 0);
     assertThat(missing())
         .singleElement()
@@ -603,7 +617,7 @@ class RecordedCutsTest {
   }
 
   private void save(int partition, int drops) throws InterruptedException {
-    assertThat(hosts.getFirst().save(partition, batch(drops), TIMEOUT).kind())
+    assertThat(hosts.getFirst().leaders().save(partition, batch(drops), TIMEOUT).kind())
         .isEqualTo(PartitionReply.Kind.DONE);
   }
 
