@@ -253,7 +253,7 @@ public final class TestGroup implements AutoCloseable {
   }
 
   /// Returns once every replica that runs knows of the switch.
-  void switchToThreeDisks() {
+  public void switchToThreeDisks() {
     switchIsDue = true;
     eventually(() ->
         nodes().stream()

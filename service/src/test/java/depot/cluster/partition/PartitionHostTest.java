@@ -416,7 +416,7 @@ class PartitionHostTest {
     var routes =
         new PartitionRoutes(
             network.topologyOf("n3"),
-            outsider(),
+            outsider().leaders(),
             exporters.get(3),
             (_, _) -> Optional.empty(),
             _ -> "",

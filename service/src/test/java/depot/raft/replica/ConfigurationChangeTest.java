@@ -23,6 +23,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.CONCURRENT)
 class ConfigurationChangeTest {
@@ -220,9 +222,13 @@ class ConfigurationChangeTest {
     }
   }
 
-  @Test
-  void threeOfFourElectALeaderThoughOnlyTheLeaverHasItsRemoval() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void threeOfFourElectALeaderThoughOnlyTheLeaverHasItsRemoval(boolean switched) throws Exception {
     try (var testGroup = new TestGroup(root, 4, 4)) {
+      if (switched) {
+        testGroup.switchToThreeDisks();
+      }
       testGroup.assertNothingLost();
       Node leader = testGroup.leader();
       List<Node> followers = testGroup.followers();
