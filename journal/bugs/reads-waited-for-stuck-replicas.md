@@ -1,6 +1,8 @@
 # Reads waited 3 s for a replica that answered only pings
 
-> IC5
+> IC5, VF4
+
+Id: IC5, in part.
 
 **How it showed.** A page of drops took 3.28 s, where a read should wait under 2 s. The first replica in the order of asking had been running for only a few seconds.
 
@@ -13,16 +15,9 @@ That fits the record, as 3 s and then a quick answer. But it has only the whole 
 
 **Test.** `PartitionHostTest.aReadDoesNotWaitOutAReplicaThatAnswersOnlyPings`.
 
-## All three answer only pings
+**What remains.** If all three answer only pings, the 503 comes after 4.2 s. They cannot be told from three that are at work, and to give those up at 2 s would refuse every export on a slow machine.
+`PartitionHostTest.aReadDoesNotWaitOutThreeReplicasThatAnswerOnlyPings` is expected to fail.
 
-**How it showed.** The 503 came after 4.2 s.
-
-**Cause.** Each call kept its own 3 s, for the sake of slow machines.
-
-**Fix.** All calls end with the read's 1.85 s. The next replica is asked after a quarter of that, so that the last has half.
-
-A review found that a page which always takes 2 to 3 s could then never be read. So a replica goes on with a page whose caller has left, and gives it to a repeat (`SlowReads`).
-
-**Cost.** Such a page first gets 503, and a node keeps up to 16 of them for 10 s. With three nodes and the command on one shared core, a backup of 1.5 million drops took 30, 36 and 54 s, and 31, 37 and 44 s before.
-
-**Tests.** `PartitionHostTest.aReadDoesNotWaitOutThreeReplicasThatAnswerOnlyPings` and `PartitionHostTest.aPageThatTakesLongerThanAReadMayWaitIsServedToARepeat`.
+**Tried, and undone.** All calls were ended with the read's 1.85 s. A page that always takes longer could then never be read, so a replica kept a slow page for the repeat.
+An independent tester then showed that exports failed over a slow link on which they had worked (VF4), since it is the transfer that is slow there. That is worse than a late 503.
+Still to try: let the asking node finish the transfer and keep the page, or send smaller pages.

@@ -21,8 +21,6 @@ import depot.store.BackupReceipt;
 import depot.store.Digest;
 import depot.store.LoadQuery;
 import java.lang.foreign.MemorySegment;
-import java.nio.DoubleBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -33,6 +31,7 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /// Reads a partition's drops at a version, a page at a time, from any node. A page is identified by
@@ -108,7 +107,6 @@ public final class DropExporter {
   private final Topology topology;
   private final Peers peers;
   private final PartitionHost host;
-  private final SlowReads<List<Object>, Segment> slowPages = new SlowReads<>();
 
   public DropExporter(Topology topology, Peers peers, PartitionHost host) {
     this.topology = topology;
@@ -226,27 +224,29 @@ public final class DropExporter {
   }
 
   /// The replies, up to the first that will do. The replicas share the time that a read may wait,
-  /// and the next is asked once a share is over; the last has two. The calls before it go on until
-  /// that time ends, since a replica that answers pings may be at work, or may be stuck.
+  /// and the next is asked once a share is over. The call before it goes on, since a replica that
+  /// answers pings may be at work, or may be stuck.
   private <Q, R> List<R> ask(
       List<String> replicas, RpcMethod<Q, R> method, Q request, Predicate<R> willDo) {
     Deadline deadline = Timeouts.after(Timing.CLIENT_READ);
-    Duration share = Timing.CLIENT_READ.dividedBy(replicas.size() + 1L);
     Iterator<String> untried = peers.select(() -> replicas).iterator();
     ExecutorService threads = Threads.virtualPerTask("read");
     var calls = new ExecutorCompletionService<Optional<R>>(threads);
     var replies = new ArrayList<R>();
     try {
-      for (int pending = 0; (untried.hasNext() || pending > 0) && !deadline.passed(); ) {
+      for (int pending = 0; untried.hasNext() || pending > 0; ) {
         if (untried.hasNext()) {
           String node = untried.next();
+          BooleanSupplier silent = () -> deadline.passed() && peers.detector().isSuspected(node);
           var _ =
-              calls.submit(() ->
-                  peers.tryCallUnless(node, method, request, Timeouts.SLOW_CALL, deadline::passed));
+              calls.submit(
+                  () -> peers.tryCallUnless(node, method, request, Timeouts.SLOW_CALL, silent));
           pending++;
         }
-        Duration wait = untried.hasNext() ? Timeouts.within(deadline, share) : deadline.timeLeft();
-        Future<Optional<R>> ended = calls.poll(wait.toNanos(), TimeUnit.NANOSECONDS);
+        Future<Optional<R>> ended =
+            untried.hasNext()
+                ? calls.poll(Timing.CLIENT_READ.toNanos() / replicas.size(), TimeUnit.NANOSECONDS)
+                : calls.take();
         if (ended != null) {
           pending--;
           Optional<R> reply = ended.get();
@@ -283,17 +283,14 @@ public final class DropExporter {
     Space space = topology.map().space();
     Optional<double[]> after = Optional.of(request.after()).filter(place -> place.length > 0);
     Optional<Segment> page =
-        slowPages.get(
-            List.of(request.partition(), request.version(), DoubleBuffer.wrap(request.after())),
-            () ->
-                host.read(
-                    request.partition(),
-                    request.version(),
-                    snapshot -> Segment.page(space, snapshot.segments(), after, PAGE_PLACES)));
-    boolean compacted = host.hasCompacted(request.partition(), request.version());
-    if (page.isPresent() && !compacted) {
+        host.read(
+            request.partition(),
+            request.version(),
+            snapshot -> Segment.page(space, snapshot.segments(), after, PAGE_PLACES));
+    if (page.isPresent()) {
       return HeaderAndPayload.of(ReadStatus.FOUND, page.get().bytes().asByteBuffer());
     }
+    boolean compacted = host.hasCompacted(request.partition(), request.version());
     return noPage(compacted ? ReadStatus.COMPACTED : ReadStatus.UNAVAILABLE);
   }
 

@@ -26,7 +26,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -37,9 +36,6 @@ public final class FakeGroup {
 
   final Set<String> damaged = ConcurrentHashMap.newKeySet();
   public volatile String leader = "n0";
-
-  /// How long each read of a version takes.
-  volatile Duration readTime = Duration.ZERO;
 
   /// Replicas that go on running, and apply nothing more.
   public final Set<String> frozen = ConcurrentHashMap.newKeySet();
@@ -150,13 +146,6 @@ public final class FakeGroup {
 
     @Override
     public ReplicaStatus status() {
-      if (readTime.isPositive()
-          && StackWalker.getInstance()
-              .walk(frames -> frames.anyMatch(it -> it.getMethodName().equals("read")))) {
-        new CompletableFuture<>()
-            .completeOnTimeout(true, readTime.toNanos(), TimeUnit.NANOSECONDS)
-            .join();
-      }
       Phase role = node.equals(leader) ? Phase.LEADING : Phase.FOLLOWING;
       Phase phase = damaged.contains(node) ? Phase.COPYING : role;
       return new ReplicaStatus(
