@@ -13,7 +13,7 @@ The ids are those of [the known issues](../../README.md#known-issues) and of thi
 | 1, 2 | Two replicas write, pin and export without the catalog | Open: K46. [Either that or a restart must wait](two-machines-alone.md) |
 | 3 | A write waits for the farther zone | Kept. Three disks let a node restart beside a dead one, and one survivor serve plans |
 | 4, 5 | Recovery in 60 s; no refusals after a zone's loss | The promises stand. What misses them is open, as SL4 and K65. K36 is mended |
-| 6 | Reads in 2 s; several values of k | IC5 is mended. IC15 and IC4 are open |
+| 6 | Reads in 2 s; several values of k | Open: IC5, IC15 and IC4 |
 | 7 | Plans on time; a takeover keeps its bound | Lateness is open: K48. MJ3 is mended. A bound that is only not raised further is true, and is among the limits |
 | 8, 9 | A search may overrun | Open: K48. Gaps left open give a true, weaker plan |
 | 10 | Capacities: late, weak, or refused | Lateness is open: K48. K47, K59, AN7 and AN8 are mended |
@@ -29,13 +29,13 @@ The ids are those of [the known issues](../../README.md#known-issues) and of thi
 | 20 | An old disk beside a dead node waits | Kept. Where the third replica is behind, to go on would lose acknowledged batches |
 | 21 | Added partitions open together; a batch counts once in each partition | Kept. They must all know the expired months before any takes a drop. Ids were always a partition's own |
 | 22 | The final cut begins as the search ends | Kept. It is still after the question, and at most 5 s old |
-| 23 | A batch may count twice after `abandon-restore` | Restored: K17 |
+| 23 | A batch may count twice after `abandon-restore` | Restored but for a race, which is open: K17 |
 | 24 | Clocks | Restored: the fault model names them. The time for writes to resume was a measurement |
 | 25 | The read token reads fewer plans | Kept. A what-if can be chosen to show any drop. The metrics no longer show its figures |
 | 26 | A stale URL; a cut-off planner | Open: K5 and K21 |
 | 27 | Doubtful input is refused | Kept. Those files were misread, and each refusal names the way out |
 | 28 | The map's density and pairs | Kept. Ids of different series paired the wrong sites, and the density is that of the drops under the plan |
-| 29 | Covers; `--shorten-trips`; ties | K58 and K23 are mended. Trips that are not shortened are true, and among the limits |
+| 29 | Covers; `--shorten-trips`; ties | K58 and the ties of K23 are mended. Trips that are not shortened are true, and among the limits |
 | 30 | Roads, loads and months | See K19 and K43. K18, K20 and K42 are mended. The rest is slow, but true |
 | 31 | Caveats out of sight | Restored: the README lists every open bug. Its table names its drops, and links to every run |
 
@@ -43,11 +43,14 @@ The ids are those of [the known issues](../../README.md#known-issues) and of thi
 
 | | What was lost | Outcome |
 |---|---|---|
-| L1 | Two replicas write without the catalog | Expected to fail: `KnownStallsTest.twoReplicasOfThreeWriteWithoutTheCatalog` |
+| L1 | Two replicas write without the catalog | Expected to fail: `KnownStallsTest.twoReplicasOfThreeWriteWithoutTheCatalog`, and the lab's `K46` |
 | L2 | The same series after deaths | Back in `RepairIT`, since K38 is mended |
+| L3 | A switched catalog that shrinks | `ConfigurationChangeTest` also runs it switched |
+| L4 | Plans during a rebuild | Back, as the lab's `plans-during-a-rebuild` |
 | L6 | KL5 and KL6 | Expected failures again, in `KnownIssuesIT` and `KnownMisreadsTest` |
 | L7 | A purge withdraws no other plan | Kept, with promise 12 above |
 | L8 | A late closing was excused | The check's closings name a revision, and the excuse is gone |
 | L9 | Exit 1 and 503 are excused while the catalog is silent | Kept, with promises 15 and 25 above. A forgery shows that the excuse needs that silence |
 | L11 | Every token tries `/v1/plans` and `/v1/plans/latest` | Back |
+| L13 | Restarts beside an omitted replica | The lab's `restarts-beside-an-omitted-replica`. The fault suite repairs before it omits, so its other three schedules have no such variant |
 | L14 | A plan may leave out an empty partition that is being added | Kept. The request gets 202, so a client cannot know when it opens, and no drop can be left out |

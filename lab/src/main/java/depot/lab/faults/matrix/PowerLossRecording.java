@@ -72,6 +72,7 @@ final class PowerLossRecording {
   /// @param allStages else only writing, and the repair of a checkpoint
   void record(boolean allStages) throws IOException, InterruptedException {
     cluster.awaitHealthy();
+    allowForMissedFounding();
     begin("writes, checkpoints, merges and trimming");
     write(allStages ? 3 : 1);
     damageAndRestart("the repair of a checkpoint", FileKind.CHECKPOINT_MANIFEST);
@@ -83,6 +84,17 @@ final class PowerLossRecording {
       damageAndRestart("the repair of a log", FileKind.OPEN_LOG);
     }
     traced.kill();
+  }
+
+  /// If its peers founded a group first, the traced node cannot tell its disk from an emptied one,
+  /// and must distrust it until its copy is whole.
+  private void allowForMissedFounding() throws IOException {
+    for (TrackedGroup group : groups) {
+      if (traced.log().contains(group.name() + ": copying from")) {
+        obligations(group).put(0L, new Obligation(stage, 0, true));
+        recordObligation(group, 0, false);
+      }
+    }
   }
 
   private void begin(String next) throws IOException {
