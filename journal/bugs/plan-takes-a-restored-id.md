@@ -1,6 +1,6 @@
 # A new plan took the id of one that a restore had yet to bring back
 
-> VO3
+> VO3, VF2
 
 **Found by.** An independent tester of the operator's tools.
 
@@ -14,3 +14,5 @@ The restore therefore also compares the listed plans with the backup's, and fail
 **Cost.** A partial plan gets 503 until a store's restore has brought its plans back.
 
 **Tests.** `PlanJobRunnerTest.noPlanTakesAnIdThatARestoreHasYetToBringBack`, `PlanJobRunnerTest.aRestoreFindsAPlanThatTookOneOfItsIdsAsItBegan`.
+
+**Still open (VF2).** An independent tester of the fix found that it misses the backup of a cluster that was itself restored: its first large id passes for the skipped ids. The catalog would have to record that skip. `PlanJobRunnerTest.norOnceItHasBroughtBackALargeOne` is expected to fail.

@@ -1,6 +1,6 @@
 # A series stopped while its last plan was only on dead nodes
 
-> K38, L2
+> K38, L2, VF3
 
 **Found by.** `RepairIT`, which was then changed to ask for another series.
 
@@ -8,9 +8,9 @@
 
 **Cause.** A plan takes its sites' ids from the last one, and waited for that unless it was certainly lost.
 
-**Fix.** The catalog counts site ids, so new ones repeat none. If the catalog answers, and no holder that answers has the plan, a question waits 3 s and then searches without it. It looks once more when its plan is ready, and otherwise publishes with new ids and no `movement`.
-A silent catalog, a slow holder and one that is still reading its files are waited for as before. So is the plan of a question that limits moves.
+**Fix.** None. One was built and undone: if no holder that answered had the plan for 3 s, the question went on with new ids. An independent tester then paused three planners for 9 s, and the series was renumbered for good (VF3). A refusal that `--fresh` ends is less bad.
+A longer wait would only make that rarer. What is left to try is to keep each series' last ids and places in the catalog.
 
-**Cost.** If all copies are out of reach for the whole of a question, the series' sites get new ids for good, though a holder may return. Before, that question was refused.
+**Cost.** None.
 
-**Tests.** `PlanJobRunnerTest.aSeriesGoesOnThoughItsLastPlanIsOnlyOnADeadNode`, `PlanJobRunnerTest.aLimitOnMovesStillNeedsThatPlan`. `RepairIT` asks for the same series again.
+**Tests.** `PlanJobRunnerTest.aSeriesGoesOnThoughItsLastPlanIsOnlyOnADeadNode` is expected to fail.

@@ -44,7 +44,7 @@ The ids are those of [the known issues](../../README.md#known-issues) and of thi
 | | What was lost | Outcome |
 |---|---|---|
 | L1 | Two replicas write without the catalog | Expected to fail: `KnownStallsTest.twoReplicasOfThreeWriteWithoutTheCatalog`, and the lab's `K46` |
-| L2 | The same series after deaths | Back in `RepairIT`, since K38 is mended |
+| L2 | The same series after deaths | Expected to fail, as K38: `PlanJobRunnerTest.aSeriesGoesOnThoughItsLastPlanIsOnlyOnADeadNode` |
 | L3 | A switched catalog that shrinks | `ConfigurationChangeTest` also runs it switched |
 | L4 | Plans during a rebuild | Back, as the lab's `plans-during-a-rebuild` |
 | L6 | KL5 and KL6 | Expected failures again, in `KnownIssuesIT` and `KnownMisreadsTest` |

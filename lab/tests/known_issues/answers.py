@@ -45,7 +45,7 @@ def hash_after_a_purge():
     return "the receipt is still that of the erased drop" if codes == [409, 200, 409] else f"three guesses got {codes}"
 
 
-@open_bug("RE5", r"the open loads are \[\]")
+@mended("RE5", r"the open loads are \[{'partition': 0, 'id': 'monday', 'rows': 20, 'savedRows': 10}\]")
 def open_load_after_a_power_cut():
     """A load has 10 of its 20 rows. All three nodes are killed, and two come back."""
     nodes = formed(alike(3, 1))

@@ -31,7 +31,6 @@ _BATCH_ROWS = 65_536
 _BATCHES_IN_FLIGHT = 8
 _LOAD_ID_HEX_DIGITS = 32
 _SAMPLED_ROWS = 32
-_LEVEL_OF_COLUMNS = 5
 _ROAD_BLOCK_BYTES = 4 << 20
 _BULK_TIMEOUT_SECONDS = 60.0
 # A node answers a poll within a quarter of a second, unless it is paused.
@@ -117,8 +116,6 @@ class Cluster:
             _points.require_in_period(days, period)
             manifest["period"] = period
         shape = self._connection.json("GET", "/v1/partitions", expect={"space": str})
-        if _points.is_weighted(thousandths) or days.any() or period is not None:
-            _require_columns(shape)
         if "allowedArea" in shape:
             self._require_in_area(partition, load, array, shape["allowedArea"])
         if by_hash:
@@ -410,16 +407,6 @@ def _require_current(plan_id: int, cut_began: float) -> None:
             " began, so it may lack newer drops. See 'depot status', and ask again"
         )
         raise DepotError(detail, 503, {"detail": detail, "plan": plan_id})
-
-
-def _require_columns(shape: "dict[str, Any]") -> None:
-    """Otherwise a load would be opened, and every batch of it refused."""
-    if shape.get("formatLevel", 0) < _LEVEL_OF_COLUMNS:
-        detail = (
-            f"dates and weights need format level {_LEVEL_OF_COLUMNS}, and the cluster is below it;"
-            " nothing was sent. Upgrade or remove the nodes that 'depot status' shows at a lower level"
-        )
-        raise DepotError(detail, 409, {"detail": detail})
 
 
 def _columns_of_sites(fields):

@@ -303,11 +303,6 @@ final class FileLoads {
     return copies;
   }
 
-  /// Whether some drop has a date, or weighs other than 1.
-  boolean hasColumns() {
-    return scans.values().stream().anyMatch(FileScan::hasColumns);
-  }
-
   boolean hasGivenId() {
     return givenId.isPresent();
   }

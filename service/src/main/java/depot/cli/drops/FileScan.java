@@ -48,7 +48,6 @@ final class FileScan {
   private final Map<Integer, Points> unroundedSamples = new HashMap<>();
   private final Fingerprints fingerprinter = new Fingerprints();
   private Map<Integer, List<String>> fingerprints = Map.of();
-  private volatile boolean hasColumns;
   private String defaultId = "";
 
   FileScan(DropFile file) {
@@ -58,9 +57,6 @@ final class FileScan {
   void add(long number, DropFiles.Chunk chunk, SortedMap<Integer, Drops> byPartition) {
     checksumByChunk.put(number, checksum(byPartition));
     fingerprinter.add(chunk, byPartition);
-    if (byPartition.values().stream().anyMatch(rows -> rows.isWeighted() || rows.isDated())) {
-      hasColumns = true;
-    }
     byPartition.forEach((partition, rows) -> {
       if (thousandthsByPartition.merge(partition, rows.weight(), Long::sum) > Weights.MAX) {
         throw new BadInputException(
@@ -120,10 +116,6 @@ final class FileScan {
   int heaviestPartition() {
     return Collections.max(thousandthsByPartition.entrySet(), Map.Entry.comparingByValue())
         .getKey();
-  }
-
-  boolean hasColumns() {
-    return hasColumns;
   }
 
   /// The file's load in each partition. Call it once, after the last chunk.

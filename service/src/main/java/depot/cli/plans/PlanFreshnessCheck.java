@@ -1,5 +1,9 @@
 package depot.cli.plans;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import com.google.common.collect.Sets;
 import depot.cli.common.ParallelTasks;
 import depot.cli.common.PlanSummaryText;
 import depot.client.ClusterConnection;
@@ -10,7 +14,9 @@ import depot.formats.AssignmentCsv;
 import depot.formats.CertificateCsv;
 import depot.formats.PlanFiles;
 import depot.formats.PlanJson;
+import depot.load.LoadManifest;
 import depot.plan.Coverage;
+import depot.plan.OpenLoad;
 import depot.plan.Plan;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -24,6 +30,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -120,7 +128,7 @@ record PlanFreshnessCheck(List<String> faults, List<String> notes, boolean isArc
     }
   }
 
-  private static List<String> differences(Plan plan, Plan archived) {
+  static List<String> differences(Plan plan, Plan archived) {
     JsonNode stated = PlanJson.toTree(plan);
     JsonNode actual = PlanJson.toTree(archived);
     if (plan.steps().stream().allMatch(step -> step.slowestNode().isEmpty())) {
@@ -133,6 +141,14 @@ record PlanFreshnessCheck(List<String> faults, List<String> notes, boolean isArc
     if (!stated.has("nextSiteId")) {
       // A client or node of an earlier release leaves it out.
       fields.remove("nextSiteId");
+    }
+    if (areSameButForAliases(plan.coverage().openLoads(), archived.coverage().openLoads())) {
+      // Its smaller plans have the same cut.
+      Stream.of(stated, actual)
+          .flatMap(tree -> tree.findParents("openLoads").stream())
+          .forEach(
+              parent -> ((ObjectNode) parent).put("openLoads", parent.path("openLoads").size()));
+      fields.removeIf(field -> stated.path(field).equals(actual.path(field)));
     }
     var different = new ArrayList<>(fields);
     if (!fields.contains("question") && !plan.question().equals(archived.question())) {
@@ -150,6 +166,20 @@ record PlanFreshnessCheck(List<String> faults, List<String> notes, boolean isArc
       different.add(PlanFiles.ASSIGNMENT);
     }
     return different;
+  }
+
+  /// A token that may not export gets an alias, which begins with a tilde, for a small load's id.
+  private static boolean areSameButForAliases(List<OpenLoad> stated, List<OpenLoad> actual) {
+    Function<OpenLoad, OpenLoad> unnamed =
+        it -> new OpenLoad(it.partition(), "~", it.rows(), it.savedRows());
+    Set<OpenLoad> aliased = Sets.difference(Set.copyOf(stated), Set.copyOf(actual));
+    Set<OpenLoad> hidden = Sets.difference(Set.copyOf(actual), Set.copyOf(stated));
+    return !aliased.isEmpty()
+        && aliased.stream().allMatch(it -> it.id().startsWith("~"))
+        && hidden.stream().allMatch(it -> LoadManifest.isHash(it.id()))
+        && aliased.stream()
+            .collect(groupingBy(unnamed, counting()))
+            .equals(hidden.stream().collect(groupingBy(unnamed, counting())));
   }
 
   private void describeLags(Plan plan, SortedMap<Integer, Long> lags) {

@@ -3,8 +3,7 @@ package depot.cluster.archive;
 import java.io.IOException;
 
 /// The catalog, or every holder of a body, is currently unreachable.
-public sealed class ArchiveUnavailableException extends IOException
-    permits EarlierPlans.HoldersDownException {
+public final class ArchiveUnavailableException extends IOException {
   public ArchiveUnavailableException(String message) {
     super(message);
   }

@@ -34,7 +34,7 @@ final class BodyLocations {
     return byNode.containsKey(node);
   }
 
-  boolean answeredInFull(String node) {
+  private boolean answeredInFull(String node) {
     Inventory inventory = byNode.get(node);
     return inventory != null && inventory.complete();
   }

@@ -9,22 +9,13 @@ import java.util.function.Predicate;
 
 /// Finds the last plan of a question's [series][PlanSeries].
 public final class EarlierPlans {
-  /// The catalog lists the plan, and only nodes that are down can have it.
-  public static final class HoldersDownException extends ArchiveUnavailableException {
-    private HoldersDownException(String message) {
-      super(message);
-    }
-  }
-
   private final PlanArchive archive;
   private final PlanChainClient chain;
-  private final PlanBodyClient bodies;
   private volatile Predicate<Plan> unfitStart = _ -> false;
 
-  EarlierPlans(PlanArchive archive, PlanChainClient chain, PlanBodyClient bodies) {
+  EarlierPlans(PlanArchive archive, PlanChainClient chain) {
     this.archive = archive;
     this.chain = chain;
-    this.bodies = bodies;
   }
 
   /// The plan from which a question warm-starts, and takes the ids of its sites, if there is one
@@ -70,23 +61,12 @@ public final class EarlierPlans {
       return Optional.empty();
     }
     try {
-      // First, since a read would wait for each of them.
-      requireLiveHolder(found);
       return Optional.of(archive.read(found, timeout)).filter(unfitStart.negate());
     } catch (ArchiveUnavailableException e) {
       if (archive.isLost(found)) {
         return Optional.empty();
       }
-      requireLiveHolder(found);
       throw e;
-    }
-  }
-
-  private void requireLiveHolder(PlanListing plan) throws HoldersDownException {
-    if (bodies.isOnlyOnFailedNodes(plan)) {
-      throw new HoldersDownException(
-          "of the nodes that hold plan %s, %s, none that answers has it. See 'depot status'"
-              .formatted(plan.id(), plan.holders()));
     }
   }
 }

@@ -88,7 +88,7 @@ public final class PlanArchive {
     this.repair = new PlanRepair(topology, chain, store, bodies, unlisted, System::nanoTime);
     this.unnamedLimitBytes = unnamedLimitBytes;
     this.peers = peers;
-    this.earlierPlans = new EarlierPlans(this, chain, bodies);
+    this.earlierPlans = new EarlierPlans(this, chain);
     peers.serve(AGE, (time, _) -> chain.ageOf(time).map(Duration::toNanos).orElse(-1L));
   }
 

@@ -6,13 +6,11 @@ import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
 import depot.cluster.catalog.ZoneSpread;
 import depot.cluster.membership.BoundedFanOut;
-import depot.cluster.rpc.FailureDetector;
 import depot.cluster.rpc.HeaderAndPayload;
 import depot.cluster.rpc.MessageCodec;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
-import depot.runtime.Timing;
 import depot.search.Deadline;
 import java.io.IOException;
 import java.time.Duration;
@@ -344,36 +342,16 @@ final class PlanBodyClient {
         .isPresent();
   }
 
-  /// Whether some holders have failed, and each of the others says that it has no sound copy.
-  boolean isOnlyOnFailedNodes(PlanListing plan) {
-    List<String> members =
-        topology.map().members().stream().map(Member::id).filter(plan.holders()::contains).toList();
-    FailureDetector detector = peers.detector();
-    // Asking whether a node is suspected pings it again, so that it can return.
-    List<String> live =
-        members.stream()
-            .filter(node -> !(detector.isSuspected(node) && detector.hasFailed(node)))
-            .toList();
-    if (live.size() == members.size() || own.holds(plan.header().body())) {
-      return false;
-    }
-    BodyLocations copies = locate(live, Timing.Archive.LOSS_CHECK_TIMEOUT);
-    return copies.soundHolders(plan).isEmpty() && live.stream().allMatch(copies::answeredInFull);
-  }
-
   /// Asks these nodes what they hold.
   BodyLocations locate(List<String> nodes) {
-    return locate(nodes, Timeouts.slowTransfer(0));
-  }
-
-  private BodyLocations locate(List<String> nodes, Duration timeout) {
     ClusterMap map = topology.map();
     var inventories = new ConcurrentHashMap<String, BodyLocations.Inventory>();
     BoundedFanOut.map(
         nodes,
         node ->
             map.member(node)
-                .flatMap(member -> ask(member, KEYS, new RpcMethod.Empty(), timeout))
+                .flatMap(
+                    member -> ask(member, KEYS, new RpcMethod.Empty(), Timeouts.slowTransfer(0)))
                 .map(inventory -> inventories.put(node, inventory)));
     return new BodyLocations(map, inventories);
   }

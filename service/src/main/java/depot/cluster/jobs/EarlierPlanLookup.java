@@ -1,9 +1,7 @@
 package depot.cluster.jobs;
 
 import depot.cluster.archive.ArchiveUnavailableException;
-import depot.cluster.archive.EarlierPlans;
 import depot.cluster.archive.PlanArchive;
-import depot.cluster.rpc.Timeouts;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Plan;
@@ -19,31 +17,19 @@ import java.time.InstantSource;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /// The earlier plan from which a question starts, and whose ids its sites keep. "It cannot be read
 /// now" is not "there is none": the next plans would inherit new ids for good.
-///
-/// So it is given up only if no node that answers has it, after a wait, and only when the plan is
-/// ready. The sites then get new ids. A limit on moves never does without it.
 ///
 /// A search may begin without it, since that finds out which partitions are missing, and a partial
 /// plan hands its ids to no other. But a complete plan passes this publisher only once the earlier
 /// one is known, and if there is one, the planner must [start again][#mustRestart] from it.
 final class EarlierPlanLookup implements PlanPublisher {
-  private static final Logger log = LoggerFactory.getLogger(EarlierPlanLookup.class);
-
-  /// With the time that it takes to find them down, this leaves a question of no seconds its plan.
-  static final Duration MAX_WAIT_FOR_HOLDERS = Duration.ofSeconds(3);
-
   private final PlanArchive archive;
   private final Question question;
   private final PlanPublisher next;
-  private final Deadline waitForHolders = Timeouts.after(MAX_WAIT_FOR_HOLDERS);
   private @Nullable Plan earlier;
   private boolean known;
-  private boolean holdersStayDown;
   private String failure = "";
   private volatile boolean mustRestart;
 
@@ -61,7 +47,6 @@ final class EarlierPlanLookup implements PlanPublisher {
     while (again) {
       again =
           !tryToFind(Timing.Archive.WARM_START_TIMEOUT)
-              && !holdersStayDown
               && !timeout.passed()
               && !Thread.currentThread().isInterrupted();
     }
@@ -74,10 +59,6 @@ final class EarlierPlanLookup implements PlanPublisher {
       known = true;
       failure = "";
     } catch (ArchiveUnavailableException e) {
-      holdersStayDown =
-          e instanceof EarlierPlans.HoldersDownException
-              && waitForHolders.passed()
-              && !limitsMoves(question);
       failure =
           "the earlier plan, whose ids the sites keep, cannot be read (\"fresh\": true does without it): "
               + e.getMessage();
@@ -88,10 +69,6 @@ final class EarlierPlanLookup implements PlanPublisher {
       }
     }
     return known;
-  }
-
-  static boolean limitsMoves(Question question) {
-    return question.maxMoved() < question.k();
   }
 
   @Nullable Plan earlier() {
@@ -125,12 +102,7 @@ final class EarlierPlanLookup implements PlanPublisher {
       // Nothing else is left to do, and a slow catalog may need longer than the first tries had.
       mustRestart = tryToFind(Timing.CLIENT_COMMIT) && earlier != null;
       if (!known) {
-        if (!holdersStayDown) {
-          return Optional.empty();
-        }
-        log.warn("The sites get new ids, since {}", failure);
-        known = true;
-        failure = "";
+        return Optional.empty();
       }
     }
     return mustRestart ? Optional.empty() : next.publish(plan);

@@ -1,7 +1,5 @@
 package depot.cluster.jobs;
 
-import static depot.cluster.jobs.EarlierPlanLookup.limitsMoves;
-
 import depot.cluster.archive.ArchivePublisher;
 import depot.cluster.archive.CheckedDrops;
 import depot.cluster.archive.PlanArchive;
@@ -264,6 +262,10 @@ public final class PlanJobRunner implements PlanJobServer.Work {
           new RequestState.Unavailable(reason, missing).withDoubt(publication.isInDoubt());
       case PlanOutcome.Unanswerable(String reason) -> new RequestState.Unanswerable(reason);
     };
+  }
+
+  private static boolean limitsMoves(Question question) {
+    return question.maxMoved() < question.k();
   }
 
   /// A limit on moves means nothing without the earlier plan. Any other search begins without it

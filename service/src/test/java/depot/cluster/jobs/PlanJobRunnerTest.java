@@ -24,7 +24,6 @@ import depot.cluster.partition.Marks;
 import depot.cluster.partition.PartitionAccess;
 import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.Peers;
-import depot.cluster.rpc.Timeouts;
 import depot.cluster.tree.AggregationTree;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -217,6 +216,20 @@ class PlanJobRunnerTest {
     assertThat(planOf(answer("b", QUICK)).id()).isGreaterThan(IDS_OF_A_BACKUP.newestPlan());
   }
 
+  /// The chain's ids are as large as after the first plan of a backup of a restored cluster.
+  @Test
+  void norOnceItHasBroughtBackALargeOne() throws Exception {
+    archives.getFirst().backup().restore(IDS_OF_A_BACKUP, 0);
+    commit(
+        "{\"command\":\"records\",\"records\":{\"action\":\"begin-restore\",\"partitions\":[1]}}"
+            .getBytes(UTF_8));
+
+    RequestState end = answer("a", QUICK);
+
+    KnownBug.expectFailure(
+        "VF2", "Published", () -> assertThat(end).isInstanceOf(RequestState.Unavailable.class));
+  }
+
   @Test
   void aRestoreFindsAPlanThatTookOneOfItsIdsAsItBegan() throws Exception {
     planOf(answer("a", QUICK));
@@ -241,29 +254,13 @@ class PlanJobRunnerTest {
     loseFirstPlan();
     network.dead.add("n2");
 
-    Plan next = planOf(answer("a", QUICK));
+    var lookup = new EarlierPlanLookup(archives.getFirst(), QUICK, PlanPublisher.ALONE);
+    var _ = lookup.find(Deadline.after(0, System::nanoTime));
 
-    assertThat(next.movement()).isNull();
-    assertThat(next.labels()).as("new ids").allMatch(label -> label.id() >= QUICK.k());
-  }
-
-  @Test
-  void andThoughThatNodeIsSilentAndTheQuestionHasNoSeconds() throws Exception {
-    loseFirstPlan();
-    network.paused.add("n2");
-
-    assertThat(planOf(answer("a", QUICK.withSeconds(0))).movement()).isNull();
-  }
-
-  @Test
-  void aLimitOnMovesStillNeedsThatPlan() throws Exception {
-    loseFirstPlan();
-    network.dead.add("n2");
-    var lookup =
-        new EarlierPlanLookup(archives.getFirst(), QUICK.withMaxMoved(1), PlanPublisher.ALONE);
-
-    assertThat(lookup.find(Timeouts.after(EarlierPlanLookup.MAX_WAIT_FOR_HOLDERS.plusSeconds(1))))
-        .isFalse();
+    KnownBug.expectFailure(
+        "K38",
+        "whose ids the sites keep, cannot be read",
+        () -> assertThat(lookup.failure()).isEmpty());
   }
 
   /// Calls to a machine that is switched off end only at their timeout.

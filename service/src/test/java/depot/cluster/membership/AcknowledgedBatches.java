@@ -37,7 +37,15 @@ final class AcknowledgedBatches {
 
   /// A complete plan covers every round, and follows the earlier plans in the catalog's chain.
   void assertNothingIsLost() throws IOException {
-    String question = "{\"k\":1,\"seconds\":0}";
+    assertNothingIsLost("{\"k\":1,\"seconds\":0}");
+  }
+
+  /// The same by the first plan of another series, which needs no earlier plan's file.
+  void assertNothingIsLostByANewSeries() throws IOException {
+    assertNothingIsLost("{\"k\":2,\"seconds\":0}");
+  }
+
+  private void assertNothingIsLost(String question) throws IOException {
     try (ClusterConnection connection = cluster.connect()) {
       JsonNode plan = send(connection, "POST", "/v1/plans", "application/json", question);
       assertThat(plan.path("complete").asBoolean()).isTrue();

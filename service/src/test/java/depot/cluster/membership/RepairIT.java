@@ -189,7 +189,8 @@ class RepairIT {
           assertThat(status.partitions().getFirst().replicas())
               .filteredOn(copy -> copy.node().equals(rest.get(2)))
               .anyMatch(Copy::caughtUp));
-      deliveries.assertNothingIsLost();
+      // The last plan may be only on the dead node, and its series then waits for that.
+      deliveries.assertNothingIsLostByANewSeries();
       succeed("admin", "lost", rest.get(1), "--accept-risk", "--url", cluster.url().toString());
 
       cluster.awaitStatus(
