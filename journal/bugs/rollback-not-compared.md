@@ -13,3 +13,5 @@
 **Cost.** A node's first plan reads the store. If that fails, or takes 4 s, plans go on without it: the store's outage must not stop them, and this loss is beyond the fault model.
 
 **Tests.** `lab/tests/known_issues/run VB1 VB2 VO5 VO6`.
+
+**A race in the fix.** `ClusterBackupsIT` failed once on crowded cores: a lost partition opened while the status was made, and so was in neither list. `accept-loss` then passed it over. The status now asks partitions that open meanwhile, and `accept-loss` gets a 503, not a 400, for one that is still being added.

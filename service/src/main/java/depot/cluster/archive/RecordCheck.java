@@ -320,8 +320,13 @@ public final class RecordCheck implements CompleteCuts {
     if (!isActive()) {
       return List.of();
     }
+    int open = topology.map().partitions();
     SortedSet<Integer> asked = partitions(hasLeader);
     Comparison found = withUnopened(survey(asked, Timing.Archive.COUNT_TIMEOUT));
+    if (topology.map().partitions() > open) {
+      // Those that have opened meanwhile were neither asked, nor listed as unopened.
+      return missing(hasLeader);
+    }
     asked.removeAll(found.compared().partitions());
     if (found.missing().isEmpty()
         && !Collections.disjoint(asked, found.records().marks().partitions())) {

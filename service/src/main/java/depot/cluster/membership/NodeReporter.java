@@ -220,7 +220,7 @@ public final class NodeReporter {
     Map<Integer, StoredLoads> stored = storedLoads.run(map, copies, this::endpointOf);
     Optional<PlanCopies> plans = planCopies(copies, limit);
     ClusterStatus.Records records =
-        plans.isPresent() ? records(copies, limit) : ClusterStatus.Records.NOTHING_FOUND;
+        plans.isPresent() ? records(map, copies, limit) : ClusterStatus.Records.NOTHING_FOUND;
     return ClusterStatus.of(map, copies, plans, records, partitions.clockProblem(), transport::url)
         .withStoredLoads(stored);
   }
@@ -235,11 +235,14 @@ public final class NodeReporter {
     }
   }
 
-  private ClusterStatus.Records records(ReplicaCopies copies, Deadline limit) {
+  private ClusterStatus.Records records(CatalogMap map, ReplicaCopies copies, Deadline limit) {
     try {
       return new ClusterStatus.Records(
           within(
-              limit, () -> partitions.missing(partition -> copies.leader(partition).isPresent())),
+              limit,
+              () ->
+                  partitions.missing(partition ->
+                      partition >= map.partitions() || copies.leader(partition).isPresent())),
           Optional.empty());
     } catch (IOException silent) {
       return new ClusterStatus.Records(

@@ -117,7 +117,7 @@ public record RecordRoutes(Topology topology, RecordAdministration administratio
 
   private List<Integer> partitionsIn(HttpCall call) {
     topology.refreshPartitions();
-    int count = topology.map().partitions();
+    int count = topology.map().plannedPartitions();
     var refusal =
         new ProblemException(
             400, "the body must be {\"partitions\": [...]}, with numbers from 0 to " + (count - 1));
@@ -128,7 +128,12 @@ public record RecordRoutes(Topology topology, RecordAdministration administratio
               .allMatch(it -> it.isInt() && it.asInt() >= 0 && it.asInt() < count)) {
         throw refusal;
       }
-      return list.valueStream().map(JsonNode::asInt).distinct().sorted().toList();
+      List<Integer> named = list.valueStream().map(JsonNode::asInt).distinct().sorted().toList();
+      if (!named.isEmpty() && named.getLast() >= topology.map().partitions()) {
+        throw new ProblemException(
+            503, "partition %s is still being added; ask again".formatted(named.getLast()));
+      }
+      return named;
     } catch (JacksonException _) {
       throw refusal;
     }
