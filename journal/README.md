@@ -128,6 +128,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Verifying in shares](decisions/verifying-in-shares.md) | Each share passes on the regions that it fills, and the drops along their border |
 | [Old versions must not hold compaction back](decisions/versions-under-compaction.md) | Merges mostly ignore pins, and one file serves many versions |
 | [Warm plans on a cluster](decisions/warm-plans.md) | Cached nets are used without a refresh, moving sites is penalised, and dense drops are annealed with a price on moves |
+| [The promises and tests that release 0.2.0 weakened](decisions/weakened-promises.md) | Each is restored, listed as an open bug, or kept because users gain by it |
 | [Weights and counts of drops](decisions/weights.md) |  |
 | [Zones](decisions/zones.md) | Spread first, rebuild a lost zone slowly, and query the planner's own zone |
 
@@ -137,10 +138,14 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 
 | Entry | Ids |
 |---|---|
-| [After an abandoned restore, half-restored partitions were complete](bugs/abandoned-restore.md) | K17 |
+| [After an abandoned restore, half-restored partitions were complete](bugs/abandoned-restore.md) | K17, VG3 |
+| [Beside an omitted replica, a batch was acknowledged before the catalog knew of it](bugs/acknowledged-before-the-mark.md) | TF3 |
+| [An erasure's advice brought its drops back](bugs/advice-after-a-lacking-removal.md) | VO8 |
 | [A first founding's member was set aside, and other stalls around a founding](bugs/after-a-second-founding.md) | KL24, in part |
+| [A plan with a load's alias failed verification](bugs/alias-failed-verification.md) | VF1 |
 | [The allowed area gave false answers about saved batches](bugs/allowed-area-answers.md) | ST11 |
 | [Ambiguous weights and counts were guessed](bugs/ambiguous-quantities.md) | FI12, FI14 |
+| [Python gave an Arrow table's nulls another row's value](bugs/arrow-nulls.md) | VL4 |
 | [A refusal outlived its time, in the catalog and in browsers (RQ13)](bugs/asked-again.md) | RQ13 |
 | [`assign` replaced the link that `--out` named](bugs/assign-to-a-link.md) |  |
 | [`assign`, run file by file, overfilled depots in silence](bugs/assigned-file-by-file.md) | AN10 |
@@ -165,6 +170,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A repair that was called off late could leave two copies for good (no id)](bugs/called-off-too-late.md) | KL20, in part |
 | [Calls that outlived their run of a replica (no id)](bugs/calls-that-outlive-their-run.md) | no id |
 | [A cancelled request ran on, and filled the disks (RQ3)](bugs/cancelled-request-runs-on.md) | RQ3 |
+| [A capacity changed on its way through a plan](bugs/capacity-changed-through-a-plan.md) | VL1 |
 | [A question under a capacity ran far past its time](bugs/capacity-past-its-time.md) | K47 |
 | [A catalog that never had five members kept two of four in one zone](bugs/catalog-of-four-in-zones.md) | KL3, the cost of its fix |
 | [A catalog that had shrunk committed on two disks](bugs/catalog-of-four.md) | KL3 |
@@ -184,6 +190,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [`assign` and `sites.csv` changed what they copied (IN21)](bugs/copied-columns.md) | IN21 |
 | [Gzipped outputs and uncommitted parts were counted as drops](bugs/copies-in-a-directory.md) | XF2, XF3 |
 | [A reproducible plan took ninety times its seconds](bugs/counted-work-at-a-pole.md) | PL9 |
+| [Covers were refused on small heaps](bugs/covers-refused-on-small-heaps.md) | UH3 |
 | [Several values of k were late or refused after a removal](bugs/curve-budgets.md) | RQ11, PC3, DI1 |
 | [CSV that was cut within its last row (KL5, IN11)](bugs/cut-csv.md) | KL5, IN11 |
 | [CSV that was cut inside its last value was saved](bugs/cut-in-the-last-value.md) | KL5c |
@@ -200,6 +207,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A deleted plan was made again (KL15)](bugs/deleted-plan-made-again.md) | KL15 |
 | [The density gave drops away, and left partitions out](bugs/density-gave-drops-away.md) | KN3, RQ13 |
 | [Depots' ids, codes and capacities were misread](bugs/depots-columns-misread.md) | FI7, FI8, FI9 |
+| [Depots got their neighbours' ids](bugs/depots-ids-shifted.md) | VL5, VL6, VH1, VH3 |
 | [Replicas that differ in a committed entry (the aftermath of RA1 and RB2)](bugs/differing-replicas.md) | after RA1 and RB2 |
 | [Parts of a directory were left out, or read twice (IN6, IN7, KN7)](bugs/directories.md) | IN6, IN7, KN7 |
 | [A true disc was rejected far from the origin](bugs/discs-far-from-the-origin.md) | KL10 |
@@ -208,6 +216,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [`down` exited 0 and left nodes running (OP3)](bugs/down-missed-nodes.md) | OP3 |
 | [A terminated command left its drafts (OP18)](bugs/drafts-left-behind.md) | OP18 |
 | [A small cluster of single copies could not drain its plans](bugs/drain-of-single-copies.md) | TO3 |
+| [A drain waited for ever once its node had been activated](bugs/drain-outlived-its-activation.md) | DR1 |
 | [Other questions that had an answer were refused](bugs/drops-a-last-bit-apart.md) | K53, in part |
 | [Tiny drops along a polygon's edge held up a plan](bugs/drops-along-an-edge.md) |  |
 | [The verifier kept every drop on the rim of one hole](bugs/drops-around-one-hole.md) | KL26 |
@@ -216,6 +225,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Directories of early development builds were opened, and then failed](bugs/early-builds.md) | KL29 |
 | [An edge at longitude 180 missed the drops at -180](bugs/edge-at-longitude-180.md) | K28 |
 | [After a restore, an erasure that had taken nothing took later drops](bugs/empty-erasures-in-backups.md) | K3 |
+| [An empty key replayed an old plan](bugs/empty-key.md) | Empty key |
 | [A few connections with no token silenced a node](bugs/endless-input.md) | KL27 |
 | [The ingest token could fill the heap with loads](bugs/endless-loads.md) | SE8, ST14 |
 | [A purge did not end while plans and removals went on](bugs/endless-purge.md) | PC7 |
@@ -224,6 +234,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [After a loss in partition 0, an erasure that was sent again took later drops](bugs/erasure-after-a-loss.md) | UC1 |
 | [An erasure that was sent again took later drops from added partitions](bugs/erasure-after-added-partitions.md) | AD1, RE1, TF1, TF2 |
 | [An erasure that was run again took later drops](bugs/erasure-run-again.md) | UL1 |
+| [An erasure missed an added partition, or took its later drops](bugs/erasure-scope-gaps.md) | VO2, VO4, VG1, VG4 |
 | [No restored load could be retracted after an erasure](bugs/erasures-in-backups.md) | ST7 |
 | [Nodes that came back with each other's addresses never recovered](bugs/exchanged-addresses.md) | TO7 |
 | [A purge left an expired drop's place in a plan](bugs/expired-place-in-a-plan.md) | RV2 |
@@ -233,7 +244,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A failed backup's drops were read as if they were all](bugs/failed-backup.md) |  |
 | [A failed handover that stopped all writes (RB5)](bugs/failed-handover.md) | RB5 |
 | [Acknowledgments after a failed truncation (RA5, RB4)](bugs/failed-truncation.md) | RA5, RB4 |
-| [`verify` passed false shares of tied weight, and a false base of a capacity](bugs/false-shares-of-tied-weight.md) | K23, in part; UH1, UH4 |
+| [`verify` passed false shares of tied weight, and a false base of a capacity](bugs/false-shares-of-tied-weight.md) | K23, in part; UH1, UH4, VH4 |
 | [The map showed and did false things](bugs/false-things-on-the-map.md) | Nine faults, found by using the page as a new user would |
 | [A mistyped year was in every window, and never expired](bugs/far-future-dates.md) | K20 |
 | [A plan exceeded its `--radius` near an antipode](bugs/farthest-drop-at-an-antipode.md) |  |
@@ -267,6 +278,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A fresh plan was refused as stale after a change of the catalog's leader (RQ12)](bugs/fresh-plan-refused.md) | RQ12 |
 | [A starting node froze for good](bugs/frozen-start.md) | IC9 |
 | [A full disk was not named (OP17)](bugs/full-disk-unnamed.md) | OP17 |
+| [One full planner kept every road map from being added](bugs/full-planner-stopped-road-maps.md) | VC1 |
 | [Some saved rows were still not recognized](bugs/gaps-in-fingerprints.md) | TG1, TG2, TG3 |
 | [Gaps left open](bugs/gaps-left-open.md) | A repair for late drops spent all its time on queries, so a searched plan ended near the greedy radius |
 | [A given site at a removed drop got a question refused](bugs/given-site-at-a-removed-drop.md) |  |
@@ -318,13 +330,16 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Limits that were written down in place of a fix](bugs/limits-after-failures.md) |  |
 | [A drain that was called off left two members](bugs/list-of-two.md) | SU1 |
 | [Lists and answers were built without limit](bugs/lists-and-answers-built-without-limit.md) | SE4, SE9 |
+| [A load that could never finish stayed open](bugs/load-beyond-the-greatest-weight.md) | K43 |
 | [A load's hash gave its drop to any token](bugs/load-hash-gives-a-drop.md) | LI3, UF2 |
 | [`up` failed under a locale with its own digits (OP15)](bugs/locale-digits.md) | OP15 |
 | [A log was reported without its latest members (no id)](bugs/log-without-its-members.md) | no id |
 | [A log's writer that outlived its run (no id)](bugs/log-writer-outlives-its-run.md) | no id |
 | [A long append to a hung disk (no id)](bugs/long-append-to-a-hung-disk.md) | no id |
+| [A small plan's assignment was longer than its sites needed](bugs/long-assignment-of-a-small-plan.md) | VL7 |
 | [The configuration file could not have `drop-retention-months`](bugs/long-option-in-config.md) | AD2 |
 | [Clipped trees kept their old boxes](bugs/loose-boxes-of-clipped-trees.md) |  |
+| [A loss stayed silent though the disk with the batches had returned](bugs/loss-stayed-silent-after-a-return.md) | KL1, KL1b |
 | [Losses beyond the fault model went unnoticed](bugs/losses-beyond-the-model.md) | KL1d |
 | [`admin lost` did not reach nodes at new addresses](bugs/lost-after-new-addresses.md) | TC2 |
 | [A node that was declared lost ran again and voted](bugs/lost-node-votes.md) | KL4 |
@@ -363,7 +378,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A replica of the catalog that differed long ago took its peers' state in silence](bugs/old-difference-in-the-catalog.md) | K24 |
 | [Old files that were believed during a restart (no id)](bugs/old-files-at-a-restart.md) | no id |
 | [The old list of members had no majority left](bugs/old-list-without-a-majority.md) | A leaver stops once it sees its removal, so only a catalog that has switched still needs the old list |
-| [A file that 0.2.0 saved with counts counted again without them](bugs/old-load-with-counts.md) | TG4, UB4 |
+| [A file that 0.2.0 saved with counts counted again without them](bugs/old-load-with-counts.md) | TG4, TG4b, UB4, VG2, VG5, VG6 |
 | [An export that 0.2.0 saved in several parts could not be retracted](bugs/old-parts-beyond-retract.md) | UB2 |
 | [A purge exited with 0 where versioning was suspended](bugs/old-versions-in-a-bucket.md) | K31 |
 | [After one erasure, no older state could be restored](bugs/older-backups-made-equal.md) | K3 |
@@ -392,8 +407,10 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [One pin under a wrong clock kept all later ones from expiring](bugs/pins-and-clocks.md) | TR6 |
 | [Unavailable partitions kept healthy ones from being pinned](bugs/pins-behind-unavailable-partitions.md) | TR1 |
 | [Sites from a pipe hung the command (IN17)](bugs/piped-sites.md) | IN17 |
+| [A purge left a plan that was given a place which 0.2.0 had expired](bugs/places-of-an-old-expiry.md) | RV2b, VG7 |
 | [`plan()` returned older drops after newer ones](bugs/plan-after-a-newer-one.md) | UL3 |
 | [A refused request got a plan (RQ5, KL15)](bugs/plan-after-refusal.md) | RQ5, KL15 |
+| [A new plan took the id of one that a restore had yet to bring back](bugs/plan-takes-a-restored-id.md) | VO3, VF2 |
 | [The plan token exported all drops](bugs/plan-token-exported.md) | K29 |
 | [A small question with a huge plan ended every planner (SE3, RQ2, RQ8, SE10)](bugs/plan-too-large.md) | SE3, RQ2, RQ8, SE10 |
 | [A planner that heard nobody blamed only the partitions](bugs/planner-that-hears-nobody.md) | K21 |
@@ -406,11 +423,13 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [`depot up` chose a port that browsers refuse](bugs/port-that-browsers-refuse.md) |  |
 | [An erased address stayed in a refusal](bugs/position-in-a-refusal.md) | LI1, RO3 |
 | [Some positions were converted far from their place](bugs/positions-converted-wrongly.md) | FI10, FI26 |
+| [The check of power losses failed if its node missed the founding](bugs/power-loss-check-missed-founding.md) | DiskFaultsIT |
 | [With slow syncs, the planners' probes used up the disks](bugs/probes-on-slow-disks.md) | SL2 |
 | [A purge passed over a plan from before a declared loss (TL1)](bugs/purge-after-a-loss.md) | TL1 |
 | [A purge passed over the sites that a question gave](bugs/purge-and-given-sites.md) | TO4, in part |
 | [A purge misjudged which sites show a removed drop](bugs/purge-and-sites.md) | ST3, ST10 |
 | [A pin kept a purge from ending](bugs/purge-behind-a-pin.md) | IC7 |
+| [A purge on starved cores waited too long](bugs/purge-counted-only-its-pauses.md) | IC16 |
 | [A purge got a curve refused, with healthy partitions as missing](bugs/purge-during-a-search.md) | IC8 |
 | [A purge exited with 0 though the bucket kept old versions](bugs/purge-of-a-versioned-bucket.md) | K31 |
 | [A purge exited 0 and left removed drops on disks](bugs/purge-passed-over.md) | ST9, KL12 |
@@ -427,7 +446,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A frozen planner's query ran on](bugs/query-of-a-frozen-planner.md) | TP1, IC14 |
 | [A restarted node's copies all waited in one queue](bugs/queue-of-copies.md) | IC10 |
 | [Reads waited 3 s for each frozen replica](bugs/reads-waited-for-frozen-replicas.md) | PC1 |
-| [Reads waited 3 s for a replica that answered only pings](bugs/reads-waited-for-stuck-replicas.md) | IC5 |
+| [Reads waited 3 s for a replica that answered only pings](bugs/reads-waited-for-stuck-replicas.md) | IC5, VF4 |
 | [A node was ready without a plan that it had just been sent](bugs/ready-without-a-plan.md) | KL11 |
 | [A rebuild broke the running nodes (OP4)](bugs/rebuild-under-nodes.md) | OP4 |
 | [The ingest token could read small batches back](bugs/receipts-permission.md) | ST15, SE7 |
@@ -455,9 +474,11 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Nothing limited the replies that a node awaited](bugs/replies-in-flight.md) |  |
 | [A fenced member's reply was counted after the fence (no id)](bugs/reply-after-a-fence.md) | no id |
 | [Twenty connections silenced a node](bugs/requests-on-platform-threads.md) | SE1 |
+| [Lost changes in another order passed for the lost history](bugs/resent-in-another-order.md) | VO1 |
 | [A restart beside a dead member stops a group of four](bugs/restart-among-four.md) | KL20, fixed on five machines or more |
 | [In zones of N, 1 and 1, a restart beside a dead node stopped everything](bugs/restart-in-uneven-zones.md) | CO1, UG1 |
 | [After a restore into more partitions, the others took expired drops](bugs/restore-into-more-partitions.md) | BA2, RE2 |
+| [`verify` rejected a restored plan from before an added partition](bugs/restored-plan-and-added-partition.md) | VO10 |
 | [`restore --resume` began a restore beside other drops (TL3)](bugs/resume-beside-other-drops.md) | TL3 |
 | [The retention counted a partition that had lost changes](bugs/retention-beside-a-loss.md) | UB6 |
 | [One wrong clock deleted named plans (RQ1)](bugs/retention-clock.md) | RQ1 |
@@ -465,15 +486,18 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Retention stopped while the first planner was dead](bugs/retention-without-first-planner.md) | TO1 |
 | [A file with no good row passed for its load (TC9)](bugs/retracting-an-empty-file.md) | TC9 |
 | [`retract` succeeded, and the file's rows were saved afterwards](bugs/retraction-beside-a-late-opening.md) | UL12 |
+| [A retraction that found no row did not reach the backup store](bugs/retraction-without-a-row.md) | VB3 |
 | [A retraction that found no row left its rows in a later backup](bugs/retraction-without-rows.md) | TG6 |
-| [Open: after a power cut, retries use up the cores that recovery needs](bugs/retry-storm.md) |  |
+| [After a power cut, retries and polls used up the cores that recovery needed](bugs/retry-storm.md) | SL4, K35, K49, IC10, IC13 |
 | [A node that returned to its former machine ran beside a peer](bugs/return-to-a-machine.md) | TO9 |
 | [A version was used again, and the status was healthy](bugs/reused-versions.md) | KL4 |
 | [A partition was called missing while a removal was rewritten](bugs/rewrite-taken-for-a-hang.md) | TK2 |
 | [The library took a ring that was open by a hair](bugs/ring-open-by-a-hair.md) |  |
+| [A road map was acknowledged while all its copies were in one zone](bugs/road-map-in-one-zone.md) | VC2 |
 | [A restore left out road maps, or moved their names, and said nothing](bugs/road-maps-in-restores.md) | BA4, RO7, RO7b, K26 |
 | [Tables of arcs and vertices were misread](bugs/road-tables-misread.md) | RO5 |
 | [Plans by road that ignored a gap](bugs/roads-that-were-not-there.md) |  |
+| [Plans were complete though the backup store showed a loss](bugs/rollback-not-compared.md) | VB1, VB2, VO5, VO6 |
 | [One flipped bit in the store's index cost every backup](bugs/rotten-index.md) | UB5, UG3 |
 | [One flipped bit spoiled every later backup](bugs/rotten-shared-file.md) | K10 |
 | [Rows that were rounded to ten decimals counted twice](bugs/rounded-rows-counted-twice.md) | TG3 |
@@ -489,6 +513,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A member that was added again too soon stalled every change](bugs/second-sender.md) | no id |
 | [A stranger on a stopped node's port was sent the secret](bugs/secret-to-a-stranger.md) | KL27 |
 | [A merge took places that were out of order](bugs/segment-out-of-order.md) | KL9 |
+| [A series stopped while its last plan was only on dead nodes](bugs/series-on-dead-nodes.md) | K38, L2, VF3 |
 | [A file's share of a partition counted again to other digits](bugs/share-counted-twice.md) | UB1, UF4 |
 | [A stranger's bytes began another caller's request](bugs/shared-buffers.md) | no id |
 | [Shares of another assignment](bugs/shares-of-another-assignment.md) | A share's fingerprint covers every file from which a plan is read |
@@ -503,11 +528,14 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The catalog replaced members that were only slow](bugs/slow-member-replaced.md) | K36 |
 | [Slow readers held permits that all tokens share](bugs/slow-readers-held-shared-permits.md) | LI4 |
 | [In a restored partition, a retraction of dated drops stopped all writes](bugs/slow-retraction-after-a-restore.md) | TB9 |
+| [Drops on an island snapped slowly](bugs/slow-snapping-on-islands.md) | UH2 |
 | [A leader that counted a copy behind a truncation (RB3)](bugs/slow-truncation.md) | RB3 |
+| [Small faults of `verify`, `assign` and `compare`](bugs/small-faults-of-assign-and-verify.md) | VL8, VH6 |
 | [A replica copied hundreds of small files one at a time](bugs/small-files-one-at-a-time.md) | K51 |
 | [Strangers filled the heap with small headers](bugs/small-headers.md) | KL27 |
 | [A large question was lost with its node and its planner (KL19)](bugs/spare-question.md) | KL19 |
 | [A spiral held a planner's slot](bugs/spiral-polygons.md) | KL18 |
+| [A plan that split a drop could not be assigned](bugs/split-drops-taken-for-weighted.md) | VL3, VH5 |
 | [Stale columns were not compared with the geometry](bugs/stale-columns-not-compared.md) | FI13, TL6 |
 | [A former leader announced commits that were not its own (no id)](bugs/stale-commit-index.md) | no id |
 | [A node never asked its seeds for a newer map](bugs/stale-map.md) | RA6 |
@@ -537,11 +565,13 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [What was suspected in the store](bugs/suspicions-store.md) | no ids |
 | [What was left of a plan counted as drops (IN6)](bugs/tables-left-of-a-plan.md) | IN6 |
 | [Tables that are directories were misnumbered, or read twice](bugs/tables-of-parts.md) | TC6, TC7 |
+| [A take-over misjudged an earlier restore](bugs/take-over-of-an-earlier-restore.md) | VO7, VO9 |
 | [A takeover under a cover or a capacity lost the search](bugs/takeover-under-a-rule.md) | MJ3 |
 | [A full disk emptied the stored term and vote (no id)](bugs/term-on-a-full-disk.md) | no id |
 | [A lost node's entries could pass for newer ones](bugs/terms-after-a-loss.md) | KL4, in part |
 | [Five integration tests failed on starved cores](bugs/tests-on-starved-cores.md) | KL25 |
 | [Tight, unequal capacities had no bound](bugs/tight-unequal-capacities.md) | K53, in part |
+| [A tiny file within a float's rounding of another was refused](bugs/tiny-file-within-a-float.md) | TG8 |
 | [Begun loads made every plan too large (RQ15)](bugs/too-many-begun-loads.md) | RQ15 |
 | [Differences that were trimmed, and verdicts that were lost (no id)](bugs/trimmed-differences.md) | no id |
 | [Three sentences about a plan were false](bugs/true-sentences.md) | IN4, IN22 |
@@ -553,6 +583,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A peer that had not heard of a second process still accepted the first](bugs/unheard-of-starts.md) | KL1 |
 | [One lost disk stopped a partition after a move was called off](bugs/unhosted-member.md) | RA3 |
 | [A drain that was called off hid a catalog of one copy](bugs/unlisted-catalog-leader.md) | TO8 |
+| [`assign` and `compare` overlooked dates that they did not read](bugs/unread-dates-overlooked.md) | VL2, VL2b, VH2 |
 | [An unreadable block of a road map counted as a copy](bugs/unreadable-map-block.md) | RO4 |
 | [The library and the bare jar ran with the compiler's fault](bugs/unsafe-jvm.md) | OP1 |
 | [An unset variable in the configuration founded an empty cluster](bugs/unset-variable.md) | TO5, XF1 |
@@ -573,6 +604,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [An exact weight was rounded as if it were a float](bugs/weight-taken-for-a-float.md) | CL16 |
 | [Rows that all weighed 1 were weighed by their counts](bugs/weights-of-one.md) | AN1, AN2 |
 | [A file that was bad in every row passed `--rejects`](bugs/wholly-bad-file.md) | FI6 |
+| [Short searches under a cover proved less](bugs/wide-covers-lost-search-time.md) | UH5 |
 | [Parquet with dictionary indices of 32 bits (IN1)](bugs/wide-dictionary-indices.md) | IN1 |
 | [The witness vouched for a replica that was behind](bugs/witness-vouches-wrongly.md) | A former member lowered the mark of a group that ran on, and a replaced process passed for its successor |
 | [Some questions took time in k²](bugs/work-in-k-squared.md) | PL2, PL3 |
