@@ -1,6 +1,6 @@
 # A node was ready without a plan that it had just been sent
 
-> KL11
+> KL11, mended
 
 Ids: KL11.
 

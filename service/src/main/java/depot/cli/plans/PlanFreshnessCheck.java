@@ -3,7 +3,6 @@ package depot.cli.plans;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
-import com.google.common.collect.Sets;
 import depot.cli.common.ParallelTasks;
 import depot.cli.common.PlanSummaryText;
 import depot.client.ClusterConnection;
@@ -23,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -172,8 +172,10 @@ record PlanFreshnessCheck(List<String> faults, List<String> notes, boolean isArc
   private static boolean areSameButForAliases(List<OpenLoad> stated, List<OpenLoad> actual) {
     Function<OpenLoad, OpenLoad> unnamed =
         it -> new OpenLoad(it.partition(), "~", it.rows(), it.savedRows());
-    Set<OpenLoad> aliased = Sets.difference(Set.copyOf(stated), Set.copyOf(actual));
-    Set<OpenLoad> hidden = Sets.difference(Set.copyOf(actual), Set.copyOf(stated));
+    var aliased = new HashSet<>(stated);
+    actual.forEach(aliased::remove);
+    var hidden = new HashSet<>(actual);
+    stated.forEach(hidden::remove);
     return !aliased.isEmpty()
         && aliased.stream().allMatch(it -> it.id().startsWith("~"))
         && hidden.stream().allMatch(it -> LoadManifest.isHash(it.id()))

@@ -125,7 +125,7 @@ public final class LoadRoutes {
       return;
     }
     PartitionReply known =
-        host.listLoads(partition, new LoadQuery("", id, "", ""), Timing.CLIENT_COMMIT);
+        leaders.listLoads(partition, new LoadQuery("", id, "", ""), Timing.CLIENT_COMMIT);
     if (loads(partition, known).isEmpty() && thousandths > Weights.MAX - known.digest()) {
       throw new ProblemException(
           409,
