@@ -1,6 +1,6 @@
 # Begun loads made every plan too large (RQ15)
 
-> RQ15
+> RQ15, mended
 
 **How it showed.** A plan lists each unfinished load that has saved a batch. With the longest ids, 160,000 of them made a plan of over 64 MiB. So a token that may only ingest could have every question refused.
 

@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PlanFreshnessCheckTest {
+  private static final Plan PLAN = SamplePlans.at(null, 1);
   private static final Plan ARCHIVED = withOpenLoad("ab".repeat(16), 1);
 
   @Test
@@ -25,9 +26,8 @@ class PlanFreshnessCheckTest {
   }
 
   private static Plan withOpenLoad(String id, long savedRows) {
-    Plan plan = SamplePlans.at(null, 1);
-    return plan.toBuilder()
-        .coverage(plan.coverage().withOpenLoads(List.of(new OpenLoad(0, id, 3, savedRows))))
+    return PLAN.toBuilder()
+        .coverage(PLAN.coverage().withOpenLoads(List.of(new OpenLoad(0, id, 3, savedRows))))
         .build();
   }
 }
