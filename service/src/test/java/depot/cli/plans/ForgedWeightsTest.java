@@ -3,6 +3,7 @@ package depot.cli.plans;
 import static depot.cli.CommandRun.depot;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,6 +58,7 @@ class ForgedWeightsTest {
     assertThat(depot("verify", out(), drops).exits(0).out())
         .as("for a cluster's plan, of which it may be true")
         .contains("Not checked: the capacity is from the mean");
+    KnownBug.expectFailure("K23", "but was: 0", () -> depot("verify", out(), drops).exits(1));
   }
 
   @Test
