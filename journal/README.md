@@ -447,7 +447,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A restarted node's copies all waited in one queue](bugs/queue-of-copies.md) | IC10 |
 | [Reads waited 3 s for each frozen replica](bugs/reads-waited-for-frozen-replicas.md) | PC1 |
 | [Reads waited 3 s for a replica that answered only pings](bugs/reads-waited-for-stuck-replicas.md) | IC5, VF4 |
-| [A node was ready without a plan that it had just been sent](bugs/ready-without-a-plan.md) | KL11 |
+| [A node was ready without a plan that it had just been sent](bugs/ready-without-a-plan.md) | KL11, mended |
 | [A rebuild broke the running nodes (OP4)](bugs/rebuild-under-nodes.md) | OP4 |
 | [The ingest token could read small batches back](bugs/receipts-permission.md) | ST15, SE7 |
 | [The fault suite failed clusters that had recovered](bugs/recovery-check-counted-entries-in-flight.md) | K65, K66 |
@@ -572,7 +572,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Five integration tests failed on starved cores](bugs/tests-on-starved-cores.md) | KL25 |
 | [Tight, unequal capacities had no bound](bugs/tight-unequal-capacities.md) | K53, in part |
 | [A tiny file within a float's rounding of another was refused](bugs/tiny-file-within-a-float.md) | TG8 |
-| [Begun loads made every plan too large (RQ15)](bugs/too-many-begun-loads.md) | RQ15 |
+| [Begun loads made every plan too large (RQ15)](bugs/too-many-begun-loads.md) | RQ15, mended |
 | [Differences that were trimmed, and verdicts that were lost (no id)](bugs/trimmed-differences.md) | no id |
 | [Three sentences about a plan were false](bugs/true-sentences.md) | IN4, IN22 |
 | [An entry that was in no file was acknowledged after a failed write (no id)](bugs/truncation-after-a-failed-write.md) | no id |
