@@ -55,7 +55,7 @@ class Run:
         if not self.options.no_commands:
             ingester = Ingester(self.cluster, self.record, writers, self.partitions - 1, self.options.dir / "files")
             steps += [ingester.step, self.backups.step]
-        steps += [Strangers(self.cluster, self.record, self.drops).step] * bool(self.cluster.access.tokens)
+        steps += [Strangers(self.cluster, self.record, self.drops, bool(self.options.nightly)).step] * bool(self.cluster.access.tokens)
         return steps + [partial(self.probe_node, index) for index in range(len(self.cluster.nodes) + 1)]
 
     def under_traffic(self, strike):
@@ -123,7 +123,7 @@ class LocalRun(Run):
             drills.tempt_a_second_night(PARTITIONS - 2)
             self.read_back()
             if self.options.secure:
-                strangers = Strangers(self.cluster, self.record, self.drops)
+                strangers = Strangers(self.cluster, self.record, self.drops, bool(self.options.nightly))
                 strangers.try_every_route(self.random("routes"))
                 strangers.try_certificates(self.options.dir)
                 strangers.look_for_leaks()

@@ -13,7 +13,8 @@ ANYONE = ("no token", "a false token", *DUTIES)
 
 
 class Strangers:
-    def __init__(self, cluster, record, drops):
+    def __init__(self, cluster, record, drops, scheduled=False):
+        self.scheduled = scheduled
         self.cluster, self.record, self.drops, self.access = cluster, record, drops, cluster.access
 
     def routes(self, random):
@@ -22,7 +23,9 @@ class Strangers:
         what_ifs = ["/v1/plans/latest?name=what-if", "/v1/plans/1", "/v1/plans/1/certificate.csv", "/v1/plans/1/sites.csv",
                     "/v1/plans/1/sites.geojson", "/v1/plans/1/candidate-sites.csv"]
         what_ifs += ["/v1/plans?name=what-if", "/v1/requests/a"]
-        reads = ["/v1/density", "/v1/plans", "/v1/plans/latest"]
+        reads = ["/v1/density"]
+        # With no schedule, the read token may read no plan.
+        (reads if self.scheduled else what_ifs).extend(["/v1/plans", "/v1/plans/latest"])
         return [("PUT", "/v1/partitions/0/batches/stranger", batch, ["ingest"]),
                 ("PUT", "/v1/partitions/0/loads/stranger", b"{}", ["ingest"]),
                 ("POST", "/v1/partitions/0/loads/stranger/close", b"", ["ingest"]),

@@ -580,6 +580,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The Java client went back and forth between two dead nodes](bugs/two-dead-urls.md) | TC12 |
 | [Two plans that were written at once were mixed](bugs/two-plans-at-once.md) | XF6 |
 | [Two processes under one name both voted](bugs/two-processes-one-name.md) | KL1 |
+| [Two tests raced with their own set-up](bugs/two-races-in-tests.md) | FencingTest, BatchAllowanceTest |
 | [A peer that had not heard of a second process still accepted the first](bugs/unheard-of-starts.md) | KL1 |
 | [One lost disk stopped a partition after a move was called off](bugs/unhosted-member.md) | RA3 |
 | [A drain that was called off hid a catalog of one copy](bugs/unlisted-catalog-leader.md) | TO8 |

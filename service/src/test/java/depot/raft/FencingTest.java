@@ -126,6 +126,8 @@ class FencingTest {
   void aDeclaredLossDoesNotStandInForTheOtherHolder() throws Exception {
     Callable<Path> oldDisk = b.backUp();
     group.write(2);
+    // A write returns once two have it, and only the third's copy is to remain.
+    group.assertNothingLost(List.of(a, b, c));
     group.isolate(c, true);
     awaitFence();
     a.stop();

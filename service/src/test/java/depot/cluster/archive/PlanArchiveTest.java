@@ -134,20 +134,14 @@ class PlanArchiveTest {
 
   @Test
   void aPlanCostsOneCommitAndItsReservationAnother() {
+    // So that no third copy can be late.
+    network.dead.addAll(List.of("n2", "n3", "n4"));
     PlanPublisher first = publisher(0, "first", Requester.USER);
     assertThat(first.publish(issuedBy(first, at(null, 1, 1)))).isPresent();
-    assertThat(awaitedCommands()).hasSize(1);
+    assertThat(submitted).hasSize(1);
 
     assertThat(publish(at(null, 2, 1))).isPresent();
-    assertThat(awaitedCommands()).hasSize(3);
-  }
-
-  /// No plan waits for the move that lists a late third copy.
-  private List<String> awaitedCommands() {
-    return submitted.stream()
-        .map(it -> new String(it, UTF_8))
-        .filter(it -> !it.contains("move-body"))
-        .toList();
+    assertThat(submitted).hasSize(3);
   }
 
   @Test

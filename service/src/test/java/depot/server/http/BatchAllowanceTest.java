@@ -79,6 +79,8 @@ class BatchAllowanceTest {
   void largeBatchesThatAreStuckKeepOutOnlyThoseOfTheirOwnPartition() throws InterruptedException {
     assertThat(takeLarge("stuck")).isTrue();
     assertThat(takeLarge("stuck")).isTrue();
+    // First, or the measuring could end once both are set aside.
+    lagBy(Duration.ofSeconds(1));
     nanos.addAndGet(Timing.Http.BATCH_TURN_TIMEOUT.toNanos() - 1);
     lagBy(Duration.ofSeconds(1));
 
