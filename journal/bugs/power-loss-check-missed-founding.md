@@ -8,7 +8,7 @@
 
 **Cause.** The traced node's peers had founded the group first, so it copied from them. A blank replica of a running group may have been emptied, and so marks itself as needing repair until its copy is whole. The check allowed that only after it had done damage itself.
 
-**Fix.** It allows it during the founding too, but only if the node's log shows that it copied that group. From the first write on, nothing has changed.
+**Fix.** It allows it during the founding too, but only if the node's log shows that it copied that group, and the state has that mark. From the first write on, nothing has changed.
 
 **Cost.** None.
 

@@ -57,6 +57,15 @@ class KnownIssuesIT {
     assertThat(second.exits(0).out()).contains("Saved 1 new row");
   }
 
+  @Test
+  void soIsOneWithOtherDecimals() throws IOException {
+    node.ingest(7, "lat,lon\n51.0000001,3").exits(0);
+
+    int code = node.ingest(7, "lat,lon\n51.00000162,3").code();
+
+    KnownBug.expectFailure("TG8", "but was: 1", () -> assertThat(code).isZero());
+  }
+
   /// The first load is opened as release 0.2.0 did, and the second has another parser's last bit.
   @Test
   void aLoadWithoutFingerprintsIsFoundToOtherDigitsWithTheIngestToken() throws IOException {

@@ -49,7 +49,10 @@ class NightlyIT {
           .atMost(TestCluster.TIMEOUT)
           .until(() ->
               attempts(cluster) > refused
-                  || cluster.send("node-02", "GET", "/v1/requests", "").body().contains(request));
+                  || cluster
+                      .send("node-02", "GET", "/v1/requests/" + request, "")
+                      .body()
+                      .contains("\"radius\""));
       cluster.kill("node-01");
 
       awaitLog(cluster, "node-02", 0, request + " is plan 1");

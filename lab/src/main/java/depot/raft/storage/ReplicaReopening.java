@@ -10,7 +10,8 @@ import java.util.UUID;
 ///
 /// @param lastIndex of the last entry that it finds, or 0
 /// @param damage why it distrusts the directory, if it does
-public record ReplicaReopening(long lastIndex, Optional<String> damage) {
+/// @param isBeingRepaired whether a marker names an entry that it has yet to copy
+public record ReplicaReopening(long lastIndex, Optional<String> damage, boolean isBeingRepaired) {
   /// Runs the node's own code, which also removes what a crash left over.
   public static ReplicaReopening of(Path groups, String group) throws IOException {
     UUID cluster =
@@ -19,7 +20,9 @@ public record ReplicaReopening(long lastIndex, Optional<String> damage) {
             .orElse(new UUID(0, 0));
     var stored = new StoredReplica(ReplicaDirectory.of(groups, cluster, group));
     Optional<String> damage = stored.damage();
+    boolean marked =
+        stored.log().last().precedes(new RepairMarkers(stored.replicaDir()).mustReach());
     stored.cleanUp();
-    return new ReplicaReopening(Math.max(0, stored.log().last().index()), damage);
+    return new ReplicaReopening(Math.max(0, stored.log().last().index()), damage, marked);
   }
 }

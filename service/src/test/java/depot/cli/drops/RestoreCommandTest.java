@@ -52,7 +52,7 @@ class RestoreCommandTest {
 
   @Test
   void aClusterOfThisReleaseGetsTheErasedPolygons() throws IOException {
-    assertThat(run().exits(0).err()).doesNotContain("retracted");
+    assertThat(run(FormatLevels.RELEASE_0_2).exits(0).err()).doesNotContain("retracted");
     assertThat(recordsSent).hasValue(3);
   }
 
@@ -61,8 +61,15 @@ class RestoreCommandTest {
     new BackupManifest("euclidean:2", List.of(part), null, List.of("it was unchecked"))
         .write(directory);
 
-    assertThat(run().exits(1).err()).contains("it was unchecked");
+    assertThat(run(FormatLevels.RELEASE_0_2).exits(1).err()).contains("it was unchecked");
     assertThat(recordsSent).hasValue(3);
+  }
+
+  @Test
+  void aClusterOfAnEarlierReleaseGetsNothing() throws IOException {
+    run(FormatLevels.FULLER_RECORDS).exits(1);
+
+    assertThat(recordsSent).hasValue(0);
   }
 
   /// The stand-in takes the loads and lists none, as a node does once the restore has ended.
@@ -83,12 +90,12 @@ class RestoreCommandTest {
             part.erasuresSha256());
     new BackupManifest("euclidean:2", List.of(part)).write(directory);
 
-    assertThat(run().exits(1).err()).contains("lacks", "'monday'");
+    assertThat(run(FormatLevels.RELEASE_0_2).exits(1).err()).contains("lacks", "'monday'");
   }
 
-  private CommandRun run() throws IOException {
+  private CommandRun run(int formatLevel) throws IOException {
     var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    node.createContext("/", this::answer);
+    node.createContext("/", exchange -> answer(exchange, formatLevel));
     node.start();
     try {
       return CommandRun.depot(
@@ -98,7 +105,7 @@ class RestoreCommandTest {
     }
   }
 
-  private void answer(HttpExchange exchange) throws IOException {
+  private void answer(HttpExchange exchange, int formatLevel) throws IOException {
     try (exchange) {
       exchange.getResponseHeaders().set("Depot-Identity", new UUID(1, 1).toString());
       String path = exchange.getRequestURI().getPath();
@@ -118,12 +125,15 @@ class RestoreCommandTest {
             """
             {"formatLevel": %s, "epoch": 1, "partitionCount": 1, "drops": 0, "partitions": []}\
             """
-                .formatted(FormatLevels.RELEASE_0_2);
+                .formatted(formatLevel);
       } else {
         json = "{\"space\": \"euclidean:2\", \"partitions\": 1}";
       }
-      exchange.getResponseHeaders().set("Content-Type", "application/json");
-      exchange.sendResponseHeaders(200, 0);
+      boolean unknown = path.startsWith("/v1/admin/") && formatLevel < FormatLevels.RELEASE_0_2;
+      exchange
+          .getResponseHeaders()
+          .set("Content-Type", unknown ? "application/problem+json" : "application/json");
+      exchange.sendResponseHeaders(unknown ? 404 : 200, 0);
       exchange.getResponseBody().write(json.getBytes(UTF_8));
     }
   }

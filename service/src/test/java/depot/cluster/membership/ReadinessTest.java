@@ -1,6 +1,7 @@
 package depot.cluster.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.CatalogMap;
@@ -23,7 +24,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -103,7 +103,6 @@ class ReadinessTest {
   }
 
   @Test
-  @Timeout(15)
   void theStatusComesInTimeThoughTheCountOfPlansHangs() {
     var _ = node(0, () -> status(Phase.LEADING, List.of()));
     TestNode asked = node(1, () -> status(Phase.FOLLOWING, List.of()));
@@ -121,14 +120,17 @@ class ReadinessTest {
             });
 
     ClusterStatus status =
-        new NodeReporter(
-                asked.transport,
-                asked.cache,
-                asked.parts.announcements(),
-                asked.replicas,
-                hanging,
-                directory)
-            .cluster();
+        assertTimeoutPreemptively(
+            Duration.ofSeconds(15),
+            () ->
+                new NodeReporter(
+                        asked.transport,
+                        asked.cache,
+                        asked.parts.announcements(),
+                        asked.replicas,
+                        hanging,
+                        directory)
+                    .cluster());
 
     ended.countDown();
     assertThat(counted).isTrue();

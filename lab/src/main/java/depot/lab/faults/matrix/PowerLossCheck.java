@@ -169,8 +169,12 @@ final class PowerLossCheck<T> {
       State state, Obligation obligation, TrackedGroup group, NodeDisk disk) throws IOException {
     write(state, disk.root());
     var reopened = ReplicaReopening.of(disk.root().resolve("groups"), group.name());
+    boolean mayBeDamaged =
+        obligation.mayBeDamaged()
+            && (!obligation.stage().equals(PowerLossRecording.FOUNDING)
+                || reopened.isBeingRepaired());
     if (reopened.lastIndex() < obligation.index()
-        || (reopened.damage().isPresent() && !obligation.mayBeDamaged())) {
+        || (reopened.damage().isPresent() && !mayBeDamaged)) {
       throw new IOException(obligation + ", but " + reopened);
     }
     if (reopened.damage().isEmpty() && reopened.lastIndex() > 0) {

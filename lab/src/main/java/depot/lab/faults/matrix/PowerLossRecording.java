@@ -24,6 +24,8 @@ final class PowerLossRecording {
   /// @param mayBeDamaged whether the test has damaged it, and no write has proved the repair yet
   record Obligation(String stage, long index, boolean mayBeDamaged) {}
 
+  static final String FOUNDING = "founding";
+
   private static final Duration ENTRY_INTERVAL = Duration.ofMillis(20);
 
   private final MatrixCluster cluster;
@@ -36,7 +38,7 @@ final class PowerLossRecording {
       new ConcurrentHashMap<>();
   private final NavigableMap<Long, Map<String, byte[]>> publishedBodies =
       new ConcurrentSkipListMap<>();
-  private String stage = "founding";
+  private String stage = FOUNDING;
 
   /// @param groups those to write to
   PowerLossRecording(MatrixCluster cluster, List<TrackedGroup> groups) {
