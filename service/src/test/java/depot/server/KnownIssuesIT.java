@@ -63,7 +63,7 @@ class KnownIssuesIT {
 
     int code = node.ingest(7, "lat,lon\n51.00000162,3").code();
 
-    KnownBug.expectFailure("TG8", "but was: 1", () -> assertThat(code).isZero());
+    expectFailure("TG8", "but was: 1", () -> assertThat(code).isZero());
   }
 
   /// The first load is opened as release 0.2.0 did, and the second has another parser's last bit.
