@@ -72,6 +72,11 @@ public record ScopedDrops(DropSource all, SortedSet<Integer> only, List<DropFilt
   }
 
   @Override
+  public int formatLevel() {
+    return all.formatLevel();
+  }
+
+  @Override
   public boolean acceptsWrites() {
     return all.acceptsWrites();
   }

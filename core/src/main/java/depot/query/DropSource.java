@@ -2,6 +2,7 @@ package depot.query;
 
 import depot.geometry.Space;
 import depot.plan.Coverage;
+import depot.plan.FormatLevel;
 import depot.plan.Plan;
 import depot.search.Deadline;
 import java.util.Collection;
@@ -34,6 +35,11 @@ public interface DropSource {
   /// Whether a later cut may hold drops that an earlier one lacks.
   default boolean acceptsWrites() {
     return false;
+  }
+
+  /// The greatest [FormatLevel] of a query that may be asked. It never falls.
+  default int formatLevel() {
+    return FormatLevel.RELEASE_0_2;
   }
 
   /// A cut: each partition's version, including every batch acknowledged before this call. Returns
