@@ -2,7 +2,6 @@ package depot.cluster.partition;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.client.PartitionClient;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.rpc.HeaderAndPayload;
@@ -147,9 +146,6 @@ public final class DropExporter {
   /// Up to so many of a partition's first drops: none, unless a replica can count them. Every
   /// replica is told that the version is in use, so that any can serve the pages that follow.
   public SkippedDrops skip(int partition, long version, long maxDrops) {
-    if (topology.map().formatLevel() < FormatLevels.RELEASE_0_2) {
-      return SkippedDrops.NONE;
-    }
     List<String> replicas = replicasOf(partition);
     var use = new SkipRequest(partition, version, 0);
     for (String node : replicas) {

@@ -59,14 +59,11 @@ public final class PartitionLeaders {
     this.quorumPins = new QuorumPins(topology, peers, local);
   }
 
-  /// A removal, with a record of its places once every member can keep one.
+  /// A removal, with a record of its places.
   private PartitionCommand recorded(PartitionCommand removal) {
-    if (topology.map().formatLevel() >= FormatLevels.RELEASE_0_3) {
-      return new PartitionCommand.Ordered(removal);
-    }
-    return topology.map().formatLevel() >= FormatLevels.RELEASE_0_2
-        ? new PartitionCommand.Recorded(removal)
-        : new PartitionCommand.Strict(removal);
+    return topology.map().formatLevel() >= FormatLevels.RELEASE_0_3
+        ? new PartitionCommand.Ordered(removal)
+        : new PartitionCommand.Recorded(removal);
   }
 
   /// The refusal that a batch would get now, if any, so that it need not be parsed first.

@@ -4,7 +4,6 @@ import depot.client.BatchAcknowledgment;
 import depot.client.PartitionClient;
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.catalog.ClusterConfig;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.Batch;
 import depot.cluster.partition.DropExporter;
@@ -229,14 +228,6 @@ public final class PartitionRoutes {
               checkArea ? lastPlausibleDay() : Days.LAST);
     } catch (ProblemException unreadable) {
       return untilOneMatches(asSaved.get(), change).orElseThrow(() -> unreadable);
-    }
-    int level = topology.map().formatLevel();
-    if (batch.hasColumns() && level < FormatLevels.RELEASE_0_2) {
-      topology.doubt();
-      throw new ProblemException(
-          409,
-          "the batch has weights or dates, so nothing was changed: "
-              + FormatLevels.notReached(FormatLevels.RELEASE_0_2, level));
     }
     PartitionReply outcome = change.apply(batch);
     if (outcome.kind() != PartitionReply.Kind.CONFLICT) {

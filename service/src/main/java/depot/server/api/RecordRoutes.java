@@ -35,19 +35,16 @@ public record RecordRoutes(Topology topology, RecordAdministration administratio
   private HttpReply beginRestore(HttpCall call) throws ArchiveUnavailableException {
     call.requireOnlyParameters();
     List<Integer> partitions = partitionsIn(call);
-    requireFormatLevel();
     if (!administration.beginRestore(partitions)) {
       throw new ProblemException(409, RecordAdministration.ABANDONED);
     }
     return listing(partitions);
   }
 
-  /// For a restore that only opens its loads, as one by release 0.1.0's command does.
+  /// For a restore that only opens its loads.
   void skipIds() {
     try {
-      if (administration.records().isActive()) {
-        administration.skipIds();
-      }
+      administration.skipIds();
     } catch (ArchiveUnavailableException e) {
       throw new ProblemException(503, String.valueOf(e.getMessage()));
     }
@@ -56,7 +53,7 @@ public record RecordRoutes(Topology topology, RecordAdministration administratio
   /// Tells the catalog that a partition has closed its restore.
   void finishRestore(int partition) {
     try {
-      if (administration.records().isActive() && !administration.finishRestore(partition)) {
+      if (!administration.finishRestore(partition)) {
         throw new ProblemException(409, RecordAdministration.ABANDONED);
       }
     } catch (ArchiveUnavailableException e) {
@@ -103,15 +100,6 @@ public record RecordRoutes(Topology topology, RecordAdministration administratio
   private void requireAcceptedRisk(HttpCall call, String risk) {
     if (!call.query("acceptRisk").equals(Optional.of("true"))) {
       throw new ProblemException(400, risk + ". To go on, add ?acceptRisk=true");
-    }
-    requireFormatLevel();
-  }
-
-  private void requireFormatLevel() {
-    if (!administration.records().isActive()) {
-      topology.doubt();
-      throw new ProblemException(
-          409, FormatLevels.notReached(FormatLevels.RELEASE_0_2, topology.map().formatLevel()));
     }
   }
 

@@ -125,7 +125,6 @@ public final class RemovalRoutes {
   private HttpReply beginPurge(HttpCall call) throws InterruptedException {
     call.requireOnlyParameters();
     int partition = batches.partition(call);
-    requireFormatLevel();
     return HttpReply.json(
         200,
         leaders
@@ -143,7 +142,6 @@ public final class RemovalRoutes {
     if (topology.map().member(node).isEmpty()) {
       throw new ProblemException(404, "there is no node '%s'".formatted(node));
     }
-    requireFormatLevel();
     NodePurge.Request request;
     try {
       request =
@@ -180,15 +178,6 @@ public final class RemovalRoutes {
               .formatted(MAX_VERTICES, vertices));
     }
     return polygons;
-  }
-
-  private void requireFormatLevel() {
-    int needed = FormatLevels.RELEASE_0_2;
-    int level = topology.map().formatLevel();
-    if (level < needed) {
-      topology.doubt();
-      throw new ProblemException(409, FormatLevels.notReached(needed, level));
-    }
   }
 
   /// Whether the removal is a dry run.
