@@ -1,8 +1,9 @@
 """Restores, take-overs and erasures, across added partitions."""
+import json
 import os
 import shutil
 
-from cases import mended, open_bug
+from cases import mended
 from cluster import DEPOT, WORK, Node, depot, kill, places, spawn, square, start, until
 from rollbacks import verdict_on_plans, with_store
 
@@ -68,10 +69,17 @@ def erasure_after_a_restore_without_partition_0(restored_before: bool = False) -
     depot("admin", "abandon-restore", "--accept-risk", "--url", node.url)
     assert until(lambda: node.status().get("drops") == 1, 30), "partition 1 was not restored"
     erased(node, 0)
+    code, body = node.call("PUT", "/v1/partitions/1/erasures/ticket", square(*HOME[0]))
+    if code == 409 and "an abandoned restore" in body["detail"]:
+        before = node.status()["drops"]
+        (WORK / "home.json").write_text(json.dumps(square(*HOME[0])))
+        depot("erase", "--within", WORK / "home.json", "--url", node.url)
+        until(lambda: node.status()["drops"] == 0, 10)
+        return f"it is refused and leaves {before}; a new one leaves {node.status()['drops']}"
     return f"it took {erased(node, 1)} from the added partition"
 
 
-@open_bug("VG4", r"it took 1 from the added partition")
+@mended("VG4", r"it is refused and leaves 1; a new one leaves 0")
 def the_same_for_an_erasure_from_before_another_restore() -> str:
     return erasure_after_a_restore_without_partition_0(restored_before=True)
 
@@ -101,20 +109,25 @@ def lost_partition_that_cannot_be_added_again() -> str:
 
 
 @mended("VO6", r"plans are refused for the loss")
-def disk_from_before_a_take_over() -> str:
-    node = alone(1)
+def disk_from_before_a_take_over(launcher: str = DEPOT) -> str:
+    node = alone(1, launcher=launcher)
     node.save(0, "first", places(10))
-    depot("backups", "take", "--url", node.url)
+    depot("backups", "take", "--url", node.url, launcher=launcher)
     destroy([node])
-    kill([alone(1)])
+    kill([alone(1, launcher=launcher)])
     shutil.copytree(node.dir, WORK / "old")
-    node = alone(1)
-    depot("backups", "restore", "--take-over", "--url", node.url)
+    node = alone(1, launcher=launcher)
+    depot("backups", "restore", "--take-over", "--url", node.url, launcher=launcher)
     destroy([node])
     shutil.move(WORK / "old", node.dir)
     node = alone(1)
     node.save(0, "later", HOME)
     return verdict_on_plans(node)
+
+
+@mended("VO6b", r"plans are refused for the loss")
+def disk_from_before_a_take_over_by_an_old_release() -> str:
+    return disk_from_before_a_take_over(os.environ["OLD"])
 
 
 @mended("VO7", r"the take-over exits with 1")

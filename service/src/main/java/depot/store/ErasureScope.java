@@ -13,6 +13,8 @@ public record ErasureScope(int partitions, boolean exact) {
   /// That of an erasure from before format level 6.
   public static final ErasureScope UNKNOWN = new ErasureScope(0, false);
 
+  private static final int NEW_ID_PREFIX_CHARS = 8;
+
   /// The scope of the erasure that has some id.
   public record Found(ErasureScope scope, boolean samePolygons) {}
 
@@ -20,6 +22,11 @@ public record ErasureScope(int partitions, boolean exact) {
     if (partitions < 0 || partitions >= Integer.MAX_VALUE / 2) {
       throw new IllegalArgumentException("an erasure of %s partitions".formatted(partitions));
     }
+  }
+
+  /// No erasure from before a cluster was founded has an id that begins so.
+  public static String newIdPrefix(String clusterIdentity) {
+    return clusterIdentity.substring(0, NEW_ID_PREFIX_CHARS);
   }
 
   /// The key of an erasure's receipt.

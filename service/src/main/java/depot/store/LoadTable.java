@@ -287,6 +287,10 @@ final class LoadTable {
     }
   }
 
+  Optional<Load> findOpen(String id) {
+    return Optional.ofNullable(open.get(id)).filter(Load::isOpen);
+  }
+
   Load require(String id) {
     Load load = all.get(id);
     if (load == null) {

@@ -163,6 +163,9 @@ final class PartitionContents {
     Optional<BatchReceipt> earlier = find(batch.id());
     if (earlier.isPresent()) {
       pendingParts.forget(batch.id());
+      if (inLoad.isPresent() && earlier.get().batch().equals(batch) && has(RestoreGap.LOADS)) {
+        countRestoredBatch(inLoad.get());
+      }
       return earlier.get().answer(batch);
     }
     loads.admit(inLoad);
@@ -173,6 +176,31 @@ final class PartitionContents {
       inLoad.ifPresent(loads::count);
     }
     return result;
+  }
+
+  boolean has(RestoreGap gap) {
+    return find(gap.key().id()).isPresent();
+  }
+
+  /// Counts a batch that has come again, if it was restored and its load was not. An empty version
+  /// notes that, so it is counted once.
+  private void countRestoredBatch(LoadBatch batch) throws IOException {
+    Optional<Load> load = loads.findOpen(batch.loadId());
+    Digest counted = skippedId("counted " + batch.batchId());
+    if (load.isEmpty()
+        || find(batch.batchId()).filter(BatchReceipt::restored).isEmpty()
+        || find(counted).isPresent()) {
+      return;
+    } else if (find(Remover.retractionId(batch.batchId())).isPresent()) {
+      loads.retract(batch.loadId(), 0);
+      loads.requireNotRetracted(batch.loadId());
+    }
+    // A load that was restored has counted its batches already.
+    if (load.get().savedRows() < savedRowsOf(load.get().manifest())) {
+      loads.admit(Optional.of(batch));
+      skipAs(counted);
+      loads.count(batch);
+    }
   }
 
   /// The first page of the receipts of the batches up to a version, in order of id.
@@ -229,17 +257,23 @@ final class PartitionContents {
   /// Restores a load whose receipts have been restored.
   void restoreLoad(Load load, EntryRules rules) {
     LoadManifest manifest = load.manifest();
-    long savedRows = 0;
-    boolean anyRetracted = false;
+    boolean anyRetracted =
+        IntStream.range(0, manifest.batches())
+            .mapToObj(index -> LoadBatch.batchId(manifest.id(), index))
+            .anyMatch(id -> find(Remover.retractionId(id)).isPresent());
+    loads.restore(load, savedRowsOf(manifest), anyRetracted, rules);
+  }
+
+  /// By the receipts of its batches.
+  private long savedRowsOf(LoadManifest manifest) {
+    long rows = 0;
     for (int index = 0; index < manifest.batches(); index++) {
       Digest id = LoadBatch.batchId(manifest.id(), index);
-      if (find(Remover.retractionId(id)).isPresent()) {
-        anyRetracted = true;
-      } else if (find(id).isPresent()) {
-        savedRows += manifest.rowsOfBatch(index);
+      if (find(id).isPresent() && find(Remover.retractionId(id)).isEmpty()) {
+        rows += manifest.rowsOfBatch(index);
       }
     }
-    loads.restore(load, savedRows, anyRetracted, rules);
+    return rows;
   }
 
   /// Keeps a part, and returns all the parts of its batch once they have come.

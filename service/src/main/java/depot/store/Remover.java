@@ -61,6 +61,8 @@ final class Remover {
     Optional<BatchReceipt> saved = contents.find(part.batch().id());
     if (saved.isPresent() && !saved.get().batch().equals(part.batch())) {
       return new RemovalResult.Conflict(saved.get().version());
+    } else if (saved.isEmpty() && inLoad.isPresent() && contents.has(RestoreGap.BATCH_IDS)) {
+      requireNotKept(contents.loads.require(inLoad.get().loadId()), drops);
     }
     RemovalResult result =
         saved.isEmpty()
@@ -179,7 +181,7 @@ final class Remover {
             .toList());
   }
 
-  private static Digest exemptionId(long erasure) {
+  static Digest exemptionId(long erasure) {
     return new Digest(EXEMPTION_ID_PREFIX, erasure);
   }
 
@@ -322,6 +324,15 @@ final class Remover {
       IntStream.range(0, load.manifest().batches())
           .mapToObj(index -> contents.find(LoadBatch.batchId(load.id(), index)))
           .forEach(receipt -> receipt.ifPresent(saved -> requireKnownErasures(saved, rules)));
+    }
+  }
+
+  /// A load that has saved nothing here may be one whose drops came without their batch ids.
+  private void requireNotKept(Load load, Drops drops) {
+    if (load.savedRows() == 0 && present(Segment.of(drops), EntryRules.ORIGINAL).drops() > 0) {
+      throw new RefusedException(
+          "partition %s kept the drops of an abandoned restore without their batch ids, and has drops at these rows, which may be this load's or another's. Use 'depot erase' instead"
+              .formatted(load.partition()));
     }
   }
 

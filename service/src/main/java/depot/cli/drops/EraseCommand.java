@@ -5,12 +5,16 @@ import depot.cli.common.ExitCode;
 import depot.cli.common.PolygonFiles;
 import depot.cli.common.TargetSpace;
 import depot.cli.common.Terminal;
+import depot.client.ApiRequest;
 import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
+import depot.formats.RequestIntegrity;
 import depot.geometry.Polygon;
+import depot.store.ErasureScope;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -51,16 +55,17 @@ public final class EraseCommand implements Callable<Integer> {
       paramLabel = "ID",
       description =
           "Under an id that was used before, a partition erases nothing more (default: a new id).")
-  private String id = UUID.randomUUID().toString();
+  private Optional<String> givenId = Optional.empty();
 
   @Override
   public Integer call() throws IOException {
     List<Polygon> polygons = polygonFiles.read(within, TargetSpace.of(cluster));
-    if (id.matches("\\.{0,2}")) {
+    if (givenId.filter(id -> id.matches("\\.{0,2}")).isPresent()) {
       throw new IllegalArgumentException("--id cannot be empty, '.' or '..'");
     }
     try (Terminal terminal = Terminal.of(spec);
         ClusterConnection connection = cluster.connect()) {
+      String id = givenId.isPresent() ? givenId.get() : newId(connection);
       String what =
           new RemovalEverywhere(
                   "erasure", "run it again with --id " + id, PartitionClient.Counts::open, dryRun)
@@ -75,5 +80,16 @@ public final class EraseCommand implements Callable<Integer> {
       }
     }
     return ExitCode.DONE;
+  }
+
+  private static String newId(ClusterConnection connection) throws IOException {
+    String prefix =
+        ErasureScope.newIdPrefix(
+            connection
+                .send(ApiRequest.get("/v1/partitions"))
+                .headers()
+                .firstValue(RequestIntegrity.IDENTITY_HEADER)
+                .orElseThrow());
+    return prefix + UUID.randomUUID().toString().substring(prefix.length());
   }
 }

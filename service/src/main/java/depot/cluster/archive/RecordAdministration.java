@@ -5,7 +5,6 @@ import depot.cluster.membership.BoundedFanOut;
 import depot.cluster.partition.Marks;
 import depot.cluster.partition.Marks.Mark;
 import depot.cluster.partition.PartitionHost;
-import depot.cluster.partition.PartitionReply;
 import depot.plan.Coverage;
 import depot.plan.OpenLoad;
 import depot.runtime.Timing;
@@ -173,30 +172,12 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
     var _ =
         records.submit(
             new RecordCommand.AbandonRestore(List.copyOf(unfinished)), Timing.CLIENT_COMMIT);
-    var whole = new ArrayList<Integer>();
-    for (OpenLoad load : found.openRestores()) {
-      PartitionReply reply =
-          drops == RestoredDrops.DISCARD
-              ? partitions.images().discard(load.partition(), load.id(), Timing.CLIENT_COMMIT)
-              : partitions
-                  .leaders()
-                  .abandonRestore(load.partition(), load.id(), Timing.CLIENT_COMMIT);
-      if (reply.kind() == PartitionReply.Kind.REJECTED) {
-        whole.add(load.partition());
-      } else if (reply.kind() != PartitionReply.Kind.DONE) {
-        throw unavailable("partition " + load.partition());
-      }
-    }
-    if (!whole.isEmpty()) {
-      throw new AbandonRefusedException(
-          "partitions %s have every drop of the backup and some of its batch ids, so theirs cannot be discarded; the others are done. Run it again with --restored-drops keep, and send those no batch from before the backup"
-              .formatted(whole));
-    }
+    new RestoreAbandonment(records, partitions, drops).close(found.openRestores());
     log.warn("An operator has abandoned the restore of partitions {}", unfinished);
     return unfinished;
   }
 
-  private static void requireAnswers(Comparison found, Set<Integer> asked)
+  static void requireAnswers(Comparison found, Set<Integer> asked)
       throws ArchiveUnavailableException {
     var silent = new TreeSet<>(asked);
     silent.removeAll(found.compared().partitions());
@@ -205,7 +186,7 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
     }
   }
 
-  private static ArchiveUnavailableException unavailable(String partition) {
+  static ArchiveUnavailableException unavailable(String partition) {
     return new ArchiveUnavailableException(
         "%s is unavailable. See 'depot status'; it is safe to ask again".formatted(partition));
   }

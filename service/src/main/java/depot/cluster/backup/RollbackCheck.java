@@ -83,7 +83,7 @@ final class RollbackCheck implements BackupSchedule.Duty {
             ownVersionsIn(
                 contents.get().partitions(),
                 seen.orElse(0L),
-                index.restoredPlanId().isPresent() && backup.equals(index.backups().getLast()));
+                backup.equals(index.backups().getLast()));
         return Optional.of(
             new Unseen(
                 Math.max(claim, Claim.numberOf(backup.contents())),
@@ -107,8 +107,8 @@ final class RollbackCheck implements BackupSchedule.Duty {
         && compared;
   }
 
-  /// @param adopted whether this cluster descends from what others wrote there too. From format
-  ///   level 6, a take-over makes the restored backup the newest
+  /// @param adopted whether this cluster descends from what others wrote there too. A take-over
+  ///   makes the restored backup the newest
   private Marks ownVersionsIn(List<StoredPartition> stored, long afterClaim, boolean adopted) {
     return new Marks(
         IntStream.range(0, stored.size())

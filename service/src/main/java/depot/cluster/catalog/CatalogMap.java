@@ -203,6 +203,7 @@ public final class CatalogMap implements ClusterMap {
     return formatLevel;
   }
 
+  @Override
   public String identity() {
     return identity;
   }

@@ -3,10 +3,16 @@ package depot.cluster.catalog;
 import depot.geometry.Space;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 
 /// The cluster's nodes and the placement of its replicas, at one epoch. Immutable. A node's copy
 /// may be behind the catalog's, so use it for routing only. Only the space never changes.
 public interface ClusterMap {
+  /// Drawn at random when the cluster was founded.
+  default String identity() {
+    return new UUID(0, 0).toString();
+  }
+
   /// Rises with every change.
   long epoch();
 

@@ -7,8 +7,10 @@ import depot.raft.ReplicaStatus;
 import depot.store.ImageChunk;
 import depot.store.PartitionImage;
 import depot.store.PartitionStore;
+import depot.store.RestoreGap;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 
@@ -127,6 +129,14 @@ public final class PartitionImages {
       throws InterruptedException {
     return leaders.submitDespiteBusy(
         new PartitionCommand.DiscardRestore(partition, restoreId), Timeouts.after(timeout));
+  }
+
+  /// Notes what an abandoned restore has left a partition without. From any node.
+  public PartitionReply note(int partition, List<RestoreGap> gaps, Duration timeout)
+      throws InterruptedException {
+    return leaders.submitDespiteBusy(
+        new PartitionCommand.Exempt(partition, gaps.stream().map(RestoreGap::hash).toList()),
+        Timeouts.after(timeout));
   }
 
   /// See [PartitionCommand.InstallImage]. From any node.

@@ -127,7 +127,7 @@ public final class PartitionLeaders {
     var erase = new PartitionCommand.Erase(partition, dryRun, digest, polygons);
     Deadline deadline = Timeouts.after(timeout);
     return topology.map().formatLevel() >= FormatLevels.RELEASE_0_3
-        ? new ScopedErasures(topology, forwarder, expected).submit(erase, deadline)
+        ? new ScopedErasures(topology, forwarder, id, expected).submit(erase, deadline)
         : forwarder.submit(recorded(erase), deadline);
   }
 

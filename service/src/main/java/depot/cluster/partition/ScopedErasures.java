@@ -9,14 +9,17 @@ import depot.cluster.partition.PartitionReply.Kind;
 import depot.search.Deadline;
 import depot.store.BatchKey;
 import depot.store.ErasureScope;
+import depot.store.RestoreGap;
 import java.util.Optional;
 
 /// Keeps an erasure that is sent again from the partitions that were added since it was made, which
 /// have no receipt for it. Partition 0 records its [ErasureScope], since only that one is in every
 /// cluster and every backup. The catalog has the latest too, in case that partition loses changes.
 /// A partition is [exempted][PartitionCommand.Exempt] from those when it opens, so that its own
-/// backup says so.
-record ScopedErasures(Topology topology, LeaderForwarder forwarder, ExpectedRevision expected) {
+/// backup says so. Where an abandoned restore has [lost all that][RestoreGap#ERASURE_IDS], only an
+/// erasure whose id shows it to be new takes drops.
+record ScopedErasures(
+    Topology topology, LeaderForwarder forwarder, String id, ExpectedRevision expected) {
   private static final PartitionReply OUT_OF_SCOPE = new PartitionReply(Kind.DONE, 0, 0, 0, "");
 
   PartitionReply submit(Erase erase, Deadline deadline) throws InterruptedException {
@@ -51,6 +54,10 @@ record ScopedErasures(Topology topology, LeaderForwarder forwarder, ExpectedRevi
   }
 
   private PartitionReply make(Erase erase, Deadline deadline) throws InterruptedException {
+    Optional<PartitionReply> objection = objectionTo(erase, deadline);
+    if (objection.isPresent()) {
+      return objection.get();
+    }
     var entry = new Ordered(erase);
     PartitionReply reply =
         forwarder.submit(
@@ -62,6 +69,33 @@ record ScopedErasures(Topology topology, LeaderForwarder forwarder, ExpectedRevi
       throw new ExpectedRevision.StaleException(reply.version());
     }
     return reply;
+  }
+
+  /// A repeat takes nothing, and so meets none.
+  private Optional<PartitionReply> objectionTo(Erase erase, Deadline deadline)
+      throws InterruptedException {
+    String prefix = ErasureScope.newIdPrefix(topology.map().identity());
+    if (id.startsWith(prefix)) {
+      return Optional.empty();
+    }
+    int partition = erase.partition();
+    PartitionReply found =
+        forwarder.submit(new ReadErasureScope(partition, RestoreGap.ERASURE_IDS.key()), deadline);
+    if (found.kind() == Kind.DONE && found.drops() > 0) {
+      found =
+          forwarder.submit(
+              new Ordered(new Erase(partition, true, erase.id(), erase.polygons())), deadline);
+    }
+    if (found.kind() != Kind.DONE) {
+      return Optional.of(found);
+    } else if (found.drops() == 0) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        PartitionReply.of(
+            Kind.REJECTED,
+            "an abandoned restore lost the ids of earlier erasures, so this may be one of them, and older than the drops that partition %s has there. Nothing was erased there. To erase what it has now, run 'depot erase' without --id, or give a new id that begins with '%s'"
+                .formatted(partition, prefix)));
   }
 
   private static ErasureScope scopeIn(PartitionReply reply) {

@@ -2,10 +2,12 @@ package depot.cluster.partition;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
+import depot.KnownBug;
 import depot.cluster.FakeNetwork;
 import depot.cluster.archive.FakeCatalog;
 import depot.cluster.archive.PlanArchive;
@@ -29,13 +31,16 @@ import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.load.LoadManifest;
 import depot.plan.Coverage;
+import depot.plan.OpenLoad;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.planner.DraftHandover;
 import depot.raft.WitnessRecord;
 import depot.search.Deadline;
+import depot.store.BackupReceipt;
 import depot.store.Digest;
 import depot.store.ErasureScope;
+import depot.store.LoadBatch;
 import depot.store.RestoreId;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,7 +48,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -60,6 +68,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// Real stores, planners and a plan chain, over groups whose disks the test puts back.
@@ -513,6 +522,131 @@ class RecordedCutsTest {
     assertThat(administration().beginRestore(List.of(0, 1))).isFalse();
     assertThat(administration().finishRestore(0)).isFalse();
     assertThat(missing()).isEmpty();
+  }
+
+  @Test
+  void dropsThatArriveAsTheirRestoreIsAbandonedCountOnceIfTheyAreSentAgain() throws Exception {
+    leaders().openLoad(0, RESTORE, TIMEOUT);
+    restoreFirstBatchAsItIsAbandoned();
+
+    administration().abandonRestore(ExpectedRevision.ANY, RestoredDrops.UNDECIDED);
+    save(0, 5);
+
+    assertThat(pin(0).drops()).isEqualTo(5);
+  }
+
+  @Test
+  void belowLevel6TheAbandonmentSaysThatItHasKeptThem() throws Exception {
+    network.setFormatLevel(FormatLevels.RELEASE_0_2);
+    leaders().openLoad(0, RESTORE, TIMEOUT);
+    restoreFirstBatchAsItIsAbandoned();
+
+    assertThatThrownBy(
+            () -> administration().abandonRestore(ExpectedRevision.ANY, RestoredDrops.UNDECIDED))
+        .hasMessageContaining("partition 0 has kept its first drops");
+  }
+
+  private void restoreFirstBatchAsItIsAbandoned() {
+    beforeCommit =
+        command -> {
+          if (command.toLowerCase(Locale.ROOT).contains("\"abandon-")) {
+            assertThatCode(() -> saveInLoad(RESTORE, 0, 5)).doesNotThrowAnyException();
+          }
+        };
+  }
+
+  @Test
+  void afterARestoreWithoutPartition0OnlyANewErasureTakesDrops() throws Exception {
+    assertThat(eraseAll(1, "known").drops()).isZero();
+    save(1, 2);
+    leaders().openLoad(0, RESTORE, TIMEOUT);
+    administration().abandonRestore(ExpectedRevision.ANY, RestoredDrops.UNDECIDED);
+    save(0, 1);
+
+    assertThat(eraseAll(0, "old").drops()).isOne();
+    assertThat(eraseAll(1, "old").text()).contains("an abandoned restore lost the ids");
+    assertThat(eraseAll(1, "known").replayed()).isTrue();
+    assertThat(pin(1).drops()).isEqualTo(2);
+    assertThat(eraseAll(1, ErasureScope.newIdPrefix(network.identity()) + "1").drops())
+        .isEqualTo(2);
+    assertThat(eraseAll(1, "old").kind()).isEqualTo(PartitionReply.Kind.DONE);
+  }
+
+  @Test
+  void keptDropsAreNeitherTakenByAnOldErasureNorPassedOverByARetraction() throws Exception {
+    keepFirstBatch();
+    var file = new LoadManifest("file", 5, 5, HASH, false);
+    leaders().openLoad(0, file, TIMEOUT);
+
+    assertThat(eraseAll(0, "old").text()).contains("an abandoned restore lost the ids");
+    assertThat(
+            leaders()
+                .retract(0, batch(5), Optional.of(new LoadBatch("file", 0, 5, "")), false, TIMEOUT)
+                .text())
+        .contains("kept the drops of an abandoned restore");
+    assertThat(pin(0).drops()).isEqualTo(5);
+  }
+
+  @Test
+  void aBatchWhoseDropsWereKeptWithoutItsIdCountsOnce() throws Exception {
+    keepFirstBatch();
+
+    save(0, 5);
+
+    KnownBug.expectFailure("K17", "but was: 10L", () -> assertThat(pin(0).drops()).isEqualTo(5));
+  }
+
+  private void keepFirstBatch() throws Exception {
+    leaders().openLoad(0, RESTORE, TIMEOUT);
+    saveInLoad(RESTORE, 0, 5);
+    administration().abandonRestore(ExpectedRevision.ANY, RestoredDrops.KEEP);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"KEEP", "DISCARD"})
+  void aFileWhoseBatchIdsWereRestoredWithoutItsLoadFinishesWhenItIsSentAgain(RestoredDrops drops)
+      throws Exception {
+    var file = new LoadManifest("file", 9, 5, HASH, false);
+    List<BackupReceipt> receipts =
+        Stream.of(new LoadBatch("file", 0, 5, ""), new LoadBatch("file", 1, 4, ""))
+            .map(it -> new BackupReceipt(batch(it.rows()).in(it).key(), it.rows()))
+            .sorted(Comparator.comparing(it -> it.batch().id()))
+            .toList();
+    String id =
+        RestoreId.of(
+            HASH, HexFormat.of().formatHex(Digest.sha256().digest(BackupReceipt.encode(receipts))));
+    var restore = new LoadManifest(id, 9, 5, HASH, true);
+    leaders().openLoad(0, restore, TIMEOUT);
+    saveInLoad(restore, 0, 5);
+    saveInLoad(restore, 1, 4);
+    leaders().restore(0, id, receipts, List.of(), TIMEOUT);
+    save(1, 2);
+
+    administration().abandonRestore(ExpectedRevision.ANY, drops);
+    leaders().openLoad(0, file, TIMEOUT);
+    saveInLoad(file, 0, 5);
+    saveInLoad(file, 0, 5);
+    assertThat(pin(0).openLoads()).containsExactly(new OpenLoad(0, "file", 9, 5));
+    saveInLoad(file, 1, 4);
+
+    assertThat(pin(0).openLoads()).isEmpty();
+    assertThat(pin(0).drops()).isEqualTo(9);
+    assertThat(eraseAll(0, "any").drops() + eraseAll(1, "any").drops()).isEqualTo(11);
+  }
+
+  private void saveInLoad(LoadManifest load, int index, int drops) throws InterruptedException {
+    var position = new LoadBatch(load.id(), index, drops, "");
+    assertThat(leaders().save(0, batch(drops), position, TIMEOUT).kind())
+        .isEqualTo(PartitionReply.Kind.DONE);
+  }
+
+  private PartitionReply eraseAll(int partition, String id) throws InterruptedException {
+    var everywhere = List.of(Polygon.rectangle(-180, -90, 180, 90));
+    return leaders().erase(partition, id, everywhere, false, ExpectedRevision.ANY, TIMEOUT);
+  }
+
+  private PartitionLeaders leaders() {
+    return hosts.getFirst().leaders();
   }
 
   @Test

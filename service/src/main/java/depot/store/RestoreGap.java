@@ -1,0 +1,31 @@
+package depot.store;
+
+/// What an abandoned restore has left a partition without, though it has drops of the backup.
+///
+/// Each is noted as an [exemption][PartitionStore#exemptFrom] from an erasure that no client can
+/// name, so every later backup has it. From format level 6.
+public enum RestoreGap {
+  /// The loads that its batches belong to.
+  LOADS(1),
+  /// The ids of some of its batches.
+  BATCH_IDS(2),
+  /// Which erasures are older than its drops. It has lost their ids, or partition 0 has.
+  ERASURE_IDS(3);
+
+  private final long hash;
+
+  RestoreGap(long hash) {
+    this.hash = hash;
+  }
+
+  /// In place of an [erasure's][ErasureScope#hashOf].
+  public long hash() {
+    return hash;
+  }
+
+  /// [PartitionStore#scopeOfErasure] finds this in a partition that has the gap.
+  public BatchKey key() {
+    Digest id = Remover.exemptionId(hash);
+    return new BatchKey(id, id);
+  }
+}
