@@ -8,8 +8,11 @@
 
 **Cause.** An erasure keeps the drops that arrive after it, and a lost batch arrives anew.
 
-**Fix.** Only the message: it asks for a new id. To take those drops under the old id would break the promise that an erasure happens once.
+**Fix.** A stored backup shows that the batch is older than the erasure. If it came again only afterwards, and the partition has drops in that area, the backup still counts as lacking the removal: the command exits with 1, and asks for a new id.
+To take those drops under the old id would break the promise that an erasure happens once. The first attempt did not look at the area, and so refused where the batch lay elsewhere; `StoredBackupsTest` caught that.
 
-**Cost.** None.
+**If no stored backup has the batch, no fix exists.** Nothing of it is left, so the cluster is in the same state as one to which that batch is new, and there its drops must stay.
 
-**Tests.** None.
+**Cost.** A dry run for each such polygon. If only truly later drops are in the area, the refusal is needless, and lasts until the backup expires.
+
+**Tests.** `ResentChangesTest.noErasureIsConfirmedThatALostBatchHasEscaped`; `aLostBatchThatNoBackupHasEscapesNoErasure` is expected to fail.

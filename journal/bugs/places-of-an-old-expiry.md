@@ -8,8 +8,10 @@
 
 **Cause.** That release recorded no places for an expiry.
 
-**Fix.** An expiry's receipt now says whether it did. In a plan from before one that did not, every given place without a drop counts as removed. **A later plan that was given such a place stays** (VG7). Nothing tells it from any other plan with a fixed depot, and every purge would withdraw them all.
+**Fix.** An expiry's receipt now says whether it did. In a plan from before one that did not, every given place without a drop counts as removed. For the first purge after it, so does one in any later plan (VG7). That is how long a recorded place counts, and later purges then withdraw nothing for it.
 
-**Cost.** A purge also withdraws those older plans whose fixed depots, candidates or areas never were on a drop. Nothing can tell them apart.
+**If 0.2.0 made that first purge, the later plan stays.** A partition keeps only the version of its last purge, and not which release made it. Without a new field, the only other rule is to withdraw every plan with a fixed depot in every purge.
 
-**Tests.** `lab/tests/known_issues/run RV2b VG7`.
+**Cost.** A purge also withdraws, once, the plans whose fixed depots, candidates or areas never were on a drop. Nothing can tell them apart.
+
+**Tests.** `lab/tests/known_issues/run RV2b VG7`; the case `VG7b` is expected to fail.

@@ -8,10 +8,12 @@
 
 **Cause.** Only the schedule compared. It took an unreadable backup for an empty one, and passed over what another cluster had written. Plans, the status and `depot backup` looked only at open partitions.
 
-**Fix.** A node holds its plans to the stored versions until it has seen them compared. The comparison uses the newest backup that can be read, and the mark stays before a damaged one. The backup of a take-over counts as the cluster's own. A partition that has a mark and is not open is missing.
+**Fix.** A node holds its plans to the stored versions until it has seen them compared. The comparison uses the newest backup that can be read, and the mark stays before a damaged one. The backup of a take-over counts as the cluster's own, also if 0.2.0 made it: that release too made the restored backup the newest, which the first fix had overlooked. A partition that has a mark and is not open is missing.
 
-**Cost.** A node's first plan reads the store. If that fails, or takes 4 s, plans go on without it: the store's outage must not stop them, and this loss is beyond the fault model.
+**Cost.** A node's first plan reads the store. If that fails, the next plan asks again, until 4 s have been spent so.
 
-**Tests.** `lab/tests/known_issues/run VB1 VB2 VO5 VO6`.
+**A plan can still miss the loss while the store does not answer.** Take two clusters that start from the same disks, one after a power cut, and one after the disks were put back. Only the store tells them apart. The first is within the fault model, and must plan though its store is down, so the second does too.
+
+**Tests.** `lab/tests/known_issues/run VB1 VB2 VO5 VO6 VO6b`; `VersionsAtStartTest`. Its second test and the case `VB1b` are expected to fail.
 
 **A race in the fix.** `ClusterBackupsIT` failed once on crowded cores: a lost partition opened while the status was made, and so was in neither list. `accept-loss` then passed it over. The status now asks partitions that open meanwhile, and `accept-loss` gets a 503, not a 400, for one that is still being added.

@@ -91,7 +91,7 @@ def old_backup_without_its_maps():
 
 
 @mended("RV2b", r"the plan gets 410")
-def place_that_an_old_release_expired(expired_first=False):
+def place_that_an_old_release_expired(expired_first=False, purged=False):
     """Under 0.2.0 a plan has a fixed depot on a drop, which then expires. The node is upgraded and purged."""
     options = "--partitions", 1, "--single-copy"
     old = Node(0, *options, seed_count=1, launcher=os.environ["OLD"])
@@ -103,6 +103,8 @@ def place_that_an_old_release_expired(expired_first=False):
         depot("expire", "--before", "2025-01", "--url", old.url, launcher=os.environ["OLD"])
     assert until(lambda: old.plan(k=1, seconds=0, fixed=[[10.5, 10.5]], since="2025-01-01", undated="include")[0] == 201)
     depot("expire", "--before", "2025-01", "--url", old.url, launcher=os.environ["OLD"])
+    if purged:
+        depot("purge", "--url", old.url, launcher=os.environ["OLD"])
     kill([old])
     node = Node(0, *options, seed_count=1)
     node.start()
@@ -111,6 +113,11 @@ def place_that_an_old_release_expired(expired_first=False):
     return f"the plan gets {node.call('GET', '/v1/plans/1')[0]}"
 
 
-@open_bug("VG7", r"the plan gets 200")
+@mended("VG7", r"the plan gets 410")
 def place_that_was_given_after_an_old_release_expired_it():
     return place_that_an_old_release_expired(expired_first=True)
+
+
+@open_bug("VG7b", r"the plan gets 200")
+def the_same_if_that_release_has_purged_since():
+    return place_that_an_old_release_expired(expired_first=True, purged=True)

@@ -73,7 +73,7 @@ def erasure_after_a_restore_without_partition_0(restored_before: bool = False) -
     if code == 409 and "an abandoned restore" in body["detail"]:
         before = node.status()["drops"]
         (WORK / "home.json").write_text(json.dumps(square(*HOME[0])))
-        depot("erase", "--within", WORK / "home.json", "--url", node.url)
+        spawn("erase", "--within", WORK / "home.json", "--url", node.url).wait()  # It fails at the store, which is not this cluster's.
         until(lambda: node.status()["drops"] == 0, 10)
         return f"it is refused and leaves {before}; a new one leaves {node.status()['drops']}"
     return f"it took {erased(node, 1)} from the added partition"

@@ -2,7 +2,7 @@
 import shutil
 import time
 
-from cases import mended
+from cases import mended, open_bug
 from cluster import WORK, Node, alike, batch, depot, formed, kill, places, start, until
 
 
@@ -22,7 +22,7 @@ def files_of_store() -> set:
     return {file for file in (WORK / "store/data").rglob("*") if file.is_file()}
 
 
-def plans_after_rollback(damage: bool) -> str:
+def plans_after_rollback(damage: bool, unmounted: bool = False) -> str:
     """All disks are copied, two more batches are saved and backed up, and the copies are put back."""
     nodes = with_store()
     node = nodes[0]
@@ -43,7 +43,14 @@ def plans_after_rollback(damage: bool) -> str:
     for each in nodes:
         shutil.rmtree(each.dir)
         shutil.move(f"{each.dir}-old", each.dir)
+    if unmounted:
+        (WORK / "store").rename(WORK / "volume")
+        (WORK / "store").mkdir()
     start(nodes)
+    if unmounted:
+        meanwhile = verdict_on_plans(node)
+        (WORK / "volume").rename(WORK / "store")
+        return f"{meanwhile}; once the store is back, {verdict_on_plans(node)}"
     if damage:
         assert until(node.status)
         time.sleep(25)  # Two rounds of the schedule.
@@ -53,6 +60,11 @@ def plans_after_rollback(damage: bool) -> str:
 @mended("VB1", r"plans are refused for the loss")
 def plan_before_the_first_comparison() -> str:
     return plans_after_rollback(damage=False)
+
+
+@open_bug("VB1b", r"a plan is complete; once the store is back, plans are refused for the loss")
+def plan_while_the_store_is_away() -> str:
+    return plans_after_rollback(damage=False, unmounted=True)
 
 
 @mended("VB2", r"plans are refused for the loss")

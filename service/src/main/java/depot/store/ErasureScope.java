@@ -2,6 +2,7 @@ package depot.store;
 
 import depot.geometry.Polygon;
 import java.util.List;
+import java.util.UUID;
 
 /// The partitions that the cluster had when an erasure was first made. Any drop of a later one
 /// arrived after that erasure.
@@ -24,9 +25,15 @@ public record ErasureScope(int partitions, boolean exact) {
     }
   }
 
-  /// No erasure from before a cluster was founded has an id that begins so.
+  /// No erasure from before a cluster was founded has an id that begins so. Only the end of an
+  /// identity is random.
   public static String newIdPrefix(String clusterIdentity) {
-    return clusterIdentity.substring(0, NEW_ID_PREFIX_CHARS);
+    return clusterIdentity.substring(clusterIdentity.length() - NEW_ID_PREFIX_CHARS);
+  }
+
+  public static String newId(String clusterIdentity) {
+    return newIdPrefix(clusterIdentity)
+        + UUID.randomUUID().toString().substring(NEW_ID_PREFIX_CHARS);
   }
 
   /// The key of an erasure's receipt.

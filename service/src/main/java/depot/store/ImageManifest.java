@@ -9,6 +9,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,13 @@ public final class ImageManifest {
   /// The version of the latest removal that took drops, or 0.
   public long lastTakingRemoval() {
     return state.removals().stream().mapToLong(Removal::version).max().orElse(0);
+  }
+
+  /// The version of each polygon's latest erasure. A purge forgets those that took nothing.
+  public Map<Polygon, Long> lastErased() {
+    var latest = new HashMap<>(new RemovalTable(state.removals()).lastErased());
+    erasedWithoutDrops().forEach((polygon, version) -> latest.merge(polygon, version, Math::max));
+    return latest;
   }
 
   /// How many restores its partition has been through.

@@ -300,17 +300,21 @@ public final class PartitionStore implements AutoCloseable {
   }
 
   /// The version of the latest expiry that took drops and did not record their places, as below
-  /// format level 6; or 0. Empty if the version given has not been reached.
+  /// format level 6; or 0. Until a purge has followed it, any plan may have been given one of those
+  /// places, and it counts as later than every version. Empty if the version given has not been
+  /// reached.
   public synchronized Optional<Long> lastUnrecordedExpiry(long version) {
-    return closed || version > contents.version()
-        ? Optional.empty()
-        : Optional.of(
-            contents.runs.live().stream()
-                .flatMap(Expiry::receiptsIn)
-                .filter(it -> it.drops() != Expiry.PLACES_RECORDED)
-                .map(BatchReceipt::version)
-                .filter(it -> contents.removals.at(it).isPresent())
-                .reduce(0L, Math::max));
+    if (closed || version > contents.version()) {
+      return Optional.empty();
+    }
+    long expiry =
+        contents.runs.live().stream()
+            .flatMap(Expiry::receiptsIn)
+            .filter(it -> it.drops() != Expiry.PLACES_RECORDED)
+            .map(BatchReceipt::version)
+            .filter(it -> contents.removals.at(it).isPresent())
+            .reduce(0L, Math::max);
+    return Optional.of(expiry == 0 || hasForgottenRemovedPlaces(expiry) ? expiry : Long.MAX_VALUE);
   }
 
   /// Forgets the places that were sealed up to a version. The polygons that took drops stay.

@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -83,13 +82,11 @@ public final class EraseCommand implements Callable<Integer> {
   }
 
   private static String newId(ClusterConnection connection) throws IOException {
-    String prefix =
-        ErasureScope.newIdPrefix(
-            connection
-                .send(ApiRequest.get("/v1/partitions"))
-                .headers()
-                .firstValue(RequestIntegrity.IDENTITY_HEADER)
-                .orElseThrow());
-    return prefix + UUID.randomUUID().toString().substring(prefix.length());
+    return ErasureScope.newId(
+        connection
+            .send(ApiRequest.get("/v1/partitions"))
+            .headers()
+            .firstValue(RequestIntegrity.IDENTITY_HEADER)
+            .orElseThrow());
   }
 }

@@ -1,12 +1,15 @@
 package depot.cluster.backup;
 
 import depot.cluster.objectstore.ObjectStore;
+import depot.geometry.Polygon;
 import depot.store.BackupReceipt;
 import depot.store.ImageManifest;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /// Decides how each backup of one partition gets the removals of that partition's present image.
 /// For one thread.
@@ -17,7 +20,8 @@ final class RemovalPropagation {
 
     record Becomes(StoredPartition image) implements Outcome {}
 
-    /// It cannot get them, since it is damaged or has the only copy of a batch.
+    /// It cannot get them, since it is damaged, or has a batch that the cluster lacks or got too
+    /// late for an erasure.
     record LacksRemoval() implements Outcome {}
   }
 
@@ -35,8 +39,13 @@ final class RemovalPropagation {
   private final StoredHistory present;
   private final ImageManifest manifest;
   private final Set<String> retractedLoads;
+  private final Predicate<Polygon> mayHaveDrops;
 
-  RemovalPropagation(ObjectStore store, FileCheck files, StoredPartition image) throws IOException {
+  /// @param mayHaveDrops false only if the cluster's partition has none in a polygon
+  RemovalPropagation(
+      ObjectStore store, FileCheck files, StoredPartition image, Predicate<Polygon> mayHaveDrops)
+      throws IOException {
+    this.mayHaveDrops = mayHaveDrops;
     this.store = store;
     this.files = files;
     this.image = image;
@@ -57,7 +66,7 @@ final class RemovalPropagation {
     if (!present.agreesWith(past, stored.version())) {
       boolean hasRemovals = hasLoads && files.tryRead(_ -> partedAfterRemovals(past)).orElse(false);
       if ((renew || !hasRemovals)
-          && files.tryRead(_ -> present.hasEveryChangeOf(past, stored.version())).orElse(false)) {
+          && files.tryRead(_ -> supersedes(past, stored.version())).orElse(false)) {
         return new Outcome.Becomes(image);
       }
       return hasRemovals ? new Outcome.Stays() : new Outcome.LacksRemoval();
@@ -71,6 +80,17 @@ final class RemovalPropagation {
       case APPEND -> new Outcome.Becomes(withEmptyRemovals(stored).orElse(image));
       case WAIT -> new Outcome.Stays();
     };
+  }
+
+  /// Otherwise the backup would lose a batch, or count as having an erasure that its drops escaped.
+  private boolean supersedes(StoredHistory past, long version) throws IOException {
+    if (!present.hasEveryChangeOf(past, version)) {
+      return false;
+    }
+    Map<Polygon, Long> erased = manifest.lastErased();
+    Set<Long> early = present.overtaking(past, Set.copyOf(erased.values()));
+    return erased.entrySet().stream()
+        .noneMatch(it -> early.contains(it.getValue()) && mayHaveDrops.test(it.getKey()));
   }
 
   private boolean hasRetractedLoads(StoredPartition stored) throws IOException {

@@ -5,6 +5,7 @@ import depot.cluster.backup.RemovalPropagation.Outcome;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.objectstore.ObjectStore;
 import depot.cluster.rpc.JsonCodec;
+import depot.geometry.Polygon;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -50,6 +52,7 @@ final class StoredBackups {
   private final FileCheck files;
   private final BackupIndex index;
   private final IntSupplier formatLevel;
+  private final BiPredicate<Integer, Polygon> mayHaveDrops;
 
   /// The oldest first.
   private final List<Backup> backups = new ArrayList<>();
@@ -58,7 +61,14 @@ final class StoredBackups {
 
   /// @param owner the cluster whose store it must be
   /// @param formatLevel the cluster's, which may rise at any time
-  StoredBackups(ObjectStore store, String owner, IntSupplier formatLevel) throws IOException {
+  /// @param mayHaveDrops false only if that partition of the cluster has none in a polygon
+  StoredBackups(
+      ObjectStore store,
+      String owner,
+      IntSupplier formatLevel,
+      BiPredicate<Integer, Polygon> mayHaveDrops)
+      throws IOException {
+    this.mayHaveDrops = mayHaveDrops;
     this.store = store;
     this.formatLevel = formatLevel;
     // A stranger's claim would stop the owner's backup.
@@ -146,7 +156,8 @@ final class StoredBackups {
 
   /// One for each backup.
   private List<Outcome> outcomesOf(int partition, StoredPartition image) throws IOException {
-    var removals = new RemovalPropagation(store, files, image);
+    var removals =
+        new RemovalPropagation(store, files, image, area -> mayHaveDrops.test(partition, area));
     boolean atLevel6 = formatLevel.getAsInt() >= FormatLevels.RELEASE_0_3;
     var outcomes = new ArrayList<Outcome>();
     for (Backup backup : backups) {
@@ -232,12 +243,12 @@ final class StoredBackups {
                     .map(partition ->
                         backup.contents().isEmpty()
                             ? "backup %s is damaged".formatted(backup.entry().summary().id())
-                            : "backup %s has batches in partition %s that this cluster lacks"
+                            : "backup %s has batches in partition %s that this cluster lacks, or got again only after an erasure"
                                 .formatted(backup.entry().summary().id(), partition)))
             .toList();
     if (!reasons.isEmpty()) {
       throw new BackupRefusedException(
-          "%s, so the removal is only in the others. Send any lost batches again, or give up the old backups with 'depot purge'. An erasure takes the drops of such a batch only if it is made again afterwards, under a new --id"
+          "%s, so the removal is only in the others. Send any lost batches again, or give up the old backups with 'depot purge'. An erasure that came before such a batch has missed its drops: make it again afterwards, under a new --id"
               .formatted(String.join(", and ", reasons)));
     }
   }

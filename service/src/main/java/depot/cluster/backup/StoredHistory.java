@@ -8,6 +8,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /// The changes that led to a [StoredPartition], read from the store as they are needed. For one
@@ -38,17 +40,7 @@ final class StoredHistory {
   /// Whether it has every batch and removal of another history up to a version, in any order, as
   /// after they have been sent again.
   boolean hasEveryChangeOf(StoredHistory other, long upTo) throws IOException {
-
-    long common = 0;
-    for (StoredPartition.Run run : other.image.runs().reversed()) {
-      if (agreesWith(other, run.to())) {
-        common = run.to();
-        break;
-      }
-    }
-    while (agreesWith(other, common + 1)) {
-      common++;
-    }
+    long common = lastCommonVersion(other);
     var lacking = new HashSet<BatchKey>();
     other.forEachChangeAfter(
         common,
@@ -60,6 +52,46 @@ final class StoredHistory {
     forEachChangeAfter(common, change -> lacking.remove(change.key()));
     image.laterReceipts().forEach(receipt -> lacking.remove(receipt.batch()));
     return lacking.isEmpty();
+  }
+
+  /// Those of some erasures, by their versions here, that have overtaken a change of another
+  /// history: it was first made before them, and came here after them.
+  Set<Long> overtaking(StoredHistory other, Set<Long> erasures) throws IOException {
+    long common = lastCommonVersion(other);
+    var firstVersions = new HashMap<BatchKey, Long>();
+    other.forEachChangeAfter(common, change -> firstVersions.put(change.key(), change.version()));
+    var erased = new HashMap<Long, Long>();
+    var resent = new TreeMap<Long, Long>();
+    forEachChangeAfter(
+        common,
+        change -> {
+          long first = firstVersions.getOrDefault(change.key(), Long.MAX_VALUE);
+          if (erasures.contains(change.version())) {
+            erased.put(change.version(), first);
+          } else if (first < Long.MAX_VALUE) {
+            resent.put(change.version(), first);
+          }
+        });
+    erased
+        .entrySet()
+        .removeIf(erasure ->
+            resent.tailMap(erasure.getKey()).values().stream()
+                .allMatch(first -> first > erasure.getValue()));
+    return erased.keySet();
+  }
+
+  private long lastCommonVersion(StoredHistory other) throws IOException {
+    long common = 0;
+    for (StoredPartition.Run run : other.image.runs().reversed()) {
+      if (agreesWith(other, run.to())) {
+        common = run.to();
+        break;
+      }
+    }
+    while (agreesWith(other, common + 1)) {
+      common++;
+    }
+    return common;
   }
 
   void forEachChangeAfter(long version, Consumer<RunChanges.Change> sink) throws IOException {

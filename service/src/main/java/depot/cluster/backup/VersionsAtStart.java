@@ -8,19 +8,22 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// The stored versions that a node's plans must descend from, until the [RollbackCheck] has
 /// compared them. Disks are put back only while their nodes are down, so the store is not asked
-/// again once it has had none. Plans also go on without a store that does not answer.
+/// again once it has had none. A plan goes on without a store that does not answer, and the next
+/// asks again, until such attempts have taken [#TIMEOUT] in all.
 final class VersionsAtStart implements Supplier<Marks> {
   private static final Logger log = LoggerFactory.getLogger(VersionsAtStart.class);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(4);
 
   private final Callable<Marks> uncompared;
+  private final AtomicLong wastedNanos = new AtomicLong();
   private volatile boolean done;
 
   VersionsAtStart(Callable<Marks> uncompared) {
@@ -29,18 +32,21 @@ final class VersionsAtStart implements Supplier<Marks> {
 
   @Override
   public Marks get() {
-    if (done) {
+    long leftNanos = TIMEOUT.toNanos() - wastedNanos.get();
+    if (done || leftNanos <= 0) {
       return Marks.NONE;
     }
+    long startNanos = System.nanoTime();
     var reading = new FutureTask<>(uncompared);
     Threads.daemon("backup-versions").start(reading);
     try {
-      Marks versions = reading.get(TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+      Marks versions = reading.get(leftNanos, TimeUnit.NANOSECONDS);
       done = versions.list().isEmpty();
       return versions;
     } catch (ExecutionException | TimeoutException failure) {
-      log.warn("Plans go on before a comparison with the backup store: {}", failure.toString());
-      done = true;
+      if (wastedNanos.getAndAdd(System.nanoTime() - startNanos) == 0) {
+        log.warn("Plans go on before a comparison with the backup store: {}", failure.toString());
+      }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }

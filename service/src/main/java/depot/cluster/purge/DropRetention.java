@@ -18,7 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// Expires the months that are older than the retention period. Every planner does so, since an
-/// expiry that is repeated changes nothing. One thread calls [#expireIfDue].
+/// expiry that is repeated changes nothing. It keeps looking after an expiry, which a loss may
+/// undo. One thread calls [#expireIfDue].
 ///
 /// No clock is trusted alone. The period counts back from the newest month that has drops, so the
 /// senders' dates must agree with the cluster's calendar that the time has passed.
@@ -43,9 +44,6 @@ public final class DropRetention {
   private final Expirer partitions;
   private final Topology topology;
 
-  /// The month before which every partition has confirmed an expiry.
-  private int expiredBefore = Days.NONE;
-
   private int lastMonth = Days.NONE;
   private int callsInMonth;
 
@@ -59,8 +57,7 @@ public final class DropRetention {
 
   public void expireIfDue(LocalDate today) throws InterruptedException {
     int current = Days.isDay(today.toEpochDay()) ? Days.monthOf(Days.of(today)) : Days.NONE;
-    if (topology.map().formatLevel() < FormatLevels.RELEASE_0_2
-        || current - months <= expiredBefore) {
+    if (topology.map().formatLevel() < FormatLevels.RELEASE_0_2 || current == Days.NONE) {
       return;
     }
     callsInMonth = current == lastMonth ? callsInMonth + 1 : 1;
@@ -80,7 +77,7 @@ public final class DropRetention {
       return;
     }
     int before = firstKeptMonth(held, current, months);
-    if (before <= expiredBefore) {
+    if (before == Days.NONE) {
       return;
     }
     int confirmed = 0;
@@ -91,7 +88,6 @@ public final class DropRetention {
     }
     if (topology.confirmPartitions() && confirmed == topology.map().plannedPartitions()) {
       log.info("The drops before {} have expired", Days.yearMonth(before));
-      expiredBefore = before;
     }
   }
 

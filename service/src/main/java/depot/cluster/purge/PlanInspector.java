@@ -39,7 +39,8 @@ import org.jspecify.annotations.Nullable;
 /// - A *given* place: a fixed depot, a candidate, a site to start from, or a vertex of the
 ///   question's area. It counts in an erased polygon, and on a retracted or expired row. So does
 ///   every site of a plan that started from one which is gone, since that may have been given the
-///   site. In a plan from before an expiry that recorded no places, every given place counts.
+///   site. After an expiry that recorded no places, every given place counts: in all plans for the
+///   first purge, and afterwards in those from before it.
 /// - Any other: a new site, or a disc's centre. The same, but not in a polygon that has drops
 ///   again, if the plan came after its erasure.
 final class PlanInspector {

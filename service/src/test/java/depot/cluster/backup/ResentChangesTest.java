@@ -3,6 +3,7 @@ package depot.cluster.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import depot.KnownBug;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
@@ -61,6 +62,54 @@ class ResentChangesTest {
     assertThat(partition().latest()).isNotEqualTo(lost);
     assertThat(partition().digestAt(0)).contains(0L);
     assertThat(cluster.dropsOfBackup(cluster.take(4).id())).containsExactly(1.0);
+  }
+
+  @Test
+  void noErasureIsConfirmedThatALostBatchHasEscaped() throws IOException {
+    save("a", 1);
+    long backup = cluster.take(4).id();
+    loseEverything();
+    erase();
+    save("a", 1);
+    erase();
+
+    assertThatThrownBy(cluster::storeRemovals).hasMessageContaining("under a new --id");
+
+    partition().erase(new Digest(2, 2), AROUND_1, false, EntryRules.ORDERED);
+    cluster.storeRemovals();
+    assertThat(cluster.dropsOfBackup(backup)).isEmpty();
+  }
+
+  @Test
+  void butOneIsThatCameBeforeTheBatchTheFirstTimeToo() throws IOException {
+    save("a", 3);
+    erase();
+    save("b", 1);
+    long backup = cluster.take(4).id();
+    loseEverything();
+    save("c", 4);
+    save("a", 3);
+    erase();
+    save("b", 1);
+
+    cluster.storeRemovals();
+
+    assertThat(cluster.dropsOfBackup(backup)).containsExactly(1.0, 3.0, 4.0);
+  }
+
+  @Test
+  void aLostBatchThatNoBackupHasEscapesNoErasure() throws IOException {
+    cluster.take(4);
+    save("a", 1);
+    loseEverything();
+    erase();
+    save("a", 1);
+    erase();
+
+    cluster.storeRemovals();
+
+    KnownBug.expectFailure(
+        "VO8", "but was: [1.0]", () -> assertThat(List.copyOf(cluster.drops())).isEmpty());
   }
 
   @Test
@@ -143,6 +192,7 @@ class ResentChangesTest {
   private void loseEverything() throws IOException {
     cluster.close();
     cluster.add();
+    partition().recordRemovedPlaces();
   }
 
   private void save(String id, int x) throws IOException {

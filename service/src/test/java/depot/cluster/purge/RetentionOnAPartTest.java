@@ -23,6 +23,7 @@ import depot.plan.OpenLoad;
 import depot.query.CoveredResult;
 import depot.query.PartitionSnapshot;
 import depot.store.RestoreId;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.Function;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -54,6 +56,7 @@ class RetentionOnAPartTest {
   }
 
   private final FakeNetwork network = new FakeNetwork(1, 1);
+  private final Topology topology = new ConfirmedTopology(network.topologyOf("n0"));
   private final List<Integer> expired = new ArrayList<>();
   private volatile List<Segment> ofFirst = List.of(drops(40, LONG_AGO), drops(5, TODAY));
   private final List<Segment> ofSecond = List.of(drops(5_000, LONG_AGO));
@@ -63,22 +66,7 @@ class RetentionOnAPartTest {
   @EnumSource
   void nothingExpiresUntilEveryPartitionIsCounted(Fault hiding, @TempDir Path directory)
       throws Exception {
-    Topology topology = new ConfirmedTopology(network.topologyOf("n0"));
-    Peers peers = network.peersOf("n0");
-    var tree =
-        new AggregationTree(
-            topology, peers, new Partitions(), Thread::startVirtualThread, 1, 2, System::nanoTime);
-    RecordCheck records =
-        new PlanArchive(topology, peers, new FakeCatalog(), directory, 1 << 30).records(tree);
-    var retention =
-        new DropRetention(
-            12,
-            records,
-            (partition, _, _, _) -> {
-              expired.add(partition);
-              return new PartitionReply(PartitionReply.Kind.DONE, 0, 0, 0, "");
-            },
-            topology);
+    DropRetention retention = retentionIn(directory);
     network.growUnnoticedTo(2);
     if (hiding != Fault.NOT_IN_THE_MAP) {
       topology.refreshPartitions();
@@ -92,6 +80,39 @@ class RetentionOnAPartTest {
     ofFirst = List.of(ofFirst.getFirst(), ofFirst.getLast(), drops(100, TODAY));
     retention.expireIfDue(TODAY);
     assertThat(expired).containsExactly(0, 1);
+  }
+
+  @Test
+  void anExpiryThatALossHasUndoneIsMadeAgain(@TempDir Path directory) throws Exception {
+    DropRetention retention = retentionIn(directory);
+    List<Segment> before = ofFirst;
+    retention.expireIfDue(TODAY);
+    ofFirst = List.of(before.getLast());
+    retention.expireIfDue(TODAY);
+    assertThat(expired).containsExactly(0);
+
+    ofFirst = before;
+    retention.expireIfDue(TODAY);
+    retention.expireIfDue(TODAY);
+
+    assertThat(expired).containsExactly(0, 0);
+  }
+
+  private DropRetention retentionIn(Path directory) throws IOException {
+    Peers peers = network.peersOf("n0");
+    var tree =
+        new AggregationTree(
+            topology, peers, new Partitions(), Thread::startVirtualThread, 1, 2, System::nanoTime);
+    RecordCheck records =
+        new PlanArchive(topology, peers, new FakeCatalog(), directory, 1 << 30).records(tree);
+    return new DropRetention(
+        12,
+        records,
+        (partition, _, _, _) -> {
+          expired.add(partition);
+          return new PartitionReply(PartitionReply.Kind.DONE, 0, 0, 0, "");
+        },
+        topology);
   }
 
   private static Segment drops(int count, LocalDate day) {
