@@ -44,8 +44,6 @@ The old numbers are in bodies that may be unreadable, deleted or expired, so rea
 The first draft of this missed that an old series also counted on from a user's id above that: the same file would have led to the same numbers. The counter therefore leaves 2^24 ids after such an id.
 Once the counter has begun, the chain refuses a plan with an old subject, which a planner that has not heard of the new level would send.
 
-While a cluster is still at level 4, new nodes number as old ones do, and read and write the same notes on deleted plans' ids (`DeletedSiteIds`).
-
 ## Series
 
 The name is 128 bits of an HMAC of k, the rules, the siting, the fixed depots and the scope, under a random key in the catalog. The cluster's secret would be a key that is not on the disks, but it is optional and can be changed.

@@ -83,9 +83,6 @@ public final class ArchivePublisher implements PlanPublisher {
   private final SiteIdLease siteIds;
   private @Nullable PublicationTicket ticket;
 
-  /// Whether the last ids were given without the catalog's counter, as at format level 4.
-  private boolean idsUncounted;
-
   /// The ticket for which the chain may hold a reservation. The thread that renews it reads this.
   private volatile @Nullable PublicationTicket reserved;
 
@@ -209,17 +206,11 @@ public final class ArchivePublisher implements PlanPublisher {
 
   @Override
   public void expectSiteIds(SiteIdRequest request) {
-    if (archive.hasNumbering()) {
-      siteIds.prefetch(request, currentTicket().cutBegan().timeOfDay());
-    }
+    siteIds.prefetch(request, currentTicket().cutBegan().timeOfDay());
   }
 
   @Override
   public OptionalLong takeSiteIds(SiteIdRequest request, Deadline timeout) {
-    idsUncounted = !archive.hasNumbering();
-    if (idsUncounted) {
-      return PlanPublisher.super.takeSiteIds(request, timeout);
-    }
     OptionalLong first = siteIds.await(request, currentTicket().cutBegan().timeOfDay(), timeout);
     if (first.isEmpty()) {
       lastFailure = NO_CATALOG;
@@ -288,10 +279,7 @@ public final class ArchivePublisher implements PlanPublisher {
                 .formatted(body.bytes().length, MAX_BODY_BYTES));
       }
       PlanHeader header =
-          idsUncounted || !archive.hasNumbering()
-              ? PlanHeader.of(request, plan, body)
-              : PlanHeader.of(
-                  request, chain.seriesOf(plan.question(), commitTimeout()), plan, body);
+          PlanHeader.of(request, chain.seriesOf(plan.question(), commitTimeout()), plan, body);
       // Read before the body is saved, and never again: see PlanChain.MAX_LAG.
       long newestSeen = chain.newestSeen();
       if (siteIds.predatesARestore(newestSeen)) {

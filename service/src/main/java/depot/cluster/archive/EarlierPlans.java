@@ -25,9 +25,6 @@ public final class EarlierPlans {
   public Optional<Plan> find(Question question, Duration timeout)
       throws ArchiveUnavailableException {
     String level4Subject = Level4Subject.of(question);
-    if (!archive.hasNumbering()) {
-      return readFound(new PlanChainCommand.Earlier(level4Subject, question.name()), timeout);
-    }
     String series = chain.seriesOf(question, timeout);
     var others = new ArrayList<Long>();
     while (true) {
@@ -40,14 +37,6 @@ public final class EarlierPlans {
       }
       others.add(found.get().id());
     }
-  }
-
-  /// Above the site ids of the question's deleted plans; or 0 once the catalog counts the ids.
-  public long leastNewSiteId(Question question, Duration timeout)
-      throws ArchiveUnavailableException {
-    return archive.hasNumbering()
-        ? 0
-        : DeletedSiteIds.read(chain, Level4Subject.of(question), timeout).nextSiteId();
   }
 
   void neverStartFrom(Predicate<Plan> unfit) {

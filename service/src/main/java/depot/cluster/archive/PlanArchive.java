@@ -134,27 +134,8 @@ public final class PlanArchive {
     String request = listing.header().request();
     boolean scheduled = request.startsWith(Requester.SCHEDULED_ID_PREFIX);
     closeForGood(request, PLAN_DELETED.formatted(scheduled ? "schedule" : "user"));
-    if (!hasNumbering() && listing.header().complete()) {
-      rememberSiteIds(listing);
-    }
     chain.submit(new PlanChainCommand.Delete(id), Timing.CLIENT_COMMIT);
     unlisted.deleteEverywhere(listing);
-  }
-
-  /// A plan that cannot be read is deleted all the same.
-  private void rememberSiteIds(PlanListing listing) throws ArchiveUnavailableException {
-    long nextSiteId;
-    try {
-      nextSiteId = readWithoutRows(listing, Timing.CLIENT_READ).nextSiteId();
-    } catch (ArchiveUnavailableException _) {
-      return;
-    }
-    new DeletedSiteIds(listing.id(), nextSiteId).addTo(chain, listing.header().subject());
-  }
-
-  /// Whether the catalog counts site ids and names series: see [Numbering].
-  boolean hasNumbering() {
-    return topology.map().formatLevel() >= FormatLevels.RELEASE_0_2;
   }
 
   /// Deletes the named plans that were listed longer ago than the retention period, and returns
@@ -417,7 +398,7 @@ public final class PlanArchive {
               }
             });
     PlanBody body = PlanBody.of(plan);
-    var header = PlanHeader.of("rehearsal", body.plan(), body);
+    var header = PlanHeader.of("rehearsal", "rehearsal", body.plan(), body);
     var ticket = new PublicationTicket(header.request(), "", LeaderTime.NONE, 0);
     chain.submit(
         new PlanChainCommand.Reserve(ticket, Requester.USER, plan.coverage(), false),

@@ -41,11 +41,6 @@ public record PlanHeader(
     PlanBody.requireKey(body);
   }
 
-  /// As format level 4 lists it.
-  static PlanHeader of(String request, Plan plan, PlanBody body) {
-    return of(request, Level4Subject.of(plan.question()), plan, body);
-  }
-
   static PlanHeader of(String request, String subject, Plan plan, PlanBody body) {
     return new PlanHeader(
         request,

@@ -113,7 +113,7 @@ final class RequestNotes {
 
   /// Level 4 kept the next site id of deleted plans as a note, under their [Level4Subject].
   void removeLevel4SiteIds() {
-    Predicate<String> isSuch = request -> request.startsWith(DeletedSiteIds.KEY_PREFIX);
+    Predicate<String> isSuch = request -> request.startsWith("\0site ids of ");
     open.keySet().removeIf(isSuch);
     closed.forEach(
         (request, note) -> closedChars -= isSuch.test(request) ? chars(request, note) : 0);

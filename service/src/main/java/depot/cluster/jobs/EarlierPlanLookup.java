@@ -115,17 +115,7 @@ final class EarlierPlanLookup implements PlanPublisher {
 
   @Override
   public OptionalLong takeSiteIds(SiteIdRequest request, Deadline timeout) {
-    OptionalLong first = next.takeSiteIds(request, timeout);
-    if (first.isEmpty() || !question.startsWarm()) {
-      return first;
-    }
-    try {
-      long least = archive.earlierPlans().leastNewSiteId(question, timeout.timeLeft());
-      return OptionalLong.of(Math.max(first.getAsLong(), least));
-    } catch (ArchiveUnavailableException e) {
-      failure = String.valueOf(e.getMessage());
-      return OptionalLong.empty();
-    }
+    return next.takeSiteIds(request, timeout);
   }
 
   @Override

@@ -47,7 +47,8 @@ class LongChainTest {
   private static PlanChain chainOfNamedPlans() {
     JsonMapper json = JsonMapper.shared();
     Plan plan = SamplePlans.at("nightly", 1, 1);
-    PlanHeader header = PlanHeader.of("request", plan, PlanBody.of(plan));
+    PlanHeader header =
+        PlanHeader.of("request", Level4Subject.of(plan.question()), plan, PlanBody.of(plan));
     var chain = new PlanChain();
     var saved = (ObjectNode) json.readTree(chain.save());
     var listings = saved.put("newestId", PLANS).putArray("listings");

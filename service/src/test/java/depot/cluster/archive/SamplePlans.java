@@ -37,7 +37,11 @@ public final class SamplePlans {
   public static PlanListing listed(long id) {
     Plan plan = at(null, 1);
     return new PlanListing(
-        id, Instant.EPOCH, PlanHeader.of("request", plan, PlanBody.of(plan)), List.of("n0"), false);
+        id,
+        Instant.EPOCH,
+        PlanHeader.of("request", Level4Subject.of(plan.question()), plan, PlanBody.of(plan)),
+        List.of("n0"),
+        false);
   }
 
   /// The same plan on a cut that begins now.

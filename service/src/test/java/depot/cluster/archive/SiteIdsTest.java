@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 
 import depot.KnownBug;
 import depot.cluster.FakeNetwork;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -261,15 +260,13 @@ class SiteIdsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {FormatLevels.FULLER_RECORDS, FormatLevels.RELEASE_0_2})
-  void questionsWithOneOldHashKeepTheirOwnSeries(int levelOfFirstPlans) throws IOException {
+  @ValueSource(booleans = {true, false})
+  void questionsWithOneOldHashKeepTheirOwnSeries(boolean begunAtLevel4) throws IOException {
     Question question = only(1, 2).withName("nightly");
     Question other = only(0, 33).withName("nightly");
     assertThat(Level4Subject.of(question)).isEqualTo(Level4Subject.of(other));
-    network.setFormatLevel(levelOfFirstPlans);
-    Plan first = plan(question);
-    Plan second = plan(other);
-    network.setFormatLevel(FormatLevels.RELEASE_0_2);
+    Plan first = begunAtLevel4 ? planOfLevel4(question) : plan(question);
+    Plan second = begunAtLevel4 ? planOfLevel4(other) : plan(other);
 
     for (int night = 0; night < 2; night++) {
       first = planAfter(first, question.withMaxMoved(0));
@@ -286,12 +283,10 @@ class SiteIdsTest {
 
   @Test
   void afterAnUpgradeNoIdOfAnOlderPlanIsGivenAgain() throws IOException {
-    network.setFormatLevel(FormatLevels.FULLER_RECORDS);
-    Plan old = plan(only(0));
+    Plan old = planOfLevel4(only(0));
     archives.getFirst().delete(old.id());
     archives.getFirst().close("\0site ids of 2 Anywhere[] 7840", "1 2");
     assertThat(commands).noneMatch(it -> it.contains("series"));
-    network.setFormatLevel(FormatLevels.RELEASE_0_2);
 
     assertThat(ids(plan(only(0)))).allMatch(id -> id >= 1 << 30);
     assertThat(catalog.checkpoint()).doesNotContain("site ids of");
@@ -301,10 +296,8 @@ class SiteIdsTest {
   void norAreThoseThatAnOlderSeriesCountedOnFromAUsersId() throws IOException {
     Question given = scoreWithId("5000000001");
     Question question = only(1).withFixed(given.fixed()).withColumns(given.columns());
-    network.setFormatLevel(FormatLevels.FULLER_RECORDS);
-    Plan old = plan(question);
+    Plan old = planOfLevel4(question);
     archives.getFirst().delete(old.id());
-    network.setFormatLevel(FormatLevels.RELEASE_0_2);
 
     assertThat(ids(plan(question)).subList(1, 3))
         .as("with room for a million sites that the series may have had since")
@@ -314,10 +307,8 @@ class SiteIdsTest {
   @Test
   void aPlanWithIdsOfLevel4IsRefusedOnceTheCounterHasBegun() throws IOException {
     plan(only(0));
-    network.setFormatLevel(FormatLevels.FULLER_RECORDS);
-    ArchivePublisher behind = archives.getLast().publisherFor("a", Requester.USER);
 
-    assertThat(behind.publish(SamplePlans.issuedBy(behind, SamplePlans.at(null, 1)))).isEmpty();
+    assertThat(publishAsLevel4(planInMemory(only(0)))).isEmpty();
   }
 
   @Test
@@ -416,6 +407,44 @@ class SiteIdsTest {
     assertThat(outcome).isInstanceOf(PlanOutcome.Issued.class);
     publisher.awaitLateCopies();
     return ((PlanOutcome.Issued) outcome).plan();
+  }
+
+  private Plan planOfLevel4(Question question) throws IOException {
+    return publishAsLevel4(planInMemory(question)).orElseThrow();
+  }
+
+  /// Its sites have the ids that level 4 gave to the first plan of a series.
+  private Plan planInMemory(Question question) {
+    var drops = new LocalDropSource(Space.EUCLIDEAN_2, partitions, ForkJoinPool.commonPool());
+    PlanOutcome outcome =
+        new Planner(drops, Optional::of, InstantSource.system(), 0)
+            .answer(question.withThreads(1), Deadline.after(0, () -> 0), null, _ -> {});
+    return ((PlanOutcome.Issued) outcome).plan();
+  }
+
+  private Optional<Plan> publishAsLevel4(Plan plan) throws IOException {
+    PlanBody body = PlanBody.of(plan);
+    List<String> holders = network.members().stream().limit(2).map(Member::id).toList();
+    for (String holder : holders) {
+      new PlanBodyStore(directory.resolve(holder)).put(body);
+    }
+    var chain = new PlanChainClient(catalog.withLog(this::submit));
+    PlanChainReply now = chain.submit(new PlanChainCommand.ReadClock(), MINUTE);
+    String request = UUID.randomUUID().toString();
+    var publish =
+        new PlanChainCommand.Publish(
+            PlanHeader.of(request, Level4Subject.of(plan.question()), plan, body),
+            Requester.USER,
+            new PublicationTicket(request, holders.getFirst(), now.time(), MINUTE.toNanos()),
+            ArchivePublisher.versionsOf(plan.coverage()),
+            holders,
+            now.newestId(),
+            1 << 30,
+            0);
+    return chain
+        .submit(publish, MINUTE)
+        .first()
+        .map(it -> plan.published(it.id(), it.publishedAt()));
   }
 
   private static Deadline minute() {

@@ -292,16 +292,6 @@ class PlanJobRunnerTest {
   }
 
   @Test
-  void norDoTheyDuringAnUpgrade() throws Exception {
-    network.setFormatLevel(FormatLevels.FULLER_RECORDS);
-    Plan first = planOf(answer("first", QUICK));
-    archives.getLast().delete(first.id());
-
-    assertThat(planOf(answer("a", QUICK)).labels())
-        .allMatch(label -> label.id() >= first.nextSiteId());
-  }
-
-  @Test
   void aDefaultQuestionIsAnsweredDuringAnUpgrade() throws Exception {
     network.setFormatLevel(FormatLevels.OLDEST_SERVED);
 
