@@ -34,6 +34,7 @@ import depot.runtime.Timing;
 import depot.server.api.ApiDescription;
 import depot.server.api.BackupRoutes;
 import depot.server.api.ExpiryRoutes;
+import depot.server.api.ExportRoutes;
 import depot.server.api.GrowthRoutes;
 import depot.server.api.LoadRoutes;
 import depot.server.api.LoadSampleCheck;
@@ -72,6 +73,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
 
   private final PartitionHost partitions;
   private final PartitionRoutes partitionRoutes;
+  private final ExportRoutes exportRoutes;
   private final LoadRoutes loadRoutes;
   private final RemovalRoutes removalRoutes;
   private final ExpiryRoutes expiryRoutes;
@@ -117,17 +119,23 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
         new PartitionRoutes(
             topology,
             partitions.leaders(),
-            new DropExporter(topology, peers, partitions),
-            planning.records()::objectionTo,
             urls,
             policy.allowedArea(),
             planning.calendar()::atLatest);
+    exportRoutes =
+        new ExportRoutes(
+            topology,
+            partitions.leaders(),
+            partitionRoutes,
+            new DropExporter(topology, peers, partitions),
+            planning.records()::objectionTo);
     allowedAreaDigest = policy.allowedAreaDigest();
     loadRoutes =
         new LoadRoutes(
             topology,
             partitions.leaders(),
             partitionRoutes,
+            exportRoutes,
             recordRoutes,
             new LoadSampleCheck(planning::drops));
     LossCheck.serve(peers, partitions);
@@ -178,6 +186,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
 
   void addTo(Router router, int maxSeconds) {
     partitionRoutes.addTo(router);
+    exportRoutes.addTo(router);
     loadRoutes.addTo(router);
     recordRoutes.addTo(router);
     growthRoutes.addTo(router);

@@ -60,6 +60,7 @@ public final class LoadRoutes {
   private final Topology topology;
   private final PartitionLeaders leaders;
   private final PartitionRoutes batches;
+  private final ExportRoutes exports;
   private final RecordRoutes records;
   private final LoadSampleCheck samples;
 
@@ -67,6 +68,7 @@ public final class LoadRoutes {
       Topology topology,
       PartitionLeaders leaders,
       PartitionRoutes batches,
+      ExportRoutes exports,
       RecordRoutes records,
       LoadSampleCheck samples) {
     this.samples = samples;
@@ -74,6 +76,7 @@ public final class LoadRoutes {
     this.topology = topology;
     this.leaders = leaders;
     this.batches = batches;
+    this.exports = exports;
   }
 
   public void addTo(Router router) {
@@ -342,7 +345,7 @@ public final class LoadRoutes {
       return loads(
           partition,
           answer.kind() == PartitionReply.Kind.UNKNOWN
-              ? batches.rescueLoads(call, partition, query).orElse(answer)
+              ? exports.rescueLoads(call, partition, query).orElse(answer)
               : answer);
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
