@@ -115,10 +115,12 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             ARCHIVE_LIMIT_BYTES);
     recordRoutes =
         new RecordRoutes(topology, new RecordAdministration(planning.records(), partitions));
+    var exporter = new DropExporter(topology, peers, partitions);
     partitionRoutes =
         new PartitionRoutes(
             topology,
             partitions.leaders(),
+            exporter,
             urls,
             policy.allowedArea(),
             planning.calendar()::atLatest);
@@ -127,7 +129,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             topology,
             partitions.leaders(),
             partitionRoutes,
-            new DropExporter(topology, peers, partitions),
+            exporter,
             planning.records()::objectionTo);
     allowedAreaDigest = policy.allowedAreaDigest();
     loadRoutes =

@@ -100,7 +100,7 @@ public final class ExportRoutes {
   private HttpReply describeVersion(HttpCall call) {
     int partition = partitions.partition(call);
     long version = version(call.path("version"));
-    long current = pin(partition);
+    long current = partitions.pin(partition);
     if (version > current) {
       throw new ProblemException(
           404,
@@ -155,7 +155,7 @@ public final class ExportRoutes {
               503,
               "no replica of partition %s answers for version %s".formatted(partition, version));
       case DropExporter.Outcome.Unavailable() -> {
-        long current = pin(partition);
+        long current = partitions.pin(partition);
         throw new ProblemException(
             version > current ? 404 : 503,
             "no replica of partition %s, which is at version %s, can serve version %s now"
@@ -173,7 +173,7 @@ public final class ExportRoutes {
     Coverage pinned =
         confirmed
             .or(() -> rescues(call) ? exporter.unconfirmedCut(partition) : Optional.empty())
-            .orElseThrow(() -> unavailable(partition));
+            .orElseThrow(() -> PartitionRoutes.unavailable(partition));
     Optional<String> reason;
     try {
       reason = exportCheck.objectionTo(pinned, () -> unchecked.set(true));
@@ -181,7 +181,7 @@ public final class ExportRoutes {
       throw new ProblemException(503, String.valueOf(e.getMessage()));
     }
     if (confirmed.isEmpty() && !unchecked.get()) {
-      throw unavailable(partition);
+      throw PartitionRoutes.unavailable(partition);
     }
     if (reason.isPresent()) {
       throw new ProblemException(409, reason.get()).with("version", pinned.versionOf(partition));
@@ -196,18 +196,6 @@ public final class ExportRoutes {
   /// For a partition whose log does not answer. Empty unless the client is rescuing drops.
   Optional<PartitionReply> rescueLoads(HttpCall call, int partition, LoadQuery query) {
     return rescues(call) ? exporter.unconfirmedLoads(partition, query) : Optional.empty();
-  }
-
-  private long pin(int partition) {
-    return cutOf(partition).versionOf(partition);
-  }
-
-  private Coverage cutOf(int partition) {
-    return leaders.pin(partition, Timing.CLIENT_READ).orElseThrow(() -> unavailable(partition));
-  }
-
-  private static ProblemException unavailable(int partition) {
-    return new ProblemException(503, "partition " + partition + " is unavailable");
   }
 
   private static long version(String text) {

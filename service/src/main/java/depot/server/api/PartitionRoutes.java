@@ -5,6 +5,7 @@ import depot.client.PartitionClient;
 import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.Batch;
+import depot.cluster.partition.DropExporter;
 import depot.cluster.partition.PartitionLeaders;
 import depot.cluster.partition.PartitionReply;
 import depot.cluster.rpc.RpcEndpoint;
@@ -52,6 +53,7 @@ public final class PartitionRoutes {
 
   private final Topology topology;
   private final PartitionLeaders leaders;
+  private final DropExporter exporter;
   private final Function<RpcEndpoint, String> urls;
   private final Optional<Area> allowedArea;
   private final Supplier<Optional<Instant>> calendar;
@@ -59,6 +61,7 @@ public final class PartitionRoutes {
   public PartitionRoutes(
       Topology topology,
       PartitionLeaders leaders,
+      DropExporter exporter,
       Function<RpcEndpoint, String> urls,
       List<Polygon> allowedArea,
       Supplier<Optional<Instant>> calendar) {
@@ -70,6 +73,7 @@ public final class PartitionRoutes {
     this.urls = urls;
     this.topology = topology;
     this.leaders = leaders;
+    this.exporter = exporter;
   }
 
   public void addTo(Router router) {
@@ -292,6 +296,18 @@ public final class PartitionRoutes {
         status,
         "partition %s has not confirmed the batch: %s. Send it again under the same id"
             .formatted(partition, outcome.text()));
+  }
+
+  /// Returns its current version.
+  long pin(int partition) {
+    return leaders
+        .pin(partition, Timing.CLIENT_READ)
+        .orElseThrow(() -> unavailable(partition))
+        .versionOf(partition);
+  }
+
+  static ProblemException unavailable(int partition) {
+    return new ProblemException(503, "partition " + partition + " is unavailable");
   }
 
   int partition(HttpCall call) {

@@ -415,7 +415,12 @@ class PartitionHostTest {
         .isEqualTo(Kind.UNKNOWN);
     var routes =
         new PartitionRoutes(
-            network.topologyOf("n3"), outsider().leaders(), _ -> "", List.of(), Optional::empty);
+            network.topologyOf("n3"),
+            outsider().leaders(),
+            exporters.get(3),
+            _ -> "",
+            List.of(),
+            Optional::empty);
     try (var node = new RouteFixture(routes::addTo)) {
       var refused = node.putCsv("/v1/partitions/0/batches/b", "?".repeat(1 << 20)).join();
       assertThat(refused.statusCode()).isEqualTo(503);
