@@ -1,6 +1,6 @@
 # After an abandoned restore, half-restored partitions were complete
 
-> K17, VG3
+> K17, VG3, WO2, WO4
 
 **Found by.** A reader of the list of known limits.
 
@@ -14,11 +14,12 @@ A batch whose drops an unfinished `depot restore` had brought still counted twic
 So the command is refused until it is told to keep or to discard them. Discarding is a retraction: an erasure of everywhere would have the next purge withdraw every plan.
 Restoring the batch ids first would instead acknowledge batches whose drops are absent. For the same reason, a partition that has all its drops and only some of the ids cannot discard. One with all of both is closed as it stands.
 
-Three faults remained, which an independent tester of the store found:
+Four faults remained, which independent testers found:
 
 - Drops that arrived between the check and the closing were kept unasked. They are now discarded, in the entry that closes the load; their backup is at hand, since its restore was running. Below level 6 there is no such entry, and the command fails and says what it kept.
 - A file whose batch ids had come back without its load left that load open for ever (VG3). The partition notes the gap, and then counts each restored batch once as it comes again. Counting them at the opening would have taken a file with other weights for saved, since only a batch's receipt has its hash.
-- Kept drops without ids were passed over by a retraction, which exited with 0, and could be taken by [an older erasure](erasure-scope-gaps.md). Both are refused.
+- Kept drops without ids were passed over by a retraction, which exited with 0 (WO4), and could be taken by [an older erasure](erasure-scope-gaps.md). Both are refused.
+- A discard writes every drop once more, and filled the disks of a restore that had stopped for lack of room (WO2). The leader now checks for that room first, as for a retraction.
 
 **A batch that is sent again after `keep` counts twice, and no fix exists.** Take two backups with the same drops, where one has a batch of them under the id X and the other under Y. A restore that stops before the ids leaves the same state for both, and X must then be saved in one and not in the other.
 Refusing every batch with a drop at a kept place would refuse returning customers for good. `discard` is the right answer whenever batches will be sent again.

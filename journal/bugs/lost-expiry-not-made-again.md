@@ -1,8 +1,8 @@
 # Retention did not make a lost expiry again
 
-> VO11
+> WO3
 
-**Found by.** An independent tester of the operator's tools, by reading.
+**Found by.** An independent tester of the operator's tools.
 
 **How it showed.** After a loss had undone an expiry, and was accepted, the old drops stayed in plans until the next month or a restart.
 

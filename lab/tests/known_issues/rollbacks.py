@@ -72,6 +72,30 @@ def rollback_beside_a_damaged_backup() -> str:
     return plans_after_rollback(damage=True)
 
 
+@mended("WO1", r"plans are refused for the loss")
+def rollback_beside_a_planner_that_keeps_running() -> str:
+    """Its map says that the newest backup has been compared, and it has made a plan."""
+    nodes = with_store()
+    planner = Node(3, "--roles", "planner", "--backup-store", WORK / "store", "--backup-every-hours", 0)
+    planner.start()
+    nodes[0].save(0, "first", places(10))
+    depot("backups", "take", "--url", nodes[0].url)
+    assert verdict_on_plans(planner) == "a plan is complete"
+    kill(nodes)
+    for each in nodes:
+        shutil.copytree(each.dir, f"{each.dir}-old")
+    formed(nodes)
+    nodes[0].save(0, "later", places(10, 1))
+    depot("backups", "take", "--url", nodes[0].url)
+    assert verdict_on_plans(planner) == "a plan is complete"
+    kill(nodes)
+    for each in nodes:
+        shutil.rmtree(each.dir)
+        shutil.move(f"{each.dir}-old", each.dir)
+    start(nodes)
+    return verdict_on_plans(planner)
+
+
 @mended("VB3", r"the batch got 409")
 def retraction_that_finds_no_row() -> str:
     """A load is backed up with no row, and retracted over HTTP. Its batch comes late, after a restore."""

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
@@ -39,6 +40,21 @@ public record Comparison(PartitionRecords.Snapshot records, Coverage compared, M
     SortedSet<Integer> missing = restoring();
     missing.addAll(lacking.partitions());
     return missing;
+  }
+
+  /// A mark that nothing descends from, for each partition that has lost changes and has none yet.
+  /// A restore has yet to reach the versions of its plans.
+  Marks unnotedLosses() {
+    var losses = new TreeMap<Integer, Mark>();
+    lacking.list().stream()
+        .filter(it -> it.digest() != Mark.ANY_DIGEST)
+        .forEach(it -> losses.put(it.partition(), Mark.ofLoss(it.partition(), 0, it.digest())));
+    lacking.list().stream()
+        .filter(Mark::standsForLoss)
+        .map(Mark::partition)
+        .forEach(losses::remove);
+    losses.keySet().removeAll(restoring());
+    return new Marks(List.copyOf(losses.values()));
   }
 
   /// The versions that a plan may cover.

@@ -48,7 +48,7 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
   /// It also disowns the lost versions that are known, whose numbers now stand for other drops.
   public SortedSet<Integer> acceptLosses(Set<Integer> accepted, ExpectedRevision expected)
       throws ArchiveUnavailableException {
-    Comparison found = records.survey(new TreeSet<>(accepted), Timing.CLIENT_COMMIT);
+    Comparison found = records.surveyLosses(new TreeSet<>(accepted));
     requireAnswers(found, accepted);
     SortedSet<Integer> lost = found.lacking().partitions();
     if (lost.isEmpty()) {

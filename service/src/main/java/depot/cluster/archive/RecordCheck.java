@@ -128,7 +128,30 @@ public final class RecordCheck implements CompleteCuts {
     SortedSet<Integer> compared = cut.partitions();
     compared.removeAll(changed.partitions());
     compared.addAll(answer.coverage().partitions());
-    return withUnopened(new Comparison(records, cut.restrictedTo(compared), answer.result()));
+    return withUnopened(
+        noted(new Comparison(records, cut.restrictedTo(compared), answer.result())));
+  }
+
+  /// Makes the losses that were found stay until they are accepted. A digest has no batch ids, so a
+  /// new batch with the rows of a lost one would otherwise pass for it.
+  private Comparison noted(Comparison found) {
+    Marks losses = found.unnotedLosses();
+    try {
+      if (!losses.list().isEmpty()) {
+        var _ = submit(new RecordCommand.Advance(found.records().serial(), losses), Timeouts.CALL);
+      }
+    } catch (ArchiveUnavailableException e) {
+      log.debug("The next comparison will note a loss: {}", e.getMessage());
+    }
+    return found;
+  }
+
+  /// A survey whose records have every note that a comparison beside it may add.
+  Comparison surveyLosses(SortedSet<Integer> partitions) throws ArchiveUnavailableException {
+    Comparison found = noted(survey(partitions, Timing.CLIENT_COMMIT));
+    return found.unnotedLosses().list().isEmpty()
+        ? found
+        : survey(partitions, Timing.CLIENT_COMMIT);
   }
 
   /// A partition that has a mark and is not open was lost with the map, and has yet to be added
@@ -225,7 +248,7 @@ public final class RecordCheck implements CompleteCuts {
     if (!isActive()) {
       return;
     }
-    Comparison found = survey(partitions(_ -> true), Timing.CLIENT_COMMIT);
+    Comparison found = noted(survey(partitions(_ -> true), Timing.CLIENT_COMMIT));
     found.causesAmong(found.lacking().partitions()).forEach(it -> log.warn("{}", it.detail()));
     RecordCommand.Advance advance = found.advance();
     if (!advance.marks().list().isEmpty()) {
@@ -270,9 +293,15 @@ public final class RecordCheck implements CompleteCuts {
   /// Those of some versions whose loss, by the records alone, cannot have been accepted.
   public Marks neverGivenUp(Marks known) throws ArchiveUnavailableException {
     Snapshot records = read(Timing.CLIENT_READ);
-    if (Objects.equals(records.anyLoss(), false)) {
-      return known;
-    }
+    return Objects.equals(records.anyLoss(), false) ? known : beyond(records, known);
+  }
+
+  /// Those of some versions that are above all of their partitions' marks.
+  public Marks unrecordedAmong(Marks known) throws ArchiveUnavailableException {
+    return beyond(read(Timing.CLIENT_READ), known);
+  }
+
+  private static Marks beyond(Snapshot records, Marks known) {
     var newest = new HashMap<Integer, Long>();
     records.marks().list().forEach(it -> newest.put(it.partition(), it.version()));
     return new Marks(
@@ -326,7 +355,7 @@ public final class RecordCheck implements CompleteCuts {
     }
     int open = topology.map().partitions();
     SortedSet<Integer> asked = partitions(hasLeader);
-    Comparison found = withUnopened(survey(asked, Timing.Archive.COUNT_TIMEOUT));
+    Comparison found = withUnopened(noted(survey(asked, Timing.Archive.COUNT_TIMEOUT)));
     if (topology.map().partitions() > open) {
       // Those that have opened meanwhile were neither asked, nor listed as unopened.
       return missing(hasLeader);

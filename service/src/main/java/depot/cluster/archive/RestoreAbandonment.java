@@ -105,7 +105,11 @@ record RestoreAbandonment(RecordCheck records, PartitionHost partitions, Restore
   /// False if the partition has refused for good.
   private static boolean isDone(int partition, PartitionReply reply)
       throws ArchiveUnavailableException {
-    if (reply.kind() != Kind.DONE && reply.kind() != Kind.REJECTED) {
+    if (reply.kind() == Kind.REFUSED) {
+      throw new AbandonRefusedException(
+          "the restore of partition %s is still open: %s. Run this again once that is mended; --restored-drops keep needs no room on the disks"
+              .formatted(partition, reply.text()));
+    } else if (reply.kind() != Kind.DONE && reply.kind() != Kind.REJECTED) {
       throw RecordAdministration.unavailable("partition " + partition);
     }
     return reply.kind() == Kind.DONE;

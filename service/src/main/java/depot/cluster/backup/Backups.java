@@ -8,6 +8,7 @@ import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.GroupAssignment;
+import depot.cluster.catalog.LeaderTime;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
@@ -20,6 +21,7 @@ import depot.cluster.roads.ClusterRoads;
 import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
+import depot.cluster.rpc.Timeouts;
 import depot.runtime.PeriodicTask;
 import depot.runtime.Threads;
 import depot.runtime.Timing;
@@ -148,7 +150,7 @@ public final class Backups implements AutoCloseable {
               BackupTiming.CHECK_DELAY,
               () -> recordIfThereIsNoStore(catalog));
     }
-    records.alsoHoldPlansTo(new VersionsAtStart(uncompared));
+    records.alsoHoldPlansTo(new VersionsAtStart(uncompared, () -> leaderOf(catalog)));
     peers.serve(
         UNCOMPARED,
         (_, _) -> coordinator.isEmpty() ? Marks.NONE : coordinator.get().rollbacks().uncompared());
@@ -164,6 +166,13 @@ public final class Backups implements AutoCloseable {
                 : problem()
                     .map(it -> TaskState.of(TaskState.Phase.FAILED, it))
                     .orElse(TaskState.DONE));
+  }
+
+  /// Without a store it does not matter, and is not asked.
+  private Optional<String> leaderOf(CatalogClient catalog) {
+    return store.isPresent() || topology.map().backupStore().hasReached(BackupStoreMark.UNREAD)
+        ? catalog.leaderTime(Timeouts.CALL).map(LeaderTime::process)
+        : Optional.of("");
   }
 
   private Marks uncomparedElsewhere() {

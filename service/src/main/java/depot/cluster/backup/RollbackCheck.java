@@ -6,6 +6,7 @@ import depot.cluster.catalog.MapChange;
 import depot.cluster.partition.Marks;
 import depot.runtime.Timing;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -15,15 +16,21 @@ import java.util.stream.IntStream;
 /// the partitions' disks, and only the store can show the loss.
 ///
 /// The mark goes back with them too. So each stored version is compared once in each history of the
-/// catalog, and a loss that has been accepted is not found again.
+/// catalog, and a loss that has been accepted is not found again. But a node whose disk has stayed
+/// spreads its map, with the later mark. So each process also compares what the mark covers, as far
+/// as the catalog's own records allow.
 final class RollbackCheck implements BackupSchedule.Duty {
   /// @param claim to which the mark advances once the versions have been compared
   /// @param partitions of the backup that has those
   private record Unseen(long claim, Marks versions, int partitions) {}
 
+  private interface VersionFilter {
+    Marks among(Marks versions) throws IOException;
+  }
+
   private final BackupSources cluster;
 
-  /// Stands in for the catalog's mark below format level 6.
+  /// By this process. Stands in for the catalog's mark below format level 6.
   private volatile long comparedClaim = -1;
 
   RollbackCheck(BackupSources cluster) {
@@ -39,7 +46,7 @@ final class RollbackCheck implements BackupSchedule.Duty {
 
   /// Returns false if a partition or the catalog did not answer.
   boolean run() throws IOException {
-    Optional<Unseen> unseen = unseen();
+    Optional<Unseen> unseen = unseen(cluster.records()::neverGivenUp);
     if (unseen.isEmpty()) {
       return true;
     } else if (!compare(unseen.get())) {
@@ -53,7 +60,8 @@ final class RollbackCheck implements BackupSchedule.Duty {
   /// The stored versions that have yet to be compared. It waits for no partition, unless the map
   /// has lost some, which no cut would show.
   Marks uncompared() throws IOException {
-    Marks versions = unseen().map(Unseen::versions).orElse(Marks.NONE);
+    Marks versions =
+        unseen(cluster.records()::unrecordedAmong).map(Unseen::versions).orElse(Marks.NONE);
     if (!versions.partitions().tailSet(cluster.topology().map().partitions()).isEmpty()) {
       var _ = run();
     }
@@ -66,9 +74,12 @@ final class RollbackCheck implements BackupSchedule.Duty {
 
   /// By the newest backup that can be read. The mark stays before a newer one, which may be put
   /// back.
-  private Optional<Unseen> unseen() throws IOException {
+  ///
+  /// @param doubted picks from the versions that the mark covers
+  private Optional<Unseen> unseen(VersionFilter doubted) throws IOException {
     BackupIndex index = cluster.ownIndex();
-    long compared = keepsMark() ? cluster.seenClaim().orElse(-1L) : comparedClaim;
+    long compared =
+        keepsMark() ? Math.min(cluster.seenClaim().orElse(-1L), comparedClaim) : comparedClaim;
     long claim = index.lastChange();
     for (BackupIndex.Entry backup : index.backups().reversed()) {
       if (claim <= compared) {
@@ -79,15 +90,18 @@ final class RollbackCheck implements BackupSchedule.Duty {
         // This also brings the mark in this node's map up to date.
         cluster.requireMember();
         Optional<Long> seen = cluster.seenClaim();
-        Marks versions =
-            ownVersionsIn(
-                contents.get().partitions(),
-                seen.orElse(0L),
-                backup.equals(index.backups().getLast()));
+        List<StoredPartition> stored = contents.get().partitions();
+        boolean adopted = backup.equals(index.backups().getLast());
+        Marks all = ownVersionsIn(stored, 0, adopted);
+        var versions =
+            new HashSet<>(
+                (seen.isPresent() ? doubted.among(all) : cluster.records().neverGivenUp(all))
+                    .list());
+        seen.ifPresent(mark -> versions.addAll(ownVersionsIn(stored, mark, adopted).list()));
         return Optional.of(
             new Unseen(
                 Math.max(claim, Claim.numberOf(backup.contents())),
-                seen.isPresent() ? versions : cluster.records().neverGivenUp(versions),
+                new Marks(List.copyOf(versions)),
                 backup.summary().partitions()));
       }
       claim = Math.min(claim, Claim.numberOf(backup.contents()) - 1);

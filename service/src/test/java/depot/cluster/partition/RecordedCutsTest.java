@@ -93,6 +93,7 @@ class RecordedCutsTest {
   private final List<PlanArchive> archives = new ArrayList<>();
   private final List<RecordCheck> checks = new ArrayList<>();
   private final ExecutorService threads = Executors.newCachedThreadPool();
+  private volatile long freeBytes = Long.MAX_VALUE;
   private volatile Consumer<String> beforeCommit = _ -> {};
 
   @BeforeEach
@@ -108,7 +109,7 @@ class RecordedCutsTest {
               peers,
               root.resolve(node),
               InstantSource.system(),
-              new DiskSpaceGuard(() -> Long.MAX_VALUE, 0));
+              new DiskSpaceGuard(() -> freeBytes, 0));
       hosts.add(host);
       for (int partition = 0; partition < groups.size(); partition++) {
         FakeGroup group = groups.get(partition);
@@ -321,6 +322,40 @@ class RecordedCutsTest {
         .map(version ->
             exporters.getFirst().page(0, version, new double[0]).getClass().getSimpleName())
         .containsExactly("Page", "Gone", "Gone", "Page");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLossThatWasSeenOutlastsANewBatchWithTheSameRows(boolean byAPlan) throws Exception {
+    Path old = saveFirstBatches();
+    save(0, 3);
+    plan(UNSEARCHED);
+    groups.getFirst().putBack(old);
+    if (byAPlan) {
+      assertRefused(UNSEARCHED, "version 2 of partition 0 is gone", 0);
+    } else {
+      assertThat(missing()).hasSize(1);
+    }
+
+    leaders().save(0, batch(3).in(new LoadBatch("another day", 0, 3, "")), TIMEOUT);
+
+    assertRefused(UNSEARCHED, "saved changes were lost", 0);
+    administration().acceptLosses(Set.of(0), ExpectedRevision.ANY);
+    assertThat(plan(UNSEARCHED).complete()).isTrue();
+  }
+
+  @Test
+  void soDoesOneThatNothingHadSeenYet() throws Exception {
+    Path old = saveFirstBatches();
+    save(0, 3);
+    plan(UNSEARCHED);
+    groups.getFirst().putBack(old);
+
+    leaders().save(0, batch(3).in(new LoadBatch("another day", 0, 3, "")), TIMEOUT);
+
+    List<MissingPartitions> missing = missing();
+    KnownBug.expectFailure(
+        "WC1", "Expecting actual not to be empty", () -> assertThat(missing).isNotEmpty());
   }
 
   @Test
@@ -594,6 +629,20 @@ class RecordedCutsTest {
     save(0, 5);
 
     KnownBug.expectFailure("K17", "but was: 10L", () -> assertThat(pin(0).drops()).isEqualTo(5));
+  }
+
+  @Test
+  void aDiskWithoutRoomRefusesADiscardAndCanStillKeep() throws Exception {
+    leaders().openLoad(0, RESTORE, TIMEOUT);
+    saveInLoad(RESTORE, 0, 5);
+    groups.getFirst().checkpoint("n0", root.resolve("flushed"));
+    freeBytes = 1;
+
+    assertThatThrownBy(
+            () -> administration().abandonRestore(ExpectedRevision.ANY, RestoredDrops.DISCARD))
+        .hasMessageContaining("disk");
+    administration().abandonRestore(ExpectedRevision.ANY, RestoredDrops.KEEP);
+    assertThat(pin(0).drops()).isEqualTo(5);
   }
 
   private void keepFirstBatch() throws Exception {
