@@ -1,6 +1,6 @@
 # Plans were complete though the backup store showed a loss
 
-> VB1, VB2, VO5, VO6, WO1
+> VB1, VB2, VO5, VO6, WO1, WO6
 
 **Found by.** A reviewer, by reading, and an independent tester of the operator's tools.
 
@@ -8,7 +8,7 @@
 
 **Cause.** Only the schedule compared. It took an unreadable backup for an empty one, and passed over what another cluster had written. Plans, the status and `depot backup` looked only at open partitions.
 
-**Fix.** A node holds its plans to the stored versions until it has seen them compared. The comparison uses the newest backup that can be read, and the mark stays before a damaged one. The backup of a take-over counts as the cluster's own, also if 0.2.0 made it: that release too made the restored backup the newest, which the first fix had overlooked. A partition that has a mark and is not open is missing.
+**Fix.** A node holds its plans and exports to the stored versions until it has seen them compared. The comparison uses the newest backup that can be read, and the mark stays before a damaged one. The backup of a take-over counts as the cluster's own, also if 0.2.0 made it: that release too made the restored backup the newest, which the first fix had overlooked. A partition that has a mark and is not open is missing.
 
 **Cost.** A node's first plan reads the store. If that fails, the next plan asks again, until 4 s have been spent so.
 

@@ -154,3 +154,25 @@ def take_over_of_a_restore_by_an_old_release() -> str:
     depot("backups", "restore", "--url", node.url, launcher=os.environ["OLD"])
     kill([node])
     return f"the take-over exits with {spawn('backups', 'restore', '--take-over', '--url', alone(1).url).wait()}"
+
+
+@mended("WO5", r"the restore exits with 0")
+def resuming_an_old_release_s_restore_of_a_restored_cluster() -> str:
+    old = os.environ["OLD"]
+    node = alone(1, launcher=old)
+    for generation in range(2):
+        node.save(0, f"generation-{generation}", places(1000, generation))
+        depot("backups", "take", "--url", node.url, launcher=old)
+        destroy([node])
+        node = alone(1, launcher=old)
+        if generation == 0:
+            depot("backups", "restore", "--take-over", "--url", node.url, launcher=old)
+    runs = {file: file.read_bytes() for file in (WORK / "store/data").iterdir() if file.stat().st_size > 4000}
+    for file, content in runs.items():
+        file.write_bytes(bytes(len(content)))
+    assert spawn("backups", "restore", "--url", node.url, launcher=old).wait() == 1
+    assert node.status().get("missing"), "the restore has not begun"
+    for file, content in runs.items():
+        file.write_bytes(content)
+    kill([node])
+    return f"the restore exits with {spawn('backups', 'restore', '--url', alone(1).url).wait()}"

@@ -83,8 +83,8 @@ public final class RecordCheck implements CompleteCuts {
     return isActive() ? submit(new RecordCommand.Read(null), timeout) : Snapshot.NONE;
   }
 
-  /// This node's plans must also descend from these versions, which are known from outside the
-  /// cluster.
+  /// This node's plans and exports must also descend from these versions, which are known from
+  /// outside the cluster.
   public void alsoHoldPlansTo(Supplier<Marks> versions) {
     unrecorded.set(versions);
   }
@@ -93,11 +93,15 @@ public final class RecordCheck implements CompleteCuts {
   /// versions, so they come second; if the catalog has since recorded their loss, it refuses the
   /// plan.
   Snapshot readForPlan(Duration timeout) throws ArchiveUnavailableException {
-    Snapshot records = read(timeout);
+    return withUnrecorded(read(timeout), _ -> true);
+  }
+
+  private Snapshot withUnrecorded(Snapshot records, IntPredicate partitions) {
     List<Mark> all =
         Stream.concat(
                 records.marks().list().stream(),
-                Objects.requireNonNull(unrecorded.get()).get().list().stream())
+                Objects.requireNonNull(unrecorded.get()).get().list().stream()
+                    .filter(it -> partitions.test(it.partition())))
             .distinct()
             .toList();
     return new Snapshot(
@@ -378,7 +382,11 @@ public final class RecordCheck implements CompleteCuts {
     Snapshot records = Snapshot.NONE;
     try {
       if (isActive()) {
-        records = submit(new RecordCommand.Read(pinned.partitions().first()), Timing.CLIENT_READ);
+        int partition = pinned.partitions().first();
+        records =
+            withUnrecorded(
+                submit(new RecordCommand.Read(partition), Timing.CLIENT_READ),
+                it -> it == partition);
       }
     } catch (ArchiveUnavailableException e) {
       log.warn("An export was not compared with the catalog's record: {}", e.getMessage());

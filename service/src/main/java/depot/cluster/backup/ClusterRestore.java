@@ -262,7 +262,7 @@ final class ClusterRestore {
   }
 
   /// The ids of that release did not name the cluster, so such a load may have come with a later
-  /// backup. It would then not be the only restore beyond those in this one.
+  /// backup. It would then be closed, and not the only restore beyond those in this one.
   private boolean wasBegunByRelease02() throws IOException, InterruptedException {
     if (!hasLoad(0, loadOf(0, "").id())) {
       return false;
@@ -274,6 +274,9 @@ final class ClusterRestore {
                     .leaders()
                     .listLoads(0, new LoadQuery("", "", "", "restore-"), Timing.CLIENT_COMMIT))
             .loads();
+    if (loads.stream().anyMatch(load -> load.isOpen() && load.id().equals(loadOf(0, "").id()))) {
+      return true;
+    }
     var image =
         new ImageManifest(contents.partitions().getFirst().manifest().read(cluster.store()));
     return loads.stream().filter(load -> load.manifest().restore()).count() == image.restores() + 1;

@@ -359,6 +359,15 @@ class RecordedCutsTest {
   }
 
   @Test
+  void anExportIsHeldToTheStoredVersionsOfItsOwnPartition() throws Exception {
+    saveFirstBatches();
+    records().alsoHoldPlansTo(() -> new Marks(List.of(new Marks.Mark(0, 2, 7))));
+
+    assertThat(records().objectionTo(pin(0), () -> {}).orElse("")).contains("version 2");
+    assertThat(records().objectionTo(pin(1), () -> {})).isEmpty();
+  }
+
+  @Test
   void aLossThatOnlyABackupShowsIsMissingUntilItIsAccepted() throws Exception {
     Path old = saveFirstBatches();
     records().recordAll();
