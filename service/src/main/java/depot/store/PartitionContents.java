@@ -12,7 +12,6 @@ import depot.index.DatedSegments;
 import depot.index.Segment;
 import depot.load.Load;
 import depot.load.LoadManifest;
-import depot.spatial.Area;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,7 +93,7 @@ final class PartitionContents {
       lastRemoval = lastRemovalInCheckpoint();
       lastErasure = lastRemoval;
       if (loads.anyRestore()) {
-        limitPendingRetractions();
+        new RetractionRepair(space, runs, removals, directory).limitPendingRetractions();
       }
     } catch (IOException | RuntimeException | InternalError failure) {
       files().forEach(SortedRun::release);
@@ -535,47 +534,6 @@ final class PartitionContents {
                   space,
                   manifest.version()));
     }
-  }
-
-  /// Before format level 3, the retraction of a restored batch could be recorded for drops that
-  /// were not there, and no merge could then apply it. This gives such a checkpoint the state that
-  /// its log now gives: the retraction takes only the drops that are there.
-  private void limitPendingRetractions() throws IOException {
-    boolean changed = false;
-    for (int index = 0; index < runs.live().size(); index++) {
-      SortedRun run = runs.live().get(index);
-      List<SortedRun> older = runs.live().subList(0, index);
-      Optional<Removal> pending = removals.pendingIn(run);
-      if (pending.isEmpty() || removals.isExpiry(run)) {
-        continue;
-      }
-      if (pending.get().erased().isEmpty()) {
-        changed |= limitRetraction(pending.get(), run, older);
-      } else if (changed) {
-        var area = new Area(space, pending.get().erased(), List.of());
-        removals.erasureOf(area, older).ifPresent(removals::add);
-      }
-    }
-  }
-
-  /// Says whether it took more than there was.
-  private boolean limitRetraction(Removal retraction, SortedRun run, List<SortedRun> older)
-      throws IOException {
-    Segment present = removals.presentIn(run.segment(), older, Segment.of(Points.of(space)));
-    if (present.drops() == retraction.drops()) {
-      return false;
-    }
-    try (RunWriter writer = writer(run.range() + ".limited")) {
-      Segment.merge(space, List.of(present), writer);
-      run.receipts().stream().forEach(writer::add);
-      runs.replace(writer.finish(run.range()));
-    }
-    removals.forgetRetraction(retraction.version());
-    if (present.drops() > 0) {
-      removals.add(
-          new Removal(retraction.version(), retraction.since(), present.drops(), List.of()));
-    }
-    return true;
   }
 
   private SortedRun linkAndOpen(Path file) throws IOException {

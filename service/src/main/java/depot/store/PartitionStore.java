@@ -17,10 +17,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -29,8 +27,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /// One partition on disk: a multiset of drops, whose version counts its batches and removals.
 ///
@@ -439,25 +435,8 @@ public final class PartitionStore implements AutoCloseable {
       }
       var _ = contents.loads.requireDropsRestored(restoreId);
     }
-    Set<Digest> own =
-        IntStream.range(0, load.manifest().batches())
-            .mapToObj(index -> LoadBatch.batchId(restoreId, index))
-            .collect(Collectors.toSet());
-    MessageDigest sha256 = Digest.sha256();
-    Optional<Digest> after = Optional.empty();
-    do {
-      List<BackupReceipt> page = receipts(version, after).orElseThrow(this::restoreHasMoved);
-      sha256.update(
-          BackupReceipt.encode(
-              page.stream().filter(it -> !own.contains(it.batch().id())).toList()));
-      after = page.isEmpty() ? Optional.empty() : Optional.of(page.getLast().batch().id());
-    } while (after.isPresent());
-    String receiptsSha256 = HexFormat.of().formatHex(sha256.digest());
-    if (!restoreId.equals(RestoreId.of(load.manifest().sha256(), receiptsSha256))) {
-      throw new RefusedException(
-          "partition %s does not have exactly the batch ids of the backup, so its restore cannot end. Run 'depot restore --resume'; if that fails too, restore into a new cluster"
-              .formatted(partition));
-    }
+    RestoreId.requireReceipts(
+        load, after -> receipts(version, after).orElseThrow(this::restoreHasMoved));
   }
 
   /// Ends a restore. This makes no new version.
