@@ -345,6 +345,12 @@ public final class Timing {
     /// Listing the plans to count their copies. The status waits for it, so it is short.
     public static final Duration COUNT_TIMEOUT = Duration.ofSeconds(3);
 
+    /// How long that count waits for a new plan's last copy, as the status does for a follower.
+    public static final Duration LATE_COPY_WAIT = Duration.ofSeconds(2);
+
+    /// Its pauses double from this.
+    public static final Duration FIRST_RECOUNT_PAUSE = Duration.ofMillis(125);
+
     /// How often each node reads the clock of the catalog's leader. It costs one call and no
     /// commit.
     public static final Duration LEADER_CLOCK_PERIOD = Duration.ofSeconds(2);

@@ -30,6 +30,7 @@ import java.util.SortedSet;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -360,7 +361,7 @@ public final class PlanArchive {
 
   /// Counts every published plan's copies on the disks of those of these nodes that hold it.
   public PlanCopies countCopies(Set<String> nodes) throws ArchiveUnavailableException {
-    List<PlanListing> plans = listAll(Timing.Archive.COUNT_TIMEOUT);
+    List<PlanListing> plans = listWithLateCopies(nodes.size());
     List<String> holders =
         plans.stream()
             .flatMap(plan -> plan.holders().stream())
@@ -368,6 +369,29 @@ public final class PlanArchive {
             .filter(nodes::contains)
             .toList();
     return bodies.locate(holders).summarize(plans);
+  }
+
+  /// A plan's last copy may be listed just after the plan, so under traffic some new plan always
+  /// lacks one. Those that are listed now get a short time for it, and later ones are left out.
+  private List<PlanListing> listWithLateCopies(int answeringNodes)
+      throws ArchiveUnavailableException {
+    List<PlanListing> plans = listAll(Timing.Archive.COUNT_TIMEOUT);
+    int promised = topology.map().copiesToKeep();
+    if (plans.isEmpty() || answeringNodes < promised) {
+      return plans;
+    }
+    long newest = plans.getFirst().id();
+    Predicate<PlanListing> awaitsCopy =
+        plan -> plan.holders().size() < promised && !PlanChain.mayBeSwept(plan.id(), newest);
+    Deadline limit = Timeouts.after(Timing.Archive.LATE_COPY_WAIT);
+    for (Duration pause = Timing.Archive.FIRST_RECOUNT_PAUSE;
+        plans.stream().anyMatch(awaitsCopy) && !limit.passed();
+        pause = pause.multipliedBy(2)) {
+      LockSupport.parkNanos(Timeouts.within(limit, pause).toNanos());
+      plans =
+          listAll(Timing.Archive.COUNT_TIMEOUT).stream().filter(it -> it.id() <= newest).toList();
+    }
+    return plans;
   }
 
   /// The catalog's records of the partitions, which are compared with them through a tree.

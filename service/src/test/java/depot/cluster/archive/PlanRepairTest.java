@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -177,6 +178,44 @@ class PlanRepairTest {
 
     await().until(() -> listings().getFirst().holders().contains("n2"));
     assertThat(archive("n0").countCopies(archives.keySet()).missingCopies()).isZero();
+  }
+
+  /// Between the count's first and second look, the slow copy arrives, and another plan is listed
+  /// whose last copy never is.
+  @Test
+  void aCountAwaitsTheLastCopyOfANewPlanAndLeavesOutLaterPlans() throws IOException {
+    start(
+        "n3",
+        catalog.withLog((table, command, timeout) ->
+            new String(command, UTF_8).contains("move-body")
+                ? Optional.empty()
+                : catalog.submit(table, command, timeout)));
+    ArchivePublisher first = publishBesidePaused("n2", "n0");
+    var looks = new AtomicInteger();
+    start(
+        "n4",
+        catalog.withLog((table, command, timeout) -> {
+          if (looks.incrementAndGet() == 2) {
+            network.paused.clear();
+            first.awaitLateCopies();
+            var _ = publishBesidePaused("n1", "n3");
+            network.paused.clear();
+          }
+          return catalog.submit(table, command, timeout);
+        }));
+
+    PlanCopies copies = count();
+
+    assertThat(copies.lacking()).isEmpty();
+    assertThat(copies.count()).isEqualTo(PLANS + 1);
+    assertThat(count().lacking()).containsExactly(PLANS + 2L);
+  }
+
+  private ArchivePublisher publishBesidePaused(String node, String planner) {
+    network.paused.add(node);
+    ArchivePublisher publisher = archive(planner).publisherFor(planner, Requester.USER);
+    assertThat(publisher.publish(SamplePlans.issuedBy(publisher, at(planner, 1, 1)))).isPresent();
+    return publisher;
   }
 
   private void publish(String planner, String name) {
