@@ -235,10 +235,14 @@ public final class ArchivePublisher implements PlanPublisher {
           "its cut could not be compared with the catalog's records in time. See 'depot status',"
               + " and ask again");
     }
-    // A restore skips ids only after its plans are back. Until then, a plan would take one of
-    // theirs.
-    boolean idIsTaken =
-        !found.records().restoring().isEmpty() && !IdCeilings.areReachedBy(chain.newestSeen());
+    boolean idIsTaken;
+    try {
+      // A restore skips ids only after its plans are back. Until then, a plan would take one of
+      // theirs.
+      idIsTaken = !found.records().restoring().isEmpty() && !chain.hasSkippedIds(commitTimeout());
+    } catch (ArchiveUnavailableException _) {
+      return fail(NO_CATALOG);
+    }
     // Nor is the schedule's published as a partial plan: a date has only one.
     if (idIsTaken || (requester == Requester.SCHEDULE && !found.restoring().isEmpty())) {
       String reason = found.causesAmong(found.restoring()).getLast().detail();

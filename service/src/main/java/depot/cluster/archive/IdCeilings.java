@@ -25,7 +25,7 @@ record IdCeilings(long plan, long site) {
   /// What a cluster may have issued after the last id that is known of it, as time on the clock.
   private static final Duration UNSEEN_IDS = Duration.ofDays(1);
 
-  /// Whether a chain's ids have been skipped to any ceiling.
+  /// Whether an id is as large as any ceiling.
   static boolean areReachedBy(long newestPlan) {
     return newestPlan >= at(ORIGIN).plan();
   }

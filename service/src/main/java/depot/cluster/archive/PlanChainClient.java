@@ -83,6 +83,16 @@ final class PlanChainClient {
         Timing.CLIENT_COMMIT);
   }
 
+  /// Whether a restore has got as far as [that][#skipIdsOfLostClusters]. Large ids alone do not
+  /// show it, since a backup's plans may have them. But those are listed with no beginning of their
+  /// cut, and become the latest only afterwards.
+  boolean hasSkippedIds(Duration timeout) throws ArchiveUnavailableException {
+    PlanChainReply newest = submit(new PlanChainCommand.Before(Long.MAX_VALUE, null, 1), timeout);
+    return IdCeilings.areReachedBy(newest.newestId())
+        && (newest.first().filter(plan -> plan.cutBegan() == null).isEmpty()
+            || submit(new PlanChainCommand.Latest(null), timeout).latestId() > 0);
+  }
+
   /// The name of a question's [series][PlanSeries]. Only a process's first costs a commit.
   String seriesOf(Question question, Duration timeout) throws ArchiveUnavailableException {
     String key = seriesKey;

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /// @param holders the nodes that have its body, or are about to
 /// @param superseded whether a newer plan has the same name; plans without one share a name
 /// @param revision how often its holders have changed
-/// @param cutBegan on the clock of the catalog's leader. Absent before format level 3
+/// @param cutBegan on the clock of the catalog's leader. Absent before format level 3, and for a
+///   plan from a backup
 /// @param lastBeforeLoss present if release 0.1.0 found it among the last when a node was declared
 ///   lost. Only that release reads it
 public record PlanListing(

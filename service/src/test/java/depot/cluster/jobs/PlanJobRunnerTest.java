@@ -31,6 +31,7 @@ import depot.index.Segment;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
+import depot.plan.Scope;
 import depot.planner.DraftHandover;
 import depot.planner.PlanPublisher;
 import depot.query.CoveredResult;
@@ -80,12 +81,13 @@ class PlanJobRunnerTest {
   private static final Question QUICK = Question.of(3, 600).withFactor(2.05);
 
   private static final String PLANS = "plans";
+  private static final long LARGE_ID = 40_000_000_000L;
   private static final ArchiveBackup.Ids IDS_OF_A_BACKUP =
       new ArchiveBackup.Ids(3, 9, Map.of(), Optional.empty());
 
   @TempDir Path directory;
   private final FakeNetwork network = new FakeNetwork(3, 1);
-  private final FakeCatalog catalog = new FakeCatalog();
+  private volatile FakeCatalog catalog = new FakeCatalog();
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Peers> peers = new ArrayList<>();
   private final List<PlanArchive> archives = new ArrayList<>();
@@ -203,9 +205,7 @@ class PlanJobRunnerTest {
   /// The restore does not know of the plan's partition, as if that was added after it began.
   @Test
   void noPlanTakesAnIdThatARestoreHasYetToBringBack() throws Exception {
-    commit(
-        "{\"command\":\"records\",\"records\":{\"action\":\"begin-restore\",\"partitions\":[1]}}"
-            .getBytes(UTF_8));
+    beginRestoreOfAnotherPartition();
 
     assertThat(answer("a", QUICK))
         .isInstanceOf(RequestState.Unavailable.class)
@@ -216,18 +216,65 @@ class PlanJobRunnerTest {
     assertThat(planOf(answer("b", QUICK)).id()).isGreaterThan(IDS_OF_A_BACKUP.newestPlan());
   }
 
-  /// The chain's ids are as large as after the first plan of a backup of a restored cluster.
+  /// The backup is of a cluster that was itself restored.
   @Test
   void norOnceItHasBroughtBackALargeOne() throws Exception {
-    archives.getFirst().backup().restore(IDS_OF_A_BACKUP, 0);
-    commit(
-        "{\"command\":\"records\",\"records\":{\"action\":\"begin-restore\",\"partitions\":[1]}}"
-            .getBytes(UTF_8));
+    restoreALargePlan();
+
+    assertThat(answer("a", QUICK))
+        .isInstanceOf(RequestState.Unavailable.class)
+        .asString()
+        .contains("a restore has not finished");
+
+    var ids = new ArchiveBackup.Ids(LARGE_ID + 1, 9, Map.of("", LARGE_ID), Optional.empty());
+    archives.getFirst().backup().restore(ids, 0);
+    assertThat(planOf(answer("b", QUICK)).id()).isGreaterThan(ids.newestPlan());
+  }
+
+  /// The chain then looks just as it does once a restore from files has skipped the ids.
+  @Test
+  void norOnceAllThatItHasBroughtBackAreDeleted() throws Exception {
+    restoreALargePlan();
+    archives.getFirst().delete(LARGE_ID);
 
     RequestState end = answer("a", QUICK);
 
     KnownBug.expectFailure(
-        "VF2", "Published", () -> assertThat(end).isInstanceOf(RequestState.Unavailable.class));
+        "VF2",
+        "PlanListing[id=%s,".formatted(LARGE_ID + 1),
+        () -> assertThat(end).isInstanceOf(RequestState.Unavailable.class));
+  }
+
+  @Test
+  void plansGoOnBesideARestoreFromFiles() throws Exception {
+    assertThat(archives.getFirst().beginLevel3IfReached()).isTrue();
+    beginRestoreOfAnotherPartition();
+    archives.getFirst().backup().restore(IDS_OF_A_BACKUP, 0);
+    Question scoped = QUICK.withScope(new Scope(List.of(0), List.of(), List.of()));
+
+    long first = planOf(answer("a", scoped)).id();
+
+    assertThat(planOf(answer("b", scoped)).id()).isEqualTo(first + 1);
+  }
+
+  /// The catalog is new, and its restore has brought back one plan so far.
+  private void restoreALargePlan() throws Exception {
+    planOf(answer("old", QUICK));
+    PlanListing old = archives.getFirst().latest(null).first().orElseThrow();
+    byte[] body = archives.getFirst().backup().body(old).orElseThrow();
+    await().until(() -> network.underWay.get() == 0);
+    catalog = new FakeCatalog();
+    startNodes();
+    assertThat(archives.getFirst().beginLevel3IfReached()).isTrue();
+    beginRestoreOfAnotherPartition();
+    var entry = new ArchiveBackup.Entry(LARGE_ID, old.publishedAt(), "old", old.header().body());
+    archives.getFirst().backup().restore(entry, body);
+  }
+
+  private void beginRestoreOfAnotherPartition() {
+    commit(
+        "{\"command\":\"records\",\"records\":{\"action\":\"begin-restore\",\"partitions\":[1]}}"
+            .getBytes(UTF_8));
   }
 
   @Test
