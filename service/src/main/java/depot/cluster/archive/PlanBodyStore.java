@@ -3,6 +3,7 @@ package depot.cluster.archive;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import depot.cluster.partition.DiskSpaceGuard;
 import depot.store.DurableFiles;
 import depot.store.UncachedFile;
 import java.io.ByteArrayInputStream;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -49,6 +51,7 @@ final class PlanBodyStore {
   private record FileStamp(long bytes, FileTime modified) {}
 
   private final Path directory;
+  private final LongSupplier roomBytes;
   private final Map<String, FileStamp> verified = new ConcurrentHashMap<>();
   private final Set<String> damaged = ConcurrentHashMap.newKeySet();
 
@@ -67,7 +70,13 @@ final class PlanBodyStore {
   private String lastScrubbed = "";
 
   PlanBodyStore(Path directory) {
+    this(directory, () -> DiskSpaceGuard.roomForPlans(directory));
+  }
+
+  /// @param roomBytes is asked only once the directory exists
+  PlanBodyStore(Path directory, LongSupplier roomBytes) {
     this.directory = directory.toAbsolutePath();
+    this.roomBytes = roomBytes;
     try {
       for (Path file : DurableFiles.list(directory)) {
         if (DurableFiles.name(file).startsWith(TEMPORARY_PREFIX)) {
@@ -92,6 +101,11 @@ final class PlanBodyStore {
 
   private void write(PlanBody body, String key) throws IOException {
     createDirectory();
+    if (body.bytes().length > roomBytes.getAsLong()) {
+      throw new IOException(
+          "a plan of %s bytes would take the room that the disk keeps for its logs"
+              .formatted(body.bytes().length));
+    }
     Path temporary = Files.createTempFile(directory, TEMPORARY_PREFIX, "");
     try {
       try (var file = FileChannel.open(temporary, WRITE)) {

@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
 
 /// How much more a node may write. It keeps a reserve, so that when batches are refused the logs,
 /// pins and checkpoints still go on, and so do plans.
-final class DiskSpaceGuard implements LongSupplier {
+public final class DiskSpaceGuard implements LongSupplier {
   private static final long MAX_RESERVE_BYTES = 1L << 30;
 
   /// A node is given more replicas only while it has room for as many as it may copy at once.
@@ -30,6 +30,13 @@ final class DiskSpaceGuard implements LongSupplier {
     File file = directory.toFile();
     return new DiskSpaceGuard(
         file::getUsableSpace, Math.min(MAX_RESERVE_BYTES, file.getTotalSpace() / 10));
+  }
+
+  /// The bytes that plans may still take on a directory's disk. They get half of the reserve, since
+  /// a log that cannot be written stops its replica.
+  public static long roomForPlans(Path directory) {
+    DiskSpaceGuard disk = of(directory);
+    return disk.getAsLong() + disk.reserveBytes / 2;
   }
 
   /// In bytes; negative once part of the reserve is in use.

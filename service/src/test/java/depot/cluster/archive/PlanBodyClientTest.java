@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
+import depot.cluster.catalog.Member;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +34,30 @@ class PlanBodyClientTest {
   void oneZoneOfTwoIsEnoughOnlyIfTheOtherIsDown() throws Exception {
     assertThat(zonesSavedIn(2).orElseThrow().subList(0, 2)).containsOnly("z0", "z1");
     assertThat(zonesSavedIn(2, "z1").orElseThrow()).startsWith("z0", "z0");
+  }
+
+  @Test
+  void aNodeWhoseDiskLacksRoomIsPassedOver() throws Exception {
+    var network = new FakeNetwork(4, 1);
+    PlanBody body = PlanBody.of(SamplePlans.at("plan", 1, 1));
+    List<PlanBodyClient> clients =
+        network.members().stream()
+            .map(Member::id)
+            .map(node ->
+                new PlanBodyClient(
+                    new PlanBodyStore(
+                        directory.resolve(node),
+                        () -> body.bytes().length - (node.equals("n0") ? 1L : 0L)),
+                    network.topologyOf(node),
+                    network.peersOf(node)))
+            .toList();
+
+    PlanBodyClient.Saved saved =
+        clients.getFirst().save(body, body.key(), PlanBodyClient.Staging.NONE).orElseThrow();
+
+    assertThat(saved.finalHolders().join()).hasSizeGreaterThan(1).doesNotContain("n0");
+    await().until(() -> network.underWay.get() == 0);
+    assertThat(directory.resolve("n0").resolve(body.key())).doesNotExist();
   }
 
   private Optional<List<String>> zonesSavedIn(int zones, String... deadZones) throws Exception {
