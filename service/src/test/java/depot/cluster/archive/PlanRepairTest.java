@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -180,26 +181,28 @@ class PlanRepairTest {
     assertThat(archive("n0").countCopies(archives.keySet()).missingCopies()).isZero();
   }
 
-  /// Between the count's first and second look, the slow copy arrives, and another plan is listed
-  /// whose last copy never is.
+  /// Between the count's first and second look, a plan's last copy is listed, and so is another
+  /// plan, whose last copy never is.
   @Test
   void aCountAwaitsTheLastCopyOfANewPlanAndLeavesOutLaterPlans() throws IOException {
+    var heldMoves = new CopyOnWriteArrayList<Runnable>();
     start(
         "n3",
-        catalog.withLog((table, command, timeout) ->
-            new String(command, UTF_8).contains("move-body")
-                ? Optional.empty()
-                : catalog.submit(table, command, timeout)));
-    ArchivePublisher first = publishBesidePaused("n2", "n0");
+        catalog.withLog((table, command, timeout) -> {
+          if (!new String(command, UTF_8).contains("move-body")) {
+            return catalog.submit(table, command, timeout);
+          }
+          heldMoves.add(() -> assertThat(catalog.submit(table, command, timeout)).isPresent());
+          return Optional.empty();
+        }));
+    publishWithALateCopy("first");
     var looks = new AtomicInteger();
     start(
         "n4",
         catalog.withLog((table, command, timeout) -> {
           if (looks.incrementAndGet() == 2) {
-            network.paused.clear();
-            first.awaitLateCopies();
-            var _ = publishBesidePaused("n1", "n3");
-            network.paused.clear();
+            heldMoves.getFirst().run();
+            publishWithALateCopy("second");
           }
           return catalog.submit(table, command, timeout);
         }));
@@ -211,11 +214,15 @@ class PlanRepairTest {
     assertThat(count().lacking()).containsExactly(PLANS + 2L);
   }
 
-  private ArchivePublisher publishBesidePaused(String node, String planner) {
-    network.paused.add(node);
-    ArchivePublisher publisher = archive(planner).publisherFor(planner, Requester.USER);
-    assertThat(publisher.publish(SamplePlans.issuedBy(publisher, at(planner, 1, 1)))).isPresent();
-    return publisher;
+  private void publishWithALateCopy(String name) {
+    network.paused.add("n1");
+    ArchivePublisher publisher = archive("n3").publisherFor(name, Requester.USER);
+    try {
+      assertThat(publisher.publish(SamplePlans.issuedBy(publisher, at(name, 1, 1)))).isPresent();
+    } finally {
+      network.paused.clear();
+    }
+    publisher.awaitLateCopies();
   }
 
   private void publish(String planner, String name) {
