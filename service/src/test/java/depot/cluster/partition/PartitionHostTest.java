@@ -418,7 +418,6 @@ class PartitionHostTest {
             network.topologyOf("n3"),
             outsider().leaders(),
             exporters.get(3),
-            (_, _) -> Optional.empty(),
             _ -> "",
             List.of(),
             Optional::empty);
