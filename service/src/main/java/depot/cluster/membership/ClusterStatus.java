@@ -250,16 +250,12 @@ public record ClusterStatus(
   }
 
   /// With the loads that waiting replicas have on their disks, unless another has applied as much.
-  ClusterStatus withStoredLoads(Map<Integer, StoredLoads> stored) {
+  ClusterStatus withStoredLoads(Map<Integer, StoredLoads> stored, ReplicaCopies copies) {
     var ahead = new TreeMap<>(stored);
-    for (Group group : partitions) {
-      long applied =
-          group.replicas().stream().mapToLong(copy -> copy.version().orElse(-1L)).max().orElse(-1);
-      group
-          .partition()
-          .ifPresent(number ->
-              ahead.computeIfPresent(number, (_, it) -> it.version() > applied ? it : null));
-    }
+    ahead
+        .values()
+        .removeIf(loads ->
+            copies.furthestApplied(loads.partition()).filter(loads::isCoveredBy).isPresent());
     List<OpenLoad> all =
         Stream.concat(
                 openLoads.stream().filter(load -> !ahead.containsKey(load.partition())),
@@ -478,12 +474,8 @@ public record ClusterStatus(
   /// As reported by the replica that has applied the most, so that a partition with no leader is
   /// listed too.
   private static List<OpenLoad> openLoads(GroupAssignment assignment, ReplicaCopies copies) {
-    return assignment.hosts().stream()
-        .flatMap(node -> copies.report(node).flatMap(it -> it.replica(assignment.group())).stream())
-        .filter(held -> held.contents().isPresent())
-        .max(
-            Comparator.comparingLong((Held held) -> held.contents().orElseThrow().version())
-                .thenComparing(held -> held.status().phase() == Phase.LEADING))
+    return copies
+        .furthestApplied(assignment.group())
         .flatMap(Held::contents)
         .map(Contents::openLoads)
         .orElse(List.of());

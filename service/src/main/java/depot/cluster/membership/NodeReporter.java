@@ -222,7 +222,7 @@ public final class NodeReporter {
     ClusterStatus.Records records =
         plans.isPresent() ? records(map, copies, limit) : ClusterStatus.Records.NOTHING_FOUND;
     return ClusterStatus.of(map, copies, plans, records, partitions.clockProblem(), transport::url)
-        .withStoredLoads(stored);
+        .withStoredLoads(stored, copies);
   }
 
   private static <T> T within(Deadline limit, Callable<T> step) throws IOException {

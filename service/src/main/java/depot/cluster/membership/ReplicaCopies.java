@@ -64,6 +64,19 @@ final class ReplicaCopies {
     return report(node).flatMap(it -> it.replica(group));
   }
 
+  /// The replica with the newest contents. Opening or closing a load makes no version, so among
+  /// those of one version it is the leader, or else the one with the most entries.
+  Optional<Held> furthestApplied(int group) {
+    return map.assignment(group).stream()
+        .flatMap(assignment -> assignment.hosts().stream())
+        .flatMap(node -> held(group, node).stream())
+        .filter(held -> held.contents().isPresent())
+        .max(
+            Comparator.comparingLong((Held held) -> held.contents().orElseThrow().version())
+                .thenComparing(held -> held.status().phase() == Phase.LEADING)
+                .thenComparingLong(held -> held.status().appliedIndex()));
+  }
+
   Optional<String> leader(int group) {
     return Optional.ofNullable(leaders.get(group));
   }
