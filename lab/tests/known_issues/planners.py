@@ -1,10 +1,12 @@
-"""Planners that cannot call the other nodes, or that have no room for their plans."""
+"""Planners that cannot call the other nodes, and plans for which a disk or a heap has no room."""
 import os
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 from cases import mended, open_bug
-from cluster import Node, alike, formed, places, until
+from cluster import Node, alike, formed, kill, places, until
+from heaps import out_of_heap
 from membership import cut, require_own_network
 from tight_disks import on_small_disks
 
@@ -26,7 +28,7 @@ def planner_that_calls_nobody() -> Node:
 
 
 def refusal_of(planner: Node) -> str:
-    """Each other node calls at least every 12 s, and the question waits longer than that."""
+    """Another node calls it at least every 12 s, and the question waits longer than that."""
     code, refusal = planner.plan(k=3, seconds=20)
     return f"{code} with missing {refusal.get('missing')}: {refusal.get('detail', '').split('.')[0]}"
 
@@ -66,3 +68,27 @@ def plans_on_full_disks() -> str:
     for node in nodes:
         (node.dir / "other-data").unlink()
     return f"a plan got {code} and {'left' if spared else 'took'} half of each reserve, and {ask()[0]} once there was room"
+
+
+def read_a_large_plan(sites: int, heap: str, readers: int) -> str:
+    """A node is started again with that heap, and its readers each ask twice for the plan's sites."""
+    node = formed(alike(3, 1, jvm="-Xmx1g"))[0]
+    node.save(0, "drops", places(150_000).round(6))
+    assert until(lambda: node.plan(k=sites, seconds=60, factor=2.1)[0] == 201)
+    kill([node])
+    node.jvm = f"-Xmx{heap}"
+    node.start()
+    node.insist("GET", "/readyz")
+    with ThreadPoolExecutor(readers) as pool:
+        codes = list(pool.map(lambda _: node.call("GET", "/v1/plans/latest/sites.geojson")[0], range(2 * readers)))
+    return f"{out_of_heap([node])} nodes ran out of heap, and {'some' if 200 in codes else 'no'} reads were answered"
+
+
+@mended("LI6a", "0 nodes ran out of heap, and some reads were answered")
+def many_readers() -> str:
+    return read_a_large_plan(40_000, "256m", 32)
+
+
+@open_bug("LI6b", "1 nodes ran out of heap, and no reads were answered")
+def one_reply_larger_than_the_heap() -> str:
+    return read_a_large_plan(100_000, "128m", 1)

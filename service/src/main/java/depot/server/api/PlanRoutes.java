@@ -52,6 +52,10 @@ public final class PlanRoutes {
   /// The same for a plan that is sent as it was stored: it is fetched, and copied twice.
   private static final long ANSWER_HEAP_MULTIPLE = 4;
 
+  /// For all the plans and files that are being read: a quarter of the heap, up to 256 MiB.
+  private static final int READ_MEMORY_BYTES =
+      (int) Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 4);
+
   /// No more than a token may leave unread, so that those who wait for a plan get it in turn and do
   /// not lose their connections.
   private static final int ANSWER_MEMORY_BYTES = 64 << 20;
@@ -74,7 +78,7 @@ public final class PlanRoutes {
   }
 
   private final PlanArchive archive;
-  private final ReplyMemoryLimit memoryLimit = new ReplyMemoryLimit(256 << 20);
+  private final ReplyMemoryLimit memoryLimit = new ReplyMemoryLimit(READ_MEMORY_BYTES);
   private final ReplyMemoryLimit usersAnswers = new ReplyMemoryLimit(ANSWER_MEMORY_BYTES);
   private final ReplyMemoryLimit administratorsAnswers = new ReplyMemoryLimit(ANSWER_MEMORY_BYTES);
 
