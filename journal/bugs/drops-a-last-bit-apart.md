@@ -13,3 +13,13 @@
 **Cost.** The verifier of 0.2.0 rejects such a certificate.
 
 **Tests.** `SearchesUnderARuleTest.dropsOneLastBitApartGetAPlan`, `RoadStrategyTest.aSearchThatIsStoppedDoesNotCallItsQuestionUnanswerable`.
+
+## What is left of K53
+
+A question gets 503 if its time ends while a partition is rewritten after a large retraction, or while its drops are snapped to roads. In both, work that grows with the drops stands between the question and any true answer, and the refusal is due ten seconds after its seconds.
+
+- An earlier version could be read at once, but has drops whose removal was acknowledged. A plan must not cover those.
+- Reading past the retracted drops needs them in memory, as up to 16,384 are. A greater limit only moves the case, and views of that size [have already ended data nodes](data-nodes-out-of-heap.md).
+- A drop that is not snapped has no distance by road, so a plan that left it out would state a false radius.
+
+So for any limit on time and memory there is such a question, and a refusal is its only true reply. `WaitingForARewriteTest.aVersionCanBeReadJustAfterALargeRetraction` is expected to fail.

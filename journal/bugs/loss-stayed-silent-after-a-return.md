@@ -16,7 +16,7 @@ That one was set aside on its return, but plans stayed complete.
 A node that is declared lost records none if the group has a witness, since [that has been done](given-up-in-silence.md).
 
 **What remains.** Plans are complete until that disk returns. A member that stopped within about a second of the first lost batch does not know that it was committed, and gives it up like any uncommitted entry.
-The newcomer keeps a map that the catalog has forgotten, until its disk is emptied.
+The newcomer also brings back [a map that the catalog has forgotten](forgotten-map.md).
 
 **Cost.** A call to each member before a replica is deleted, and in each round of one that is outside its group. The entries that differ may hold no batch, so the alarm can be needless.
 

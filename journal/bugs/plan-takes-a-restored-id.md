@@ -15,4 +15,17 @@ The restore therefore also compares the listed plans with the backup's, and fail
 
 **Tests.** `PlanJobRunnerTest.noPlanTakesAnIdThatARestoreHasYetToBringBack`, `PlanJobRunnerTest.aRestoreFindsAPlanThatTookOneOfItsIdsAsItBegan`.
 
-**Still open (VF2).** An independent tester of the fix found that it misses the backup of a cluster that was itself restored: its first large id passes for the skipped ids. The catalog would have to record that skip. `PlanJobRunnerTest.norOnceItHasBroughtBackALargeOne` is expected to fail.
+## The backup of a cluster that was itself restored (VF2)
+
+**Found by.** An independent tester of that fix.
+
+**Cause.** The planner took any large id for a sign that the ids had been skipped, and such a backup's plans have large ids.
+
+**Fix.** The catalog does not record the skip, but shows it. A restored plan is listed with no beginning of its cut, and becomes the latest only after the skip. So no plan is published while the newest one is such a plan and none is the latest.
+
+**Cost.** One or two more commits for a plan during a restore. If the backup never had a complete plan of all the drops, partial plans wait for the end of the restore.
+
+**Still open,** if somebody also deletes every plan that the unfinished restore has brought back. The chain then has a large id and no plan, just as when a restore from files has skipped the ids, and there partial plans must go on.
+The counter of site ids does not tell the two apart, since a refused question that starts from a restored plan moves it as far. That needs a record of the skip, which is a new format. The restore then fails, and says why.
+
+**Tests.** In `PlanJobRunnerTest`: `norOnceItHasBroughtBackALargeOne` and `plansGoOnBesideARestoreFromFiles`. `norOnceAllThatItHasBroughtBackAreDeleted` is expected to fail.
