@@ -54,6 +54,43 @@ class SlowCopyTest {
     }
   }
 
+  /// Its copy has ended, and it answers no append yet. It would otherwise have to copy again.
+  @Test
+  void theLeaderKeepsItsLogWhileAMemberIsSlowToStartUnlessAskedToTrim(@TempDir Path root)
+      throws Exception {
+    try (var group = new TestGroup(root, 3, 3)) {
+      group.write(1);
+      group.assertNothingLost();
+      Node slow = group.followers().getFirst();
+      var restoring = new CompletableFuture<Boolean>();
+      var restored = new CompletableFuture<Boolean>();
+      slow.stop();
+      slow.machine.duringNextRestore = () -> restoring.complete(true) && restored.join();
+      try {
+        slow.start();
+        eventually(restoring::isDone);
+        group.write(1);
+        Node leader = group.leader();
+        long term = leader.replica().status().term();
+        long before = leader.replica().checkpoints().latest();
+        leader.replica().requestCheckpoint();
+        eventually(() -> leader.replica().checkpoints().latest() > before);
+
+        // One that has lost an election meanwhile has no followers to wait for.
+        await()
+            .during(Timing.Checkpoints.TRIM_DELAY.plusSeconds(3))
+            .atMost(Duration.ofSeconds(40))
+            .until(() -> !areTrimmed(List.of(leader)) || leader.replica().status().term() > term);
+
+        leader.replica().requestTrim();
+        eventually(() -> areTrimmed(List.of(leader)));
+      } finally {
+        restored.complete(true);
+      }
+      group.assertNothingLost();
+    }
+  }
+
   private static void checkpointAndTrim(TestGroup group, List<Node> nodes) throws IOException {
     for (Node node : nodes) {
       long before = node.replica().checkpoints().latest();

@@ -5,6 +5,7 @@ import depot.raft.recovery.CatchUpSource;
 import depot.raft.storage.Checkpoint;
 import depot.runtime.Timing;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -65,10 +66,14 @@ final class CheckpointPolicy {
             && !awaitedByFollower(oldest.checkpoint));
   }
 
+  /// One that is still starting counts too, or it would copy again each time that it has started.
+  /// But it may wait for ever, and so holds back no trim that was requested.
   private boolean awaitedByFollower(Checkpoint checkpoint) {
     return adapter.senders().values().stream()
-        .filter(sender ->
-            sender.timeSinceRaftReply().toNanos() < Timing.Checkpoints.TRIM_DELAY.toNanos())
+        .filter(sender -> {
+          Duration silence = urgent > 0 ? sender.timeSinceRaftReply() : sender.timeSinceContact();
+          return silence.compareTo(Timing.Checkpoints.TRIM_DELAY) < 0;
+        })
         .anyMatch(sender -> sender.acknowledgedIndex() < checkpoint.position().index());
   }
 
