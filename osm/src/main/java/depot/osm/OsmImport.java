@@ -6,10 +6,16 @@ import com.graphhopper.reader.osm.OSMReader;
 import com.graphhopper.util.PMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.stream.Stream;
+import java.util.regex.Pattern;
 
-/// GraphHopper's import, but a node that is closed to vans is a barrier even without that tag.
+/// GraphHopper's import, but a passage that is closed to vans is a barrier even without that tag.
 final class OsmImport extends GraphHopper {
+  /// Keys that say who may pass, or how that is known, and not what is there.
+  private static final Pattern KEY_OF_NO_FEATURE =
+      Pattern.compile(
+          "(access|vehicle|motor_vehicle|motorcar|motorcycle|moped|mofa|goods|hgv|psv|bus|taxi|agricultural"
+              + "|bicycle|foot|horse|locked|source|note|description|fixme|FIXME|check_date|created_by)(:.*)?");
+
   @Override
   protected void importOSM() {
     var access = new VanAccessParser(getEncodingManager(), new PMap());
@@ -17,9 +23,12 @@ final class OsmImport extends GraphHopper {
         new OSMReader(getBaseGraph(), getOSMParsers(), getReaderConfig()) {
           @Override
           protected boolean isBarrierNode(ReaderNode node) {
+            if (node.hasTag("barrier", "no")) {
+              node.removeTag("barrier");
+            }
             if (node.hasTags()
                 && !node.hasTag("barrier")
-                && !isAnotherFeature(node)
+                && isPassage(node)
                 && access.isBarrier(node)) {
               node.setTag("barrier", "yes");
             }
@@ -34,11 +43,12 @@ final class OsmImport extends GraphHopper {
     }
   }
 
-  /// The access of a crossing, a bus stop or a car park is its own, and not that of the road.
-  private static boolean isAnotherFeature(ReaderNode node) {
-    return node.hasTag("highway", "crossing", "bus_stop", "elevator", "emergency_bay")
-        || (!node.hasTag("amenity", "parking_entrance")
-            && Stream.of("amenity", "leisure", "shop", "tourism", "public_transport")
-                .anyMatch(node::hasTag));
+  /// Access tags describe the feature that they are on. Those of a level crossing, a hydrant or a
+  /// car park are its own. They are the road's only where it enters something, or nothing else is.
+  private static boolean isPassage(ReaderNode node) {
+    return node.hasTag("entrance")
+        || node.hasTag("amenity", "parking_entrance")
+        || node.hasTag("ford", "yes")
+        || node.getTags().keySet().stream().allMatch(KEY_OF_NO_FEATURE.asMatchPredicate());
   }
 }
