@@ -12,4 +12,4 @@
 
 **Cost.** A copy of the column.
 
-**Tests.** `test_points.py`, where pyarrow is installed.
+**Tests.** `test_points.py`. It was skipped in CI, which had no pyarrow; `.ci/run` now runs it in a Python from conda-forge that has.
