@@ -8,8 +8,8 @@
 
 **Cause.** A pipe cannot be sampled, so it was taken to lack the plan's columns. Files were read by partition. An id may have a fraction of zero, whatever the file's mark.
 
-**Fix.** A pipe is taken to have the plan's columns. `assign` reads files in the order given. The refusal gives the site's place. That id is 1000. A fifth report is no bug: rows with a count of 0 are said to be beyond a radius that "was not made for them", which is true.
+**Fix.** If the plan noted a column that no option replaces, `verify` copies a pipe to a temporary file, and looks for it there. Our first fix took a pipe to have the plan's columns, and refused one that lacked them (VH6). `assign` reads files in the order given. The refusal gives the site's place. That id is 1000. A fifth report is no bug: rows with a count of 0 are said to be beyond a radius that "was not made for them", which is true.
 
-**Cost.** A pipe that lacks a noted column is refused, which is open as VH6. That is less bad than calling a true plan false.
+**Cost.** Temporary space for such a pipe, which giving the columns avoids. With `--share` a pipe is not copied, and is still taken to have the plan's columns.
 
-**Tests.** `PlanRowsTest.aPipeIsVerifiedByThePlansColumns`, `PlanRowsTest.filesAreAssignedInTheOrderGivenAndKeepTheirPartitions`, `QuestionInputsTest.besideDecimalCommasAPointInAnIdIsNoFraction`, `RoadsOverFilesTest`.
+**Tests.** `PlanRowsTest.aPipeIsVerifiedByThePlansColumns` and the two after it, `PlanRowsTest.filesAreAssignedInTheOrderGivenAndKeepTheirPartitions`, `QuestionInputsTest.besideDecimalCommasAPointInAnIdIsNoFraction`, `RoadsOverFilesTest`.

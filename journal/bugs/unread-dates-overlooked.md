@@ -10,6 +10,11 @@
 
 **Fix.** `ColumnSample` takes directories for columns, tries the formats that `DatePatterns` infers, and knows more names. A tester of that fix found further names, and directories that need a format (VH2).
 
-**Cost.** A few more files need `--undated include`. A bare number under any other name is still no date, since it may be an order's number, and new orders without dates must keep working. That part of VH2 is open.
+Bare numbers under an unknown name were still no dates, since they may be numbers of orders or postcodes. No list of the names of dates is ever complete, and each gap in it was a wrong answer. So the doubt now goes the other way.
+`DateEvidence` takes a column for dates if nine tenths of its first values read, in any format, as days near the plan's issue or its window's ends, unless its name is that of an id, a postcode or an amount. A gap in that list is a refusal, which names the column.
+We did not require `--date-column` or `--undated` under every window, since new orders without dates must keep working.
 
-**Tests.** `PlanRowsTest.datesInDirectoriesThatAreNotReadAreRefused`, `PlanRowsTest.datesThatAreNotReadAreRefused`.
+**Cost.** A few more files need `--undated include`: those whose codes all look like such days, under a name that is not known. For postcodes of five digits that is about 3% of them, around 20,500 and 46,000.
+Near means up to two years after and ten before, but two before for numbers of up to six digits. Dates that are farther off, or under a name such as `order`, cannot be told from codes.
+
+**Tests.** In `PlanRowsTest`: `datesInDirectoriesThatAreNotReadAreRefused`, `datesThatAreNotReadAreRefused`, `bareNumbersUnderAnyNameAreNotTakenForNoDates`, `numbersOfOrdersAndPostcodesAreNoDates`.

@@ -11,10 +11,12 @@ import depot.formats.RowText;
 import depot.geometry.Days;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -23,12 +25,14 @@ public final class ColumnSample {
   private static final int MAX_VALUES = 100;
   private static final Pattern NUMBER = Pattern.compile("\\d+([.,]\\d+)?");
   private static final Pattern COUNT = Pattern.compile("\\d+([ ',.]\\d{3})*(\\.0+)?");
+  private static final Pattern BELOW_ONE = Pattern.compile("0?[.,]\\d*[1-9]\\d*");
   private static final Pattern NAME_OF_DATES =
       Pattern.compile(
           "(?i).*(date|datum|fecha|jour|giorno|day|time|epoch|([_ ]|ed)(at|on)$|(liefer|(^|_))tag$|(deliver|creat|shipp|order|dispatch|complet|receiv)ed$|delivery$|(^|_)(ts|dt|ds|data|dia|ymd)$).*");
 
   private final Map<String, List<String>> valuesByName = new LinkedHashMap<>();
 
+  private final Set<String> axes = new HashSet<>();
   private final DropFile file;
 
   private ColumnSample(DropFile file) {
@@ -48,6 +52,7 @@ public final class ColumnSample {
       // GeoJSON has no header, and shows only in its features whether it has the coordinates.
       Optional<ChunkReader.RawChunk> first = reader.next(new byte[CsvBlockReader.BLOCK_BYTES]);
       reader.header().names().forEach(name -> sample.add(name, ""));
+      sample.axes.addAll(reader.header().coordinateNames());
       for (RowText row : first.map(chunk -> chunk.parse().get().texts()).orElse(List.of())) {
         for (int column = 0; column < row.names().size(); column++) {
           sample.add(row.names().get(column), row.values().get(column));
@@ -88,6 +93,14 @@ public final class ColumnSample {
     return columnsMostlyOf(COUNT);
   }
 
+  /// Those that have a value between 0 and 1.
+  public List<String> columnsWithValuesBelowOne() {
+    return valuesByName.entrySet().stream()
+        .filter(column -> column.getValue().stream().anyMatch(BELOW_ONE.asMatchPredicate()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   private List<String> columnsMostlyOf(Pattern value) {
     return valuesByName.entrySet().stream()
         .filter(column ->
@@ -112,18 +125,30 @@ public final class ColumnSample {
     return sources;
   }
 
-  /// The first of the [#columnsOfDates], or else one whose dates need a `--date-format`. Many a
-  /// code fits some format, so that takes a month's name, or a column's name that says so.
-  public Optional<String> columnOfDates() {
+  /// The first of the [#columnsOfDates], or else one whose dates need a `--date-format` or are bare
+  /// numbers. Many a code fits some format, so that takes a month's name, a column's name that says
+  /// so, or other evidence.
+  public Optional<String> columnOfDates(ColumnMapping read, DateEvidence evidence) {
     Stream<String> formatted =
         withDirectories().entrySet().stream()
             .filter(column ->
                 DatePatterns.fitting(column.getValue()).stream()
-                    .anyMatch(pattern ->
-                        pattern.contains("MMM")
-                            || NAME_OF_DATES.matcher(column.getKey()).matches()))
+                        .anyMatch(pattern ->
+                            pattern.contains("MMM")
+                                || NAME_OF_DATES.matcher(column.getKey()).matches())
+                    || (!isRead(column.getKey(), read)
+                        && evidence.showsDates(column.getKey(), column.getValue())))
             .map(Map.Entry::getKey);
     return Stream.concat(columnsOfDates().stream(), formatted).findFirst();
+  }
+
+  /// Whether a column gives the rows' places, partitions, counts or weights.
+  public boolean isRead(String column, ColumnMapping read) {
+    return axes.contains(column)
+        || Stream.of(read.partition(), read.count(), read.weight())
+            .flatMap(Optional::stream)
+            .map(ColumnHeader::canonicalName)
+            .anyMatch(ColumnHeader.canonicalName(column)::equals);
   }
 
   /// The columns of which most values are dates. A bare number may be an id or a postcode, so it is

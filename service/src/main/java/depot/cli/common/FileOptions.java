@@ -325,6 +325,16 @@ public final class FileOptions {
     }
   }
 
+  /// Whether a plan noted a column in place of which none has been given or restored.
+  public boolean lacksNotedColumns(Path planDirectory) {
+    NotedColumns noted = NotedColumns.in(planDirectory);
+    return (coordinates.isEmpty() && !Objects.requireNonNullElse(noted.columns(), "").isEmpty())
+        || (partition == null && noted.partitionColumn() != null)
+        || (count == null && noted.countColumn() != null)
+        || (weight == null && noted.weightColumn() != null)
+        || (dateColumn == null && date == null && noted.dateColumn() != null);
+  }
+
   /// A column that has been given another use keeps it.
   private @Nullable String givenOrNoted(
       @Nullable String given, @Nullable String noted, Predicate<String> isThere) {

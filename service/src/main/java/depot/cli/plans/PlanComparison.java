@@ -74,7 +74,8 @@ record PlanComparison(
             "Greatest demand",
             it -> (double) it.trips.greatestDemand(),
             it -> weight(it.trips.greatestDemand())));
-    if (first.trips.unservedWeight() + second.trips.unservedWeight() > 0) {
+    boolean someAreUnreached = first.trips.unservedWeight() + second.trips.unservedWeight() > 0;
+    if (someAreUnreached) {
       rows.add(
           row(
               "Not reached by road",
@@ -92,6 +93,10 @@ record PlanComparison(
                     : ", by their weight of " + weight(all.weight()),
                 isByRoad() ? " by road" : ""));
     lines.addAll(aligned(rows));
+    if (someAreUnreached) {
+      lines.add(
+          "Each plan's longest and mean trips and the total leave out what it does not reach, so one that reaches more may seem worse. The shares are of all the drops");
+    }
     lines.add(
         "%s moved by over %s, %,d stayed, %,d opened and %,d closed"
             .formatted(

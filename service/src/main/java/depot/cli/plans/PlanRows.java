@@ -5,6 +5,7 @@ import depot.cli.common.NotedColumns;
 import depot.cli.common.PipeSpool;
 import depot.cli.common.Terminal;
 import depot.files.ColumnSample;
+import depot.files.DateEvidence;
 import depot.files.DropFile;
 import depot.files.DropFiles;
 import depot.formats.BadInputException;
@@ -22,6 +23,8 @@ import depot.spatial.Area;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -30,6 +33,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -85,10 +91,13 @@ final class PlanRows {
       requireWeights(files, NotedColumns.in(directories.getFirst()));
     }
     if (window.filters() && !undatedWasGiven && files.columns().dates().equals(DateSource.NONE)) {
-      each.forEach(file -> requireNoUnreadDates(file, reading.sample(file)));
+      each.forEach(file -> requireNoUnreadDates(file, reading));
     }
     if (!scope.only().isEmpty() || (use != Use.TOTALS && !plan.complete())) {
       requireKnownPartitions(files);
+    }
+    if (use != Use.NEAREST_SITE && files.columns().weight().isEmpty() && statesWeights()) {
+      requireNoUnreadWeights(files, reading);
     }
     return switch (use) {
       case NEAREST_SITE ->
@@ -164,12 +173,56 @@ final class PlanRows {
                         == 0));
   }
 
-  private void requireNoUnreadDates(DropFile file, ColumnSample sample) {
-    Optional<String> column = sample.columnOfDates();
+  /// A cluster's plan notes no columns, and weights whose mean is 1 may look in it like [split
+  /// drops][#splitsUnweightedDrops]. A column that adds up to the plan's weight gives them away.
+  private void requireNoUnreadWeights(DropFiles files, FileOptions reading) {
+    boolean isOverFiles = plan.issuedAt().equals(plan.publishedAt());
+    if (isOverFiles) {
+      return;
+    }
+    var columns = new TreeSet<String>();
+    for (DropFile file : files.byPartition().values()) {
+      ColumnSample sample = reading.sample(file);
+      sample.columnsWithValuesBelowOne().stream()
+          .filter(column -> !sample.isRead(column, files.columns()))
+          .forEach(columns::add);
+    }
+    for (String column : columns) {
+      var weighted =
+          new DropFiles(files.byPartition(), files.columns().withWeight(Optional.of(column)));
+      if (weighsAsThePlan(weighted, reading)) {
+        throw new IllegalArgumentException(
+            "the column %s adds up to the plan's weight, and is not read. If the cluster has those weights, name it with --weight-column; if not, give the rows without it"
+                .formatted(BadInputException.quote(column)));
+      }
+    }
+  }
+
+  private boolean weighsAsThePlan(DropFiles files, FileOptions reading) {
+    var thousandths = new LongAdder();
+    BiConsumer<Integer, Drops> add =
+        (partition, rows) ->
+            IntStream.range(0, rows.size())
+                .filter(row -> includes(partition, rows, row))
+                .forEach(row -> thousandths.add(rows.weight(row)));
+    try {
+      reading.readAgain(files, 1, chunk -> chunk.byPartition().forEach(add));
+    } catch (BadInputException _) {
+      return false;
+    }
+    return thousandths.sum() == plan.coverage().drops() * Weights.UNIT;
+  }
+
+  private void requireNoUnreadDates(DropFile file, FileOptions reading) {
+    LocalDate issued = LocalDate.ofInstant(plan.issuedAt(), ZoneOffset.UTC);
+    var evidence =
+        new DateEvidence(
+            Stream.of(issued, window.since(), window.until()).filter(Objects::nonNull).toList());
+    Optional<String> column = reading.sample(file).columnOfDates(reading.columns(), evidence);
     if (column.isPresent()) {
       throw new BadInputException(
           file.toString(),
-          "the plan is for a window (%s), and the dates in the column %s are not read. Name the drops' dates with --date-column, or if they have none, give --undated include"
+          "the plan is for a window (%s), and the column %s, which is not read, seems to hold dates. Name the drops' dates with --date-column, or if they have none, give --undated include"
               .formatted(window, BadInputException.quote(column.get())));
     }
   }

@@ -3,10 +3,10 @@ package depot.cli.plans;
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.ExitCode;
 import depot.cli.common.FileOptions;
+import depot.cli.common.PipeSpool;
 import depot.cli.common.PlanSummaryText;
 import depot.cli.common.Terminal;
 import depot.cli.common.ThreadsOption;
-import depot.files.DropFile;
 import depot.files.DropFiles;
 import depot.formats.BadInputException;
 import depot.formats.PlanFiles;
@@ -18,7 +18,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -100,18 +99,25 @@ public final class VerifyCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--shares is a directory for --share I/N or --join");
     }
     Path findings = Objects.requireNonNullElse(shares, directory.resolve("shares"));
-    try (Terminal terminal = Terminal.of(spec)) {
+    try (Terminal terminal = Terminal.of(spec);
+        var spool = new PipeSpool()) {
       // The plan's own arguments may need its column of partitions even to be listed.
       reading.restoreColumns(files, List.of(), directory, terminal);
+      DropFiles copied = null;
       if (!files.isEmpty()) {
-        Collection<DropFile> each = DropFiles.of(files, reading.columns()).byPartition().values();
-        reading.restoreColumns(files, List.copyOf(each), directory, terminal);
+        DropFiles given = DropFiles.of(files, reading.columns());
+        // Only a copy of a pipe shows which of the plan's columns it has. Shares never copy one,
+        // since they must agree with their join on the files' sizes.
+        if (own == null && !join && cluster == null && reading.lacksNotedColumns(directory)) {
+          copied = spool.withoutPipes(reading.files(files));
+          given = copied;
+        }
+        reading.restoreColumns(
+            files, List.copyOf(given.byPartition().values()), directory, terminal);
       }
       expected.readFiles(reading);
       try (PlanSource source =
-          join && files.isEmpty() && cluster == null
-              ? null
-              : PlanSource.of(files, reading, cluster, threads.here(), terminal)) {
+          join && files.isEmpty() && cluster == null ? null : sourceOf(copied, terminal)) {
         if (source == null || join) {
           return verify(
               directory, expected, source, joining(findings, source), threads.here(), terminal);
@@ -127,6 +133,16 @@ public final class VerifyCommand implements Callable<Integer> {
                 terminal);
       }
     }
+  }
+
+  private PlanSource sourceOf(@Nullable DropFiles copied, Terminal terminal) throws IOException {
+    return copied == null
+        ? PlanSource.of(files, reading, cluster, threads.here(), terminal)
+        : new FilePlanSource(
+            new DropFiles(copied.byPartition(), reading.columns()),
+            reading,
+            threads.here(),
+            terminal);
   }
 
   /// Says what it found, and returns the exit code.

@@ -38,6 +38,7 @@ class PlanRowsTest {
       41,-100,2,3,2026-05-01,1
       45,-100,3,4,2026-05-02,0
       """;
+  private static final String MEAN_OF_ONE = "lat,lon,kg\n40.1,-100,0.5\n40.1,-100,1.5\n";
   private static final String APRIL = "--date-column=day --since=2026-04-01 --until=2026-04-30";
 
   @TempDir private Path directory;
@@ -166,6 +167,43 @@ class PlanRowsTest {
     assign(write("other.csv", "lat,lon\n40,-100\n41,-100\n")).complains("--weight-column");
   }
 
+  /// The weights are whole at each place, and add up to the number of drops.
+  @ParameterizedTest
+  @ValueSource(strings = {"--capacity=1.25", "--capacity=1.25 --cover=90%"})
+  void soAreThoseOfAClusterThatLookLikeNone(String options) throws IOException {
+    Path own = score(MEAN_OF_ONE, "--weight-column=kg " + options);
+    publishAsAClusterWould();
+
+    assign(own).complains("'kg'", "--weight-column");
+    compare(own).complains("'kg'", "--weight-column");
+    assign(own, "--weight-column=kg").exits(0);
+  }
+
+  @Test
+  void butNotOtherFractionsOrThoseThatAPlanOverFilesDidNotRead() throws IOException {
+    assign(score(MEAN_OF_ONE, "--capacity=1.25")).exits(0);
+
+    Path own = score(MEAN_OF_ONE.replace("1.5", "2.5"), "--capacity=1.25");
+    publishAsAClusterWould();
+    assign(own).exits(0);
+  }
+
+  @Test
+  void suchWeightsAreRequiredOfRowsThatLackThemToo() throws IOException {
+    score(MEAN_OF_ONE, "--weight-column=kg --capacity=1.25");
+    publishAsAClusterWould();
+
+    CommandRun run = assign(write("other.csv", "lat,lon\n40.1,-100\n40.1,-100\n"));
+
+    KnownBug.expectFailure("VL3b", "Assigned 2 rows", () -> assertThat(run.out()).isEmpty());
+  }
+
+  private void publishAsAClusterWould() throws IOException {
+    Plan plan = PlanFiles.read(plan());
+    Files.deleteIfExists(plan().resolve(PlanFiles.COLUMNS));
+    PlanFiles.write(plan.published(2, plan.issuedAt().plusSeconds(1)), plan());
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -212,7 +250,15 @@ class PlanRowsTest {
 
     CommandRun run = depot("verify", plan(), pipeOf("lat,lon\n40,-100\n40,-100\n"));
 
-    KnownBug.expectFailure("VH6", "'n'", () -> assertThat(run.err()).isEmpty());
+    assertThat(run.exits(0).err()).isEmpty();
+  }
+
+  @Test
+  void andOneWithThePlansOwnNamesForCoordinates() throws Exception {
+    String rows = "north,east\n40,-100\n";
+    score(rows, "--columns=lat=north,lon=east");
+
+    depot("verify", plan(), pipeOf(rows)).exits(0);
   }
 
   private Path pipeOf(String rows) throws Exception {
@@ -230,13 +276,63 @@ class PlanRowsTest {
     assign(write("slot=2026-May-01/part-0.csv", "lat,lon\n40,-100\n")).complains("'slot'");
   }
 
-  @Test
-  void bareNumbersUnderAnyNameAreNotTakenForNoDates() throws IOException {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "20260501",
+        "20190501 0 0 20190502",
+        "20260501103000",
+        "13052026",
+        "05132026",
+        "260501",
+        "2026_05_01",
+        "46143 46144.5",
+        "20574",
+        "1777593600",
+        "1777593600000"
+      })
+  void bareNumbersUnderAnyNameAreNotTakenForNoDates(String values) throws IOException {
+    score(ROWS, APRIL);
+    Path orders = ordersWith("dostawa", values);
+
+    assign(orders).complains("'dostawa'", "--date-column", "--undated");
+    assertThat(assigned()).doesNotExist();
+    assign(orders, "--undated=include").exits(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "c3, 46032 10115 80331",
+    "c3, 20260501 20260577 20260598",
+    "c3, 1 2 3",
+    "c3, 100001 100002",
+    "c3, 5550123456",
+    "PLZ, 46045",
+    "kod pocztowy, 46045",
+    "ship_zip5, 46032",
+    "OrderNo, 20260501",
+    "Bestellnummer, 20260501",
+    "id_pedido, 1777593600"
+  })
+  void numbersOfOrdersAndPostcodesAreNoDates(String column, String values) throws IOException {
     score(ROWS, APRIL);
 
-    CommandRun run = assign(write("orders.csv", "lat,lon,dostawa\n40,-100,20260501\n"));
+    assertThat(assign(ordersWith(column, values)).exits(0).out()).doesNotContain("left out");
+  }
 
-    KnownBug.expectFailure("VH2", "Assigned 1 row", () -> assertThat(run.out()).isEmpty());
+  @Test
+  void norAreTheColumnsThatAreRead() throws IOException {
+    Path own = write("own.csv", "x,y,g,day\n46143,20574,46100,2026-04-01\n");
+    run(Stream.of("score", own, own, "--weight-column=g", "--out", plan()), APRIL.split(" ", -1))
+        .exits(0);
+
+    assign(write("orders.csv", "x,y,g\n46143,20574,46100\n")).exits(0);
+  }
+
+  private Path ordersWith(String column, String values) throws IOException {
+    return write(
+        "orders.csv",
+        "lat,lon,%s\n40,-100,%s\n".formatted(column, values.replace(" ", "\n40,-100,")));
   }
 
   @Test

@@ -151,6 +151,17 @@ class RoadsOverFilesTest {
   }
 
   @Test
+  void aComparisonSaysWhatItsMeansLeaveOut() throws IOException {
+    byRoad("score", DEPOTS, DROPS, "--out", out()).exits(0);
+    Path more = write("more.csv", Files.readString(DROPS) + "10,20\n");
+
+    assertThat(byRoad("compare", out(), out(), more).exits(0).out())
+        .containsPattern("Not reached by road +1 +1")
+        .contains("trips and the total leave out what it does not reach");
+    assertThat(byRoad("compare", out(), out(), DROPS).exits(0).out()).doesNotContain("reach");
+  }
+
+  @Test
   void aPlanNeedsItsOwnMap() {
     Path other = directory.resolve("other.roads");
     Path assigned = directory.resolve("assigned.csv");
