@@ -19,7 +19,7 @@ The ids are those of [the known issues](../../README.md#known-issues) and of thi
 | 10 | Capacities: late, weak, or refused | Lateness is open: K48. K47, K59, AN7 and AN8 are mended |
 | 11 | A purge's time | See IC16. SR4 is mended |
 | 12 | A purge may withdraw a plan too many | Kept. A plan can be made again, and an erased address must not stay |
-| 13 | A full stop from levels 1 to 3 | Kept. No release wrote those levels, and their data opens whole |
+| 13 | A full stop from levels 1 to 3 | Kept. No release wrote those levels, and their data opens whole. Since 0.3.0 level 4 needs one too, or 0.2.0 first |
 | 14 | A lost zone is rebuilt after 600 s | Kept. A zone usually returns with its disks, and copying a third of all replicas slows plans. The option restores 30 s |
 | 15 | Commands exit with 1 while the catalog is silent | Kept. They cannot know of added partitions, so 0 could be false |
 | 16 | Removals and the store | Restored: K13, K14, SU2, BA2, BA3, K3 and K4. Erasures must still be sent again in their order, since an erasure takes what is there |
@@ -46,11 +46,11 @@ The ids are those of [the known issues](../../README.md#known-issues) and of thi
 | L1 | Two replicas write without the catalog | Expected to fail: `KnownStallsTest.twoReplicasOfThreeWriteWithoutTheCatalog`, and the lab's `K46` |
 | L2 | The same series after deaths | Expected to fail, as K38: `PlanJobRunnerTest.aSeriesGoesOnThoughItsLastPlanIsOnlyOnADeadNode` |
 | L3 | A switched catalog that shrinks | `ConfigurationChangeTest` also runs it switched |
-| L4 | Plans during a rebuild | Back, as the lab's `plans-during-a-rebuild` |
+| L4 | Plans during a rebuild | Back, as the lab's `plans-during-a-rebuild`, which is run by hand and not in CI |
 | L6 | KL5 and KL6 | Expected failures again, in `KnownIssuesIT` and `KnownMisreadsTest` |
 | L7 | A purge withdraws no other plan | Kept, with promise 12 above |
 | L8 | A late closing was excused | The check's closings name a revision, and the excuse is gone |
 | L9 | Exit 1 and 503 are excused while the catalog is silent | Kept, with promises 15 and 25 above. A forgery shows that the excuse needs that silence |
 | L11 | Every token tries `/v1/plans` and `/v1/plans/latest` | Back |
-| L13 | Restarts beside an omitted replica | The lab's `restarts-beside-an-omitted-replica`. The fault suite repairs before it omits, so its other three schedules have no such variant |
+| L13 | Restarts beside an omitted replica | The lab's `restarts-beside-an-omitted-replica`, which is run by hand and not in CI. The fault suite repairs before it omits, so its other three schedules have no such variant |
 | L14 | A plan may leave out an empty partition that is being added | Kept. The request gets 202, so a client cannot know when it opens, and no drop can be left out |
