@@ -22,7 +22,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -177,6 +179,50 @@ class PlanRepairTest {
 
     await().until(() -> listings().getFirst().holders().contains("n2"));
     assertThat(archive("n0").countCopies(archives.keySet()).missingCopies()).isZero();
+  }
+
+  /// Between the count's first and second look, a plan's last copy is listed, and so is another
+  /// plan, whose last copy never is.
+  @Test
+  void aCountAwaitsTheLastCopyOfANewPlanAndLeavesOutLaterPlans() throws IOException {
+    var heldMoves = new CopyOnWriteArrayList<Runnable>();
+    start(
+        "n3",
+        catalog.withLog((table, command, timeout) -> {
+          if (!new String(command, UTF_8).contains("move-body")) {
+            return catalog.submit(table, command, timeout);
+          }
+          heldMoves.add(() -> assertThat(catalog.submit(table, command, timeout)).isPresent());
+          return Optional.empty();
+        }));
+    publishWithALateCopy("first");
+    var looks = new AtomicInteger();
+    start(
+        "n4",
+        catalog.withLog((table, command, timeout) -> {
+          if (looks.incrementAndGet() == 2) {
+            heldMoves.getFirst().run();
+            publishWithALateCopy("second");
+          }
+          return catalog.submit(table, command, timeout);
+        }));
+
+    PlanCopies copies = count();
+
+    assertThat(copies.lacking()).isEmpty();
+    assertThat(copies.count()).isEqualTo(PLANS + 1);
+    assertThat(count().lacking()).containsExactly(PLANS + 2L);
+  }
+
+  private void publishWithALateCopy(String name) {
+    network.paused.add("n1");
+    ArchivePublisher publisher = archive("n3").publisherFor(name, Requester.USER);
+    try {
+      assertThat(publisher.publish(SamplePlans.issuedBy(publisher, at(name, 1, 1)))).isPresent();
+    } finally {
+      network.paused.clear();
+    }
+    publisher.awaitLateCopies();
   }
 
   private void publish(String planner, String name) {
