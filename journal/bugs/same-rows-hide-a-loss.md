@@ -1,18 +1,17 @@
-# A new batch with a lost batch's rows ends the alarm of its loss
+# A new batch with the rows of a lost one ended the alarm
 
 > WC1
 
 **Found by.** An independent tester of the core.
 
-**How it showed.** All three data disks were put back, after a plan had covered Monday's batch. Plans were refused, rightly. Tuesday's batch had the very same rows, undated, under its own id. The partition was then `healthy`, and a complete plan had 110 of 120 acknowledged drops. With other rows it stayed `missing`.
+**How it showed.** Plans were refused for a lost batch. The next day's batch had the same rows under its own id, and a complete plan then had 110 of 120 drops, though no loss had been accepted.
 
-**Cause.** A version's digest is a sum over its batches' contents, without their ids. The catalog's mark has only the version and that digest, so Tuesday's batch passes for Monday's, sent again.
+**Cause.** A version's digest covers the batches' rows, and not their ids. A loss was only ever the result of the latest comparison.
 
-**Fix.** **None yet.** Two were worked out, and neither was built.
+**Fix.** The first plan, status or periodic record that sees a loss adds a mark from which nothing descends, and which only `accept-loss` removes. It is added as an advance, so one that comes after the acceptance has no effect.
 
-- *Keep a loss that has once been seen until `accept-loss`.* That breaks the documented remedy, by which sending the lost batches again ends a loss. It also misses a batch that arrives before anybody has compared.
-- *Put the id into the digest.* This is the right fix, since nothing that survives such a loss has the lost id. The digests of stored versions, plans and backups must stay as they are, so each receipt would have to say which kind it is. That changes the formats of the log, the runs, the checkpoints and both kinds of backup, and needs a format level of its own.
+**It stays open if that batch comes before anything has looked,** which takes under a minute. The ids would have to be in the digest. Those of stored versions, plans and backups must stay as they are, so each receipt would have to say which kind it is, which changes the formats of the log, the runs and both kinds of backup.
 
-**Cost.** None.
+**Cost.** A loss must be accepted even if all of it has been sent again, in order.
 
-**Tests.** `ResentChangesTest.theSameRowsUnderAnotherIdAreAnotherHistory`, which is expected to fail.
+**Tests.** `RecordedCutsTest.aLossThatWasSeenOutlastsANewBatchWithTheSameRows`; `soDoesOneThatNothingHadSeenYet` is expected to fail.

@@ -176,3 +176,11 @@ def resuming_an_old_release_s_restore_of_a_restored_cluster() -> str:
         file.write_bytes(content)
     kill([node])
     return f"the restore exits with {spawn('backups', 'restore', '--url', alone(1).url).wait()}"
+
+
+@mended("WO8", r"it exits with 1, and the restore stays unfinished")
+def abandoning_at_a_node_of_an_old_release() -> str:
+    node = alone(1, launcher=os.environ["OLD"])
+    node.insist("POST", "/v1/admin/restore/begin", {"partitions": [0]})
+    code = spawn("admin", "abandon-restore", "--accept-risk", "--url", node.url).wait()
+    return f"it exits with {code}, and the restore {'stays unfinished' if 'has not finished' in str(node.status()) else 'has ended'}"

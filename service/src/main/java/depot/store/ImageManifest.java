@@ -49,6 +49,14 @@ public final class ImageManifest {
     return latest;
   }
 
+  /// How many drops a version has removed.
+  public long removedAt(long version) {
+    return state.removals().stream()
+        .filter(it -> it.version() == version)
+        .mapToLong(Removal::drops)
+        .sum();
+  }
+
   /// How many restores its partition has been through.
   public long restores() {
     return state.loads().stream().filter(load -> load.manifest().restore()).count();

@@ -305,6 +305,18 @@ final class PartitionContents {
     pendingParts.forget(receipts.getFirst().id());
   }
 
+  /// Replaces the live runs with one that has no drop, as the merge would that applies a removal of
+  /// them all.
+  void keepOnlyReceipts() throws IOException {
+    var range = new VersionRange(0, runs.lastVersion());
+    try (RunWriter writer = writer(range + ".merged")) {
+      Segment.merge(space, List.of(), writer);
+      ReceiptTable.merge(runs.live().stream().map(SortedRun::receipts).toList(), writer::add);
+      runs.add(writer.finish(range));
+    }
+    deleteUnneededRuns();
+  }
+
   /// Makes a version that changes no drop.
   void appendEmpty(List<BatchReceipt> receipts) throws IOException {
     append(receipts, Drops.of(Points.of(space)));

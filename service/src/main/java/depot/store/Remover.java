@@ -185,7 +185,8 @@ final class Remover {
     return new Digest(EXEMPTION_ID_PREFIX, erasure);
   }
 
-  /// Retracts every drop of a partition that has had nothing but the batches of a restore.
+  /// Retracts every drop of a partition that has had nothing but the batches of a restore. That is
+  /// applied at once, so it needs no room on the disk.
   void retractRestore(String restoreId) throws IOException {
     beginRecording();
     contents.flush();
@@ -195,8 +196,9 @@ final class Remover {
             new BatchKey(id, id),
             NOMINAL_DROPS,
             Optional.of(new Removal(contents.version() + 1, 0, contents.drops(), List.of())),
-            contents.runs.live().stream().map(SortedRun::segment).toList(),
+            List.of(),
             EntryRules.ORDERED);
+    contents.keepOnlyReceipts();
   }
 
   Optional<ErasureScope.Found> scopeOfErasure(BatchKey key) {

@@ -146,7 +146,8 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
   /// Lets the partitions that a restore has not finished take batches, and returns them. They have
   /// lost changes, so they stay missing until that is [accepted][#acceptLosses].
   ///
-  /// The catalog hears first, so that the closed loads are never taken for finished ones.
+  /// The catalog hears first, so that the closed loads are never taken for finished ones. It needs
+  /// format level 6.
   public SortedSet<Integer> abandonRestore(ExpectedRevision expected, RestoredDrops drops)
       throws ArchiveUnavailableException, InterruptedException {
     Comparison found = records.survey(records.partitions(_ -> true), Timing.CLIENT_COMMIT);

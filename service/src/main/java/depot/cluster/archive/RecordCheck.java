@@ -66,10 +66,6 @@ public final class RecordCheck implements CompleteCuts {
     return topology.map().formatLevel() >= FormatLevels.RELEASE_0_2;
   }
 
-  boolean notesRestoreGaps() {
-    return topology.map().formatLevel() >= FormatLevels.RELEASE_0_3;
-  }
-
   Snapshot submit(RecordCommand command, Duration timeout) throws ArchiveUnavailableException {
     return Objects.requireNonNull(
         chain.submit(new PlanChainCommand.OnRecords(command), timeout).records());

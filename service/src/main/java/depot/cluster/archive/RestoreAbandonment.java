@@ -8,6 +8,7 @@ import depot.cluster.partition.PartitionReply.Kind;
 import depot.plan.Coverage;
 import depot.plan.OpenLoad;
 import depot.runtime.Timing;
+import depot.store.LoadQuery;
 import depot.store.RestoreGap;
 import java.util.Comparator;
 import java.util.List;
@@ -26,14 +27,17 @@ record RestoreAbandonment(RecordCheck records, PartitionHost partitions, Restore
         restores.stream()
             .sorted(Comparator.comparingInt(OpenLoad::partition).reversed())
             .toList()) {
-      if (closeIfWhole(load)) {
+      if (drops == RestoredDrops.KEEP && closeIfWhole(load)) {
+        continue;
+      } else if (drops != RestoredDrops.KEEP && hasBatchIds(load)) {
+        withSomeIds.add(load.partition());
         continue;
       } else if (load.partition() == 0) {
         noteLostErasures();
       }
       // Drops that have come since the operator was asked are discarded too: their backup was there
       // a moment ago.
-      if (drops == RestoredDrops.KEEP || !records.notesRestoreGaps()) {
+      if (drops == RestoredDrops.KEEP) {
         keep(load);
       } else if (!isDone(
           load.partition(),
@@ -48,7 +52,27 @@ record RestoreAbandonment(RecordCheck records, PartitionHost partitions, Restore
     }
   }
 
-  /// A partition with all of the backup's drops and batch ids counts no batch twice.
+  /// Those come in versions of their own, after all the batches of drops.
+  private boolean hasBatchIds(OpenLoad load)
+      throws ArchiveUnavailableException, InterruptedException {
+    int partition = load.partition();
+    if (load.savedRows() == 0 || load.savedRows() < load.rows()) {
+      return false;
+    }
+    PartitionReply listed =
+        partitions
+            .leaders()
+            .listLoads(partition, new LoadQuery("", load.id(), "", ""), Timing.CLIENT_COMMIT);
+    Coverage pinned =
+        partitions
+            .pin(partition, Timing.CLIENT_COMMIT)
+            .orElseThrow(() -> RecordAdministration.unavailable("partition " + partition));
+    return isDone(partition, listed)
+        && listed.loads().stream()
+            .anyMatch(it -> it.isOpen() && pinned.versionOf(partition) > it.manifest().batches());
+  }
+
+  /// A partition with all of the backup's drops and batch ids can lack only its loads.
   private boolean closeIfWhole(OpenLoad load)
       throws ArchiveUnavailableException, InterruptedException {
     int partition = load.partition();
@@ -74,17 +98,12 @@ record RestoreAbandonment(RecordCheck records, PartitionHost partitions, Restore
         && load.savedRows() == 0
         && closed.loads().getFirst().savedRows() > 0) {
       note(partition, List.of(RestoreGap.values()));
-      if (drops == RestoredDrops.UNDECIDED) {
-        throw new AbandonRefusedException(
-            "the restore is still running, and partition %s has kept its first drops without their batch ids, so a batch that is sent again would count twice. Stop it, and empty every node's directory to begin again"
-                .formatted(partition));
-      }
     }
   }
 
   /// Only partition 0 knew which erasures came before the others were added.
   private void noteLostErasures() throws ArchiveUnavailableException, InterruptedException {
-    SortedSet<Integer> others = records.partitions(it -> it > 0 && records.notesRestoreGaps());
+    SortedSet<Integer> others = records.partitions(it -> it > 0);
     Comparison found = records.survey(others, Timing.CLIENT_COMMIT);
     RecordAdministration.requireAnswers(found, others);
     for (Coverage.Entry other : found.compared().entries()) {
@@ -96,8 +115,7 @@ record RestoreAbandonment(RecordCheck records, PartitionHost partitions, Restore
 
   private void note(int partition, List<RestoreGap> gaps)
       throws ArchiveUnavailableException, InterruptedException {
-    if (records.notesRestoreGaps()
-        && !isDone(partition, partitions.images().note(partition, gaps, Timing.CLIENT_COMMIT))) {
+    if (!isDone(partition, partitions.images().note(partition, gaps, Timing.CLIENT_COMMIT))) {
       throw RecordAdministration.unavailable("partition " + partition);
     }
   }
@@ -105,11 +123,7 @@ record RestoreAbandonment(RecordCheck records, PartitionHost partitions, Restore
   /// False if the partition has refused for good.
   private static boolean isDone(int partition, PartitionReply reply)
       throws ArchiveUnavailableException {
-    if (reply.kind() == Kind.REFUSED) {
-      throw new AbandonRefusedException(
-          "the restore of partition %s is still open: %s. Run this again once that is mended; --restored-drops keep needs no room on the disks"
-              .formatted(partition, reply.text()));
-    } else if (reply.kind() != Kind.DONE && reply.kind() != Kind.REJECTED) {
+    if (reply.kind() != Kind.DONE && reply.kind() != Kind.REJECTED) {
       throw RecordAdministration.unavailable("partition " + partition);
     }
     return reply.kind() == Kind.DONE;

@@ -64,9 +64,12 @@ final class RemovalPropagation {
     var past = new StoredHistory(store, stored);
     boolean hasLoads = hasRetractedLoads(stored);
     if (!present.agreesWith(past, stored.version())) {
+      if (files.tryRead(_ -> hasEscapedDrops(stored, past)).orElse(false)) {
+        return new Outcome.LacksRemoval();
+      }
       boolean hasRemovals = hasLoads && files.tryRead(_ -> partedAfterRemovals(past)).orElse(false);
       if ((renew || !hasRemovals)
-          && files.tryRead(_ -> supersedes(past, stored.version())).orElse(false)) {
+          && files.tryRead(_ -> present.hasEveryChangeOf(past, stored.version())).orElse(false)) {
         return new Outcome.Becomes(image);
       }
       return hasRemovals ? new Outcome.Stays() : new Outcome.LacksRemoval();
@@ -82,15 +85,22 @@ final class RemovalPropagation {
     };
   }
 
-  /// Otherwise the backup would lose a batch, or count as having an erasure that its drops escaped.
-  private boolean supersedes(StoredHistory past, long version) throws IOException {
-    if (!present.hasEveryChangeOf(past, version)) {
+  /// Whether an erasure may have missed drops of the backup that came again only after it. One that
+  /// the backup has too has missed none if it has taken as many as it did there.
+  private boolean hasEscapedDrops(StoredPartition stored, StoredHistory past) throws IOException {
+    Map<Polygon, Long> erased = manifest.lastErased();
+    if (erased.isEmpty()) {
       return false;
     }
-    Map<Polygon, Long> erased = manifest.lastErased();
-    Set<Long> early = present.overtaking(past, Set.copyOf(erased.values()));
+    Map<Long, Long> early = present.overtaking(past, Set.copyOf(erased.values()));
+    var first = new ImageManifest(stored.manifest().read(store));
+    early
+        .entrySet()
+        .removeIf(it ->
+            it.getValue() <= stored.version()
+                && first.removedAt(it.getValue()) <= manifest.removedAt(it.getKey()));
     return erased.entrySet().stream()
-        .noneMatch(it -> early.contains(it.getValue()) && mayHaveDrops.test(it.getKey()));
+        .anyMatch(it -> early.containsKey(it.getValue()) && mayHaveDrops.test(it.getKey()));
   }
 
   private boolean hasRetractedLoads(StoredPartition stored) throws IOException {

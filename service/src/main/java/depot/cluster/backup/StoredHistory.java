@@ -56,7 +56,9 @@ final class StoredHistory {
 
   /// Those of some erasures, by their versions here, that have overtaken a change of another
   /// history: it was first made before them, and came here after them.
-  Set<Long> overtaking(StoredHistory other, Set<Long> erasures) throws IOException {
+  ///
+  /// @return for each, its version in the other; [Long#MAX_VALUE] if that lacks it
+  Map<Long, Long> overtaking(StoredHistory other, Set<Long> erasures) throws IOException {
     long common = lastCommonVersion(other);
     var firstVersions = new HashMap<BatchKey, Long>();
     other.forEachChangeAfter(common, change -> firstVersions.put(change.key(), change.version()));
@@ -77,7 +79,7 @@ final class StoredHistory {
         .removeIf(erasure ->
             resent.tailMap(erasure.getKey()).values().stream()
                 .allMatch(first -> first > erasure.getValue()));
-    return erased.keySet();
+    return erased;
   }
 
   private long lastCommonVersion(StoredHistory other) throws IOException {

@@ -112,11 +112,8 @@ record HostedPartition(
     }
     if (entry instanceof PartitionCommand.Retract || entry instanceof PartitionCommand.Erase) {
       // The partition may have to be rewritten. Batches keep half of the runs for themselves.
-      return write(encoded, liveBytes(), MAX_RUNS / 2, timeout);
-    }
-    if (entry instanceof PartitionCommand.DiscardRestore && liveBytes() > 0) {
-      // It writes every drop once more, inside the log.
-      return write(encoded, liveBytes(), MAX_RUNS, timeout);
+      long liveBytes = machine.store().map(store -> store.statistics().liveBytes()).orElse(0L);
+      return write(encoded, liveBytes, MAX_RUNS / 2, timeout);
     }
     if (entry instanceof PartitionCommand.Purge) {
       return withAppliedIndex(write(encoded, 0, MAX_RUNS, timeout));
@@ -124,10 +121,6 @@ record HostedPartition(
     PartitionReply answer = commit(encoded, timeout);
     replica.announceCommits();
     return answer;
-  }
-
-  private long liveBytes() {
-    return machine.store().map(store -> store.statistics().liveBytes()).orElse(0L);
   }
 
   private static boolean isDryRun(PartitionCommand entry) {

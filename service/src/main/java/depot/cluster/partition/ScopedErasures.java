@@ -71,11 +71,11 @@ record ScopedErasures(
     return reply;
   }
 
-  /// A repeat takes nothing, and so meets none.
+  /// A repeat or a dry run takes nothing, and so meets none.
   private Optional<PartitionReply> objectionTo(Erase erase, Deadline deadline)
       throws InterruptedException {
     String prefix = ErasureScope.newIdPrefix(topology.map().identity());
-    if (id.startsWith(prefix)) {
+    if (erase.dryRun() || id.startsWith(prefix)) {
       return Optional.empty();
     }
     int partition = erase.partition();

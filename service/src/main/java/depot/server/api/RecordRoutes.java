@@ -72,13 +72,11 @@ public record RecordRoutes(Topology topology, RecordAdministration administratio
           case "discard" -> RestoredDrops.DISCARD;
           default -> throw new ProblemException(400, "restoredDrops is keep or discard");
         };
-    if (drops == RestoredDrops.DISCARD) {
-      topology
-          .objectionToFormatLevel(FormatLevels.RELEASE_0_3)
-          .ifPresent(reason -> {
-            throw new ProblemException(409, reason);
-          });
-    }
+    topology
+        .objectionToFormatLevel(FormatLevels.RELEASE_0_3)
+        .ifPresent(reason -> {
+          throw new ProblemException(409, reason);
+        });
     try {
       return listing(administration.abandonRestore(Revisions.expectedBy(call), drops));
     } catch (RecordAdministration.AbandonRefusedException refusal) {

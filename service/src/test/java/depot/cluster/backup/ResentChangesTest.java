@@ -9,6 +9,7 @@ import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.load.LoadManifest;
+import depot.plan.Coverage;
 import depot.store.BackupReceipt;
 import depot.store.BatchKey;
 import depot.store.BatchPart;
@@ -23,6 +24,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -78,6 +80,40 @@ class ResentChangesTest {
     partition().erase(new Digest(2, 2), AROUND_1, false, EntryRules.ORDERED);
     cluster.storeRemovals();
     assertThat(cluster.dropsOfBackup(backup)).isEmpty();
+  }
+
+  @Test
+  void norIfTheErasureWasLostWithIt() throws IOException {
+    save("a", 1);
+    erase();
+    cluster.take(4);
+    loseEverything();
+    erase();
+    save("a", 1);
+
+    assertThatThrownBy(cluster::storeRemovals).hasMessageContaining("under a new --id");
+  }
+
+  @Test
+  void laterDropsInItsAreaKeepNoRemovalFromABackup() throws IOException {
+    save("far", 3);
+    erase();
+    save("later", 1);
+    long backup = cluster.take(4).id();
+    loseEverything();
+    erase();
+    save("far", 3);
+    save("later", 1);
+    partition()
+        .erase(
+            new Digest(2, 2),
+            List.of(Polygon.rectangle(2.5, 0, 3.5, 2)),
+            false,
+            EntryRules.ORDERED);
+
+    cluster.storeRemovals();
+
+    assertThat(cluster.dropsOfBackup(backup)).containsExactly(1.0);
   }
 
   @Test
@@ -165,6 +201,32 @@ class ResentChangesTest {
     assertThat(cluster.dropsOfBackup(cluster.take(4).id())).containsExactly(1.0);
     partition().compact(() -> Long.MAX_VALUE, () -> {});
     assertThat(cluster.drops()).containsExactly(1.0);
+  }
+
+  @Test
+  void aLargeDiscardNeedsNoRoomAndLeavesPinnedVersionsUntilAPurge() throws Exception {
+    int rows = 20_000;
+    var restore = new LoadManifest(RESTORE.id(), 2L * rows, rows, RESTORE.sha256(), true);
+    partition().openLoad(restore, EntryRules.STRICT);
+    partition()
+        .save(
+            LocalPartitions.part("restored"),
+            Optional.of(new LoadBatch(restore.id(), 0, rows, "")),
+            Drops.of(Points.of(Space.EUCLIDEAN_2, new Random(1).doubles(2L * rows).toArray())));
+    Coverage.Entry pinned = partition().pin();
+    long bytes = partition().statistics().liveBytes();
+
+    partition().discardRestore(restore.id());
+    save("a", 1);
+
+    assertThat(partition().statistics().liveBytes()).isLessThan(bytes / 10);
+    partition().applyRemovals(partition().version(), () -> 0);
+    assertThat(cluster.drops()).containsExactly(1.0);
+    assertThat(partition().digestAt(pinned.version())).contains(pinned.digest());
+    assertThat(partition().hasMergedAway(pinned.version())).isFalse();
+    assertThat(partition().purge(partition().beginPurge(EntryRules.STRICT))).isTrue();
+    assertThat(partition().statistics().retainedBytes()).isZero();
+    assertThat(cluster.dropsOfBackup(cluster.take(4).id())).containsExactly(1.0);
   }
 
   @Test

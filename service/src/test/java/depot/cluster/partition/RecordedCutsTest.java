@@ -93,7 +93,6 @@ class RecordedCutsTest {
   private final List<PlanArchive> archives = new ArrayList<>();
   private final List<RecordCheck> checks = new ArrayList<>();
   private final ExecutorService threads = Executors.newCachedThreadPool();
-  private volatile long freeBytes = Long.MAX_VALUE;
   private volatile Consumer<String> beforeCommit = _ -> {};
 
   @BeforeEach
@@ -109,7 +108,7 @@ class RecordedCutsTest {
               peers,
               root.resolve(node),
               InstantSource.system(),
-              new DiskSpaceGuard(() -> freeBytes, 0));
+              new DiskSpaceGuard(() -> Long.MAX_VALUE, 0));
       hosts.add(host);
       for (int partition = 0; partition < groups.size(); partition++) {
         FakeGroup group = groups.get(partition);
@@ -579,17 +578,6 @@ class RecordedCutsTest {
     assertThat(pin(0).drops()).isEqualTo(5);
   }
 
-  @Test
-  void belowLevel6TheAbandonmentSaysThatItHasKeptThem() throws Exception {
-    network.setFormatLevel(FormatLevels.RELEASE_0_2);
-    leaders().openLoad(0, RESTORE, TIMEOUT);
-    restoreFirstBatchAsItIsAbandoned();
-
-    assertThatThrownBy(
-            () -> administration().abandonRestore(ExpectedRevision.ANY, RestoredDrops.UNDECIDED))
-        .hasMessageContaining("partition 0 has kept its first drops");
-  }
-
   private void restoreFirstBatchAsItIsAbandoned() {
     beforeCommit =
         command -> {
@@ -640,20 +628,6 @@ class RecordedCutsTest {
     KnownBug.expectFailure("K17", "but was: 10L", () -> assertThat(pin(0).drops()).isEqualTo(5));
   }
 
-  @Test
-  void aDiskWithoutRoomRefusesADiscardAndCanStillKeep() throws Exception {
-    leaders().openLoad(0, RESTORE, TIMEOUT);
-    saveInLoad(RESTORE, 0, 5);
-    groups.getFirst().checkpoint("n0", root.resolve("flushed"));
-    freeBytes = 1;
-
-    assertThatThrownBy(
-            () -> administration().abandonRestore(ExpectedRevision.ANY, RestoredDrops.DISCARD))
-        .hasMessageContaining("disk");
-    administration().abandonRestore(ExpectedRevision.ANY, RestoredDrops.KEEP);
-    assertThat(pin(0).drops()).isEqualTo(5);
-  }
-
   private void keepFirstBatch() throws Exception {
     leaders().openLoad(0, RESTORE, TIMEOUT);
     saveInLoad(RESTORE, 0, 5);
@@ -680,7 +654,11 @@ class RecordedCutsTest {
     leaders().restore(0, id, receipts, List.of(), TIMEOUT);
     save(1, 2);
 
-    administration().abandonRestore(ExpectedRevision.ANY, drops);
+    if (drops == RestoredDrops.DISCARD) {
+      assertThatThrownBy(() -> administration().abandonRestore(ExpectedRevision.ANY, drops))
+          .hasMessageContaining("cannot be discarded");
+    }
+    administration().abandonRestore(ExpectedRevision.ANY, RestoredDrops.KEEP);
     leaders().openLoad(0, file, TIMEOUT);
     saveInLoad(file, 0, 5);
     saveInLoad(file, 0, 5);

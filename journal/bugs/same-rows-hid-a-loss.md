@@ -1,17 +1,0 @@
-# A new batch with the rows of a lost one ended the alarm
-
-> WC1
-
-**Found by.** An independent tester of the core.
-
-**How it showed.** Plans were refused for a lost batch. The next day's batch had the same rows under its own id, and a complete plan then had 110 of 120 drops, though no loss had been accepted.
-
-**Cause.** A version's digest covers the batches' rows, and not their ids. A loss was only ever the result of the latest comparison.
-
-**Fix.** The first plan, status or periodic record that sees a loss adds a mark from which nothing descends, and which only `accept-loss` removes. It is added as an advance, so one that comes after the acceptance has no effect.
-
-**It stays open if that batch comes before anything has looked,** which takes under a minute. The ids would have to be in the digest, which every checkpoint, backup and plan has stored without them.
-
-**Cost.** A loss must be accepted even if all of it has been sent again, in order.
-
-**Tests.** `RecordedCutsTest.aLossThatWasSeenOutlastsANewBatchWithTheSameRows`; `soDoesOneThatNothingHadSeenYet` is expected to fail.
