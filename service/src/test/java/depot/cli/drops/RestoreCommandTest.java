@@ -67,8 +67,7 @@ class RestoreCommandTest {
 
   @Test
   void aClusterOfAnEarlierReleaseGetsNothing() throws IOException {
-    run(FormatLevels.FULLER_RECORDS).exits(1);
-
+    assertThat(run(FormatLevels.FULLER_RECORDS).exits(1).err()).contains("404");
     assertThat(recordsSent).hasValue(0);
   }
 
