@@ -26,8 +26,10 @@ Three later runs had eight cores, beside a load average of 100 to 200. The last 
 | Builds, and a whole run of CI | 43.0 s | Passed |
 | Those, four loops of tests and another cluster | 61.1 s | **Failed** |
 
-In that failure the last copy and move were logged 20 s after the faults, but the planners could not keep up with two questions a second. In that minute they published 73 plans and refused 21.
-The catalog also refused 39 cuts, most of them under 5 s old and so overtaken, and each cost another pin and audit. A question of no seconds does not reserve its first cut; doing so while others queue has not been tried.
+In that failure the last copy and move were logged 20 s after the faults, and in that minute the planners published 73 plans and refused 21. That was first taken for the cause.
+But the check asked for its first plan only after 52 s, since no status before that was `healthy`, and so one refusal failed it. [Two causes of such a wait](late-copies-and-second-copies.md) are mended.
+
+The catalog also refused 39 cuts as overtaken, since a question of no seconds does not reserve its first cut. We left that: a reservation is evicted after 0.6 s, and those drafts took 1 to 3 s, so it would mostly have been lost too, and have held up others.
 
 A failed test now keeps the logs of its processes, and quotes their ends (`FailureLogs`).
 
