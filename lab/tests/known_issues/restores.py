@@ -1,8 +1,9 @@
 """Restores, take-overs and erasures, across added partitions."""
+import json
 import os
 import shutil
 
-from cases import mended, open_bug
+from cases import mended
 from cluster import DEPOT, WORK, Node, depot, kill, places, spawn, square, start, until
 from rollbacks import verdict_on_plans, with_store
 
@@ -68,10 +69,17 @@ def erasure_after_a_restore_without_partition_0(restored_before: bool = False) -
     depot("admin", "abandon-restore", "--accept-risk", "--url", node.url)
     assert until(lambda: node.status().get("drops") == 1, 30), "partition 1 was not restored"
     erased(node, 0)
+    code, body = node.call("PUT", "/v1/partitions/1/erasures/ticket", square(*HOME[0]))
+    if code == 409 and "an abandoned restore" in body["detail"]:
+        before = node.status()["drops"]
+        (WORK / "home.json").write_text(json.dumps(square(*HOME[0])))
+        spawn("erase", "--within", WORK / "home.json", "--url", node.url).wait()  # It fails at the store, which is not this cluster's.
+        until(lambda: node.status()["drops"] == 0, 10)
+        return f"it is refused and leaves {before}; a new one leaves {node.status()['drops']}"
     return f"it took {erased(node, 1)} from the added partition"
 
 
-@open_bug("VG4", r"it took 1 from the added partition")
+@mended("VG4", r"it is refused and leaves 1; a new one leaves 0")
 def the_same_for_an_erasure_from_before_another_restore() -> str:
     return erasure_after_a_restore_without_partition_0(restored_before=True)
 
@@ -101,20 +109,25 @@ def lost_partition_that_cannot_be_added_again() -> str:
 
 
 @mended("VO6", r"plans are refused for the loss")
-def disk_from_before_a_take_over() -> str:
-    node = alone(1)
+def disk_from_before_a_take_over(launcher: str = DEPOT) -> str:
+    node = alone(1, launcher=launcher)
     node.save(0, "first", places(10))
-    depot("backups", "take", "--url", node.url)
+    depot("backups", "take", "--url", node.url, launcher=launcher)
     destroy([node])
-    kill([alone(1)])
+    kill([alone(1, launcher=launcher)])
     shutil.copytree(node.dir, WORK / "old")
-    node = alone(1)
-    depot("backups", "restore", "--take-over", "--url", node.url)
+    node = alone(1, launcher=launcher)
+    depot("backups", "restore", "--take-over", "--url", node.url, launcher=launcher)
     destroy([node])
     shutil.move(WORK / "old", node.dir)
     node = alone(1)
     node.save(0, "later", HOME)
     return verdict_on_plans(node)
+
+
+@mended("VO6b", r"plans are refused for the loss")
+def disk_from_before_a_take_over_by_an_old_release() -> str:
+    return disk_from_before_a_take_over(os.environ["OLD"])
 
 
 @mended("VO7", r"the take-over exits with 1")
@@ -141,3 +154,25 @@ def take_over_of_a_restore_by_an_old_release() -> str:
     depot("backups", "restore", "--url", node.url, launcher=os.environ["OLD"])
     kill([node])
     return f"the take-over exits with {spawn('backups', 'restore', '--take-over', '--url', alone(1).url).wait()}"
+
+
+@mended("WO5", r"the restore exits with 0")
+def resuming_an_old_release_s_restore_of_a_restored_cluster() -> str:
+    old = os.environ["OLD"]
+    node = alone(1, launcher=old)
+    for generation in range(2):
+        node.save(0, f"generation-{generation}", places(1000, generation))
+        depot("backups", "take", "--url", node.url, launcher=old)
+        destroy([node])
+        node = alone(1, launcher=old)
+        if generation == 0:
+            depot("backups", "restore", "--take-over", "--url", node.url, launcher=old)
+    runs = {file: file.read_bytes() for file in (WORK / "store/data").iterdir() if file.stat().st_size > 4000}
+    for file, content in runs.items():
+        file.write_bytes(bytes(len(content)))
+    assert spawn("backups", "restore", "--url", node.url, launcher=old).wait() == 1
+    assert node.status().get("missing"), "the restore has not begun"
+    for file, content in runs.items():
+        file.write_bytes(content)
+    kill([node])
+    return f"the restore exits with {spawn('backups', 'restore', '--url', alone(1).url).wait()}"
