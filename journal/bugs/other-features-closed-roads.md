@@ -1,8 +1,8 @@
 # A level crossing or a hydrant closed its road
 
-> UL6b
+> WL5
 
-**Found by.** A review of the fix of UL6.
+**Found by.** A review of the fix of UL6, and an independent tester of it.
 
 **How it showed.** A road's node with `railway=level_crossing` and `access=private`, or a hydrant with `access=no`, cut the road in two.
 
@@ -12,4 +12,4 @@
 
 **Cost.** A restriction that is mapped only on a sign or a signal, and not on its way, leaves the road open.
 
-**Tests.** Nine cases of `OsmTagsTest.aWayHasAnArcForEachOpenDirectionAndPiece`.
+**Tests.** Ten cases of `OsmTagsTest.aWayHasAnArcForEachOpenDirectionAndPiece`.

@@ -1,11 +1,13 @@
 package depot.osm;
 
+import com.graphhopper.reader.ReaderElement;
 import com.graphhopper.reader.ReaderNode;
 import com.graphhopper.reader.ReaderWay;
 import com.graphhopper.routing.ev.EdgeIntAccess;
 import com.graphhopper.routing.ev.EncodedValueLookup;
 import com.graphhopper.routing.util.parsers.CarAccessParser;
 import com.graphhopper.util.PMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -73,7 +75,11 @@ final class VanAccessParser extends CarAccessParser {
   }
 
   @Override
-  public boolean isBarrier(ReaderNode node) {
+  public boolean isBarrier(ReaderNode mapped) {
+    var node = new ReaderNode(0, 0, 0, new HashMap<>(mapped.getTags()));
+    CLASSES.stream()
+        .filter(vehicles -> closesAtTimes(mapped, vehicles))
+        .forEach(vehicles -> node.setTag(vehicles, "no"));
     boolean opens =
         Stream.of(node.getTag("barrier", "").split("; *", -1))
             .allMatch(
@@ -81,6 +87,7 @@ final class VanAccessParser extends CarAccessParser {
     // Access is a matter of law, and opens no lock.
     return super.isBarrier(node)
         || node.hasTag("locked", "yes")
+        || ConditionalTags.valuesAtTimes(node, "locked").contains("yes")
         || Stream.of(node.getFirstValue(restrictionKeys).split("; *", -1))
             .allMatch(restrictedValues::contains)
         || (!opens && !allowedValues.contains(node.getFirstValue(restrictionKeys)));
@@ -98,11 +105,21 @@ final class VanAccessParser extends CarAccessParser {
       }
       if (way.hasTag(vehicles + direction)) {
         oneSide.setTag(vehicles, way.getTag(vehicles + direction));
+      } else if (closesAtTimes(way, vehicles)) {
+        oneSide.setTag(vehicles, "no");
+      }
+      if (closesAtTimes(way, vehicles + direction)) {
+        oneSide.setTag(vehicles, "no");
       }
     }
     return !way.hasTag("smoothness", "impassable")
         && !getAccess(oneSide).canSkip()
         && !isAgainstOneWay(way, direction, backwards);
+  }
+
+  private boolean closesAtTimes(ReaderElement element, String key) {
+    return ConditionalTags.valuesAtTimes(element, key).stream()
+        .anyMatch(value -> Stream.of(value.split("; *", -1)).allMatch(restrictedValues::contains));
   }
 
   private boolean isAgainstOneWay(ReaderWay way, String direction, boolean backwards) {
@@ -111,7 +128,11 @@ final class VanAccessParser extends CarAccessParser {
       if (!isForAll && way.hasTag(vehicles + direction, allowedValues)) {
         return false;
       }
-      switch (way.getTag(isForAll ? "oneway" : "oneway:" + vehicles, "")) {
+      String key = isForAll ? "oneway" : "oneway:" + vehicles;
+      if (ConditionalTags.valuesAtTimes(way, key).contains(backwards ? "yes" : "-1")) {
+        return true;
+      }
+      switch (way.getTag(key, "")) {
         case "yes", "true", "1" -> {
           return backwards;
         }

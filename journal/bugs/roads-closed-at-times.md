@@ -1,0 +1,15 @@
+# A road that is closed at some times was open
+
+> WL4
+
+**Found by.** An independent tester of the clients.
+
+**How it showed.** A trip took 120 s over `motor_vehicle:conditional=no @ (Nov-May)`, where the way round takes 840 s.
+
+**Cause.** Every conditional tag was removed, so that an hour of access would not open a closed road. That removed the closing ones too.
+
+**Fix.** A restriction at recurring hours, days or seasons holds always: on a road, in one direction, as a one-way rule, or on a gate or its lock. One that names a year, the weather, or a vehicle's weight or size is ignored, so a map does not depend on the day of its import.
+
+**Cost.** A street that is closed one morning a week is never driven. Of the extracts of Andorra, Malta and Prince Edward Island, only the last gives another map.
+
+**Tests.** Thirteen cases of `OsmTagsTest.aWayHasAnArcForEachOpenDirectionAndPiece`.
