@@ -2,7 +2,7 @@
 
 > VL9
 
-**Found by.** An independent tester of clients, as a lead.
+**Found by.** A review, as a lead that we then reproduced.
 
 **How it showed.** By road, with one of 2,001 drops off the map, the figures were said to be "on the same 2,001 drops", but the mean was of 2,000. A row gave the weight that was not reached, but not what became of it.
 

@@ -17,6 +17,8 @@ We first held that two cases had no fix. With the real 0.2.0, 15 of 16 files cou
 - *A parser that changes the last bits.* No hash survives that, but the cluster has the drops. If an old load has as many rows, the opening brings 32 of them, and is refused if the partition has those to other digits.
   That answer would confirm a guessed address, so **a token that may not export is not checked, and its rows still count twice** (TG4b). Refusing it whenever a coordinate had over 15 digits refused 16 of 20 honest days (VG2), and was undone.
   The sample prefers unrounded rows: an even one missed a file with 1% of those (VG6). Python first tried every choice of columns, which took 23 s for a wide frame (VG5); it now compares sizes first.
+  That token has no fix with what nodes store and tell each other. Only the drops show the repeat, and any answer that depends on a sample of them confirms a guess: the sender can first save an old-style load of as many rows, and pad the sample with its own drops.
+  A fingerprint of the whole old load would be as safe as that of a new one, but needs its rows in their order, which no message between nodes carries. Nor can the client try the old hash, since it cannot know which digits another parser changed.
 
 Looking the sample up for every load of a similar size would have needed no guesses, but would refuse each day's file of a firm whose customers return.
 What is left cannot be told from [an overlapping export](../../README.md#known-issues): a bare array, without the column that set rows aside; a file of which over half was set aside; and, through the command, rows that were both set aside and parsed otherwise.

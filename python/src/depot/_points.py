@@ -29,6 +29,8 @@ _SHARE_PREFIX = "00000000"
 _DECIMALS_PREFIX = "fffffff"
 _MAX_FEW_COORDINATES = 32
 _MAX_DECIMALS = 8
+_MAX_ROUND_DECIMALS = 2
+_MAX_ERROR_IN_UNITS = 0.56
 _SKETCH_SUMS = 8
 _SKETCH_GRID_BITS = 23
 _SKETCH_BLOCK = 1 << 16
@@ -321,8 +323,11 @@ def _with_decimals(of_floats: str, array: np.ndarray) -> str:
     """Two tiny loads with as many decimals, of which neither is of floats, are not one rounded in two ways."""
     if array.size > _MAX_FEW_COORDINATES:
         return of_floats
-    decimals = max(len(np.format_float_positional(it).partition(".")[2]) for it in array.ravel())
-    if decimals > _MAX_DECIMALS or (np.abs(array - array.astype(np.float32)) <= 0.51 * 10.0**-decimals).all():
+    each = np.array([len(np.format_float_positional(it).partition(".")[2]) for it in array.ravel()]).reshape(array.shape)
+    floats = np.abs(array - array.astype(np.float32)) <= _MAX_ERROR_IN_UNITS * 10.0**-each
+    decimals = each.max()
+    # All its columns may have been floats, or one that has more than round numbers.
+    if decimals > _MAX_DECIMALS or floats.all() or (floats.all(axis=0) & (each.max(axis=0) > _MAX_ROUND_DECIMALS)).any():
         return of_floats
     tag = f"{_DECIMALS_PREFIX}{decimals}"
     return tag + of_floats[len(tag):]

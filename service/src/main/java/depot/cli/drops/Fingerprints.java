@@ -6,14 +6,16 @@ import depot.client.RowHasher;
 import depot.files.DropFiles;
 import depot.geometry.Drops;
 import depot.geometry.Points;
+import depot.load.Decimals;
 import depot.load.LoadManifest;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /// The [fingerprints][LoadManifest#fingerprints] of one reading of a file: the ids of its places
 /// rounded to floats, both as they were read and as they were before any conversion, and that of
@@ -24,8 +26,11 @@ final class Fingerprints {
   private static final int MAX_FEW_COORDINATES = 32;
 
   private static final int MAX_DECIMALS = 8;
+  private static final int MAX_ROUND_DECIMALS = 2;
 
-  private final List<Double> firstCoordinates = new ArrayList<>();
+  /// The rows, for as long as they are few.
+  private @Nullable Points few;
+
   private final RowHasher asRead = new RowHasher();
   private final RowHasher unconverted = new RowHasher();
   private final PlaceSketch sketch = new PlaceSketch();
@@ -33,9 +38,10 @@ final class Fingerprints {
 
   void add(DropFiles.Chunk chunk, SortedMap<Integer, Drops> byPartition) {
     asRead.add(asFloats(chunk.drops().places()));
-    Arrays.stream(chunk.drops().places().coordinates())
-        .limit(MAX_FEW_COORDINATES + 1L - firstCoordinates.size())
-        .forEach(firstCoordinates::add);
+    Points places = chunk.drops().places();
+    if (asRead.rows() * places.space().axes() <= MAX_FEW_COORDINATES) {
+      few = few == null ? places : few.concat(places);
+    }
     unconverted.add(asFloats(chunk.unconverted()));
     sketch.add(chunk.drops().places());
     byPartition.forEach((partition, rows) ->
@@ -45,7 +51,7 @@ final class Fingerprints {
   /// By partition. Each also has the sketch of its own share, which may be sent again by itself,
   /// unless that is a single row. Call it once, after the last chunk.
   Map<Integer, List<String>> finish() {
-    var ofFile = new ArrayList<>(List.of(withDecimals(idOf(asRead))));
+    var ofFile = new ArrayList<>(ofFloats());
     if (unconverted.rows() > 0) {
       ofFile.add(idOf(unconverted));
     }
@@ -63,20 +69,34 @@ final class Fingerprints {
     return byPartition;
   }
 
-  /// See [LoadManifest#DECIMALS_PREFIX].
-  private String withDecimals(String ofFloats) {
-    int decimals =
-        firstCoordinates.stream()
-            .map(it -> BigDecimal.valueOf(it).stripTrailingZeros().scale())
-            .reduce(0, Math::max);
-    boolean mayBeFloats =
-        firstCoordinates.stream()
-            .allMatch(it -> Math.abs(it - it.floatValue()) <= Math.pow(10, -decimals) * 0.51);
-    if (firstCoordinates.size() > MAX_FEW_COORDINATES || decimals > MAX_DECIMALS || mayBeFloats) {
-      return ofFloats;
+  /// See [LoadManifest#DECIMALS_PREFIX]. Such a fingerprint does not agree with itself, so the id
+  /// of the exact rows goes with it.
+  private List<String> ofFloats() {
+    String id = idOf(asRead);
+    if (few == null || asRead.rows() > few.size()) {
+      return List.of(id);
     }
+    int decimals = Arrays.stream(few.coordinates()).mapToInt(Decimals::of).reduce(0, Math::max);
+    if (decimals > MAX_DECIMALS || mayHaveBeenFloats(few)) {
+      return List.of(id);
+    }
+    var exact = new RowHasher();
+    exact.add(few);
     String tag = LoadManifest.DECIMALS_PREFIX + decimals;
-    return tag + ofFloats.substring(tag.length());
+    return List.of(tag + id.substring(tag.length()), idOf(exact));
+  }
+
+  /// All its columns may have been, or one that has more than round numbers.
+  private static boolean mayHaveBeenFloats(Points places) {
+    return Arrays.stream(places.coordinates()).allMatch(Decimals::isPrintedFloat)
+        || IntStream.range(0, places.space().axes())
+            .mapToObj(axis ->
+                IntStream.range(0, places.size())
+                    .mapToObj(row -> places.coordinate(row, axis))
+                    .toList())
+            .anyMatch(column ->
+                column.stream().allMatch(Decimals::isPrintedFloat)
+                    && column.stream().anyMatch(it -> Decimals.of(it) > MAX_ROUND_DECIMALS));
   }
 
   private static String idOf(RowHasher hasher) {

@@ -4,6 +4,7 @@ import depot.cluster.rpc.Timeouts;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
+import depot.load.Decimals;
 import depot.load.Load;
 import depot.load.LoadSample;
 import depot.plan.Coverage;
@@ -18,12 +19,15 @@ import depot.search.Deadline;
 import depot.server.http.ProblemException;
 import depot.spatial.Area;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
-import java.util.function.BiPredicate;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /// Looks a new load's [LoadSample] up among the drops of its partition.
 public record LoadSampleCheck(Supplier<DropSource> sources) {
@@ -31,6 +35,9 @@ public record LoadSampleCheck(Supplier<DropSource> sources) {
   private static final double FLOAT_TOLERANCE = 0x1p-23;
 
   private static final double PARSER_TOLERANCE = 1e-12;
+
+  /// Places that differ only beyond these, by half a centimetre in degrees, are the same.
+  private static final int FINEST_DECIMALS = 7;
 
   /// One place in so many may be absent, since rows may have been set aside or erased.
   private static final int PLACES_PER_ABSENCE = 4;
@@ -47,49 +54,123 @@ public record LoadSampleCheck(Supplier<DropSource> sources) {
   /// Places that are all held exactly are those of returning customers: the same rows would have
   /// had the same hash.
   private boolean isHeldToOtherDigits(Points places, int partition) {
-    DropSource drops = sources.get();
-    Deadline deadline = Timeouts.after(Timing.CLIENT_COMMIT);
-    Coverage pinned = drops.pin(new TreeSet<>(List.of(partition)), deadline);
-    BitSet exact = answer(drops.ask(pinned, new DropLookupQuery(places), deadline), partition);
-    BiPredicate<Integer, Double> isHeldWithin =
-        (place, tolerance) -> {
-          var near =
-              new FilteredQuery<>(
-                  new AreaFilter(around(places, place, tolerance)), new CountQuery(places.space()));
-          return answer(drops.ask(pinned, near, deadline), partition).drops() > 0;
-        };
+    var held = new HeldPlaces(sources.get(), partition);
+    BitSet exact = held.lookUp(places);
     var moved = new ArrayList<Integer>();
     int absent = 0;
     for (int place = exact.nextClearBit(0);
         place < places.size();
         place = exact.nextClearBit(place + 1)) {
-      if (isHeldWithin.test(place, FLOAT_TOLERANCE)) {
+      double margin = FLOAT_TOLERANCE * magnitude(places, place);
+      if (held.hasNear(places, place, _ -> margin)) {
         moved.add(place);
       } else if (++absent > places.size() / PLACES_PER_ABSENCE) {
         return false;
       }
     }
-    // Rounding moves most places, and a parser a few, by far less than any neighbour is away.
-    return 2 * moved.size() > places.size()
-        || moved.stream().anyMatch(place -> isHeldWithin.test(place, PARSER_TOLERANCE));
-  }
-
-  private static Area around(Points places, int place, double tolerance) {
-    int xAxis = places.space() == Space.GEO ? 1 : 0;
-    double x = places.coordinate(place, xAxis);
-    double y = places.coordinate(place, 1 - xAxis);
-    double margin = tolerance * Math.max(Math.max(Math.abs(x), Math.abs(y)), tolerance);
-    return new Area(
-        places.space(),
-        List.of(Polygon.rectangle(x - margin, y - margin, x + margin, y + margin)),
-        List.of());
-  }
-
-  private static <R> R answer(CoveredResult<R> reply, int partition) {
-    if (reply.coverage().entryOf(partition).isEmpty()) {
-      throw new ProblemException(
-          503, "partition %s is unavailable. It is safe to ask again".formatted(partition));
+    // A parser moves a few places, by far less than any neighbour is away.
+    if (moved.stream()
+        .anyMatch(place ->
+            held.hasNear(places, place, _ -> PARSER_TOLERANCE * magnitude(places, place)))) {
+      return true;
     }
-    return reply.result();
+    // Rounding moves most. So does the noise of new scans at an old place, but not onto roundings.
+    int most = places.size() / 2 + 1;
+    if (moved.size() < most) {
+      return false;
+    }
+    Points near = places.select(moved.stream().mapToInt(it -> it).toArray());
+    DoubleUnaryOperator error = roundingError(places);
+    return IntStream.range(0, near.size()).filter(it -> held.hasNear(near, it, error)).count()
+            >= most
+        || roundings().anyMatch(rounding -> held.countRounded(near, rounding) >= most);
+  }
+
+  /// How far a coordinate may be from what it was, if these places are the rounded ones.
+  private static DoubleUnaryOperator roundingError(Points places) {
+    double[] all = places.coordinates();
+    double ofDecimals =
+        Decimals.maxError(
+            Math.min(
+                FINEST_DECIMALS, Arrays.stream(all).mapToInt(Decimals::of).reduce(0, Math::max)));
+    boolean areFloats = Arrays.stream(all).allMatch(Decimals::isPrintedFloat);
+    return value ->
+        areFloats
+            ? Math.max(ofDecimals, Math.abs(value - (float) value) + Math.ulp((float) value) / 2.0)
+            : ofDecimals;
+  }
+
+  /// The ways in which the partition's may be the rounded ones: to a float, to decimals, or both.
+  private static Stream<DoubleUnaryOperator> roundings() {
+    DoubleUnaryOperator toFloat = value -> (float) value;
+    return Stream.concat(
+        Stream.of(toFloat, value -> Double.parseDouble(Float.toString((float) value))),
+        IntStream.rangeClosed(0, FINEST_DECIMALS)
+            .<DoubleUnaryOperator>mapToObj(decimals -> value -> Decimals.round(value, decimals))
+            .flatMap(toDecimals -> Stream.of(toDecimals, toFloat.andThen(toDecimals))));
+  }
+
+  private static double magnitude(Points places, int place) {
+    return Math.max(
+        Math.max(Math.abs(places.coordinate(place, 0)), Math.abs(places.coordinate(place, 1))),
+        FLOAT_TOLERANCE);
+  }
+
+  /// One version of a partition.
+  private static final class HeldPlaces {
+    private final Deadline deadline = Timeouts.after(Timing.CLIENT_COMMIT);
+    private final DropSource drops;
+    private final int partition;
+    private final Coverage pinned;
+
+    HeldPlaces(DropSource drops, int partition) {
+      this.drops = drops;
+      this.partition = partition;
+      pinned = drops.pin(new TreeSet<>(List.of(partition)), deadline);
+    }
+
+    BitSet lookUp(Points places) {
+      return resultOf(drops.ask(pinned, new DropLookupQuery(places), deadline));
+    }
+
+    /// Of the places that a rounding moves no farther than a float's.
+    int countRounded(Points places, DoubleUnaryOperator rounding) {
+      var rounded =
+          new Points(places.space(), Arrays.stream(places.coordinates()).map(rounding).toArray());
+      int[] near =
+          IntStream.range(0, places.size())
+              .filter(place ->
+                  IntStream.range(0, places.space().axes())
+                      .allMatch(axis ->
+                          Math.abs(rounded.coordinate(place, axis) - places.coordinate(place, axis))
+                              <= FLOAT_TOLERANCE * magnitude(places, place)))
+              .toArray();
+      return near.length == 0 ? 0 : lookUp(rounded.select(near)).cardinality();
+    }
+
+    /// @param margin about a coordinate of each value
+    boolean hasNear(Points places, int place, DoubleUnaryOperator margin) {
+      int xAxis = places.space() == Space.GEO ? 1 : 0;
+      double x = places.coordinate(place, xAxis);
+      double y = places.coordinate(place, 1 - xAxis);
+      double limit = FLOAT_TOLERANCE * magnitude(places, place);
+      double dx = Math.min(limit, margin.applyAsDouble(x));
+      double dy = Math.min(limit, margin.applyAsDouble(y));
+      var box =
+          new Area(
+              places.space(),
+              List.of(Polygon.rectangle(x - dx, y - dy, x + dx, y + dy)),
+              List.of());
+      var count = new FilteredQuery<>(new AreaFilter(box), new CountQuery(places.space()));
+      return resultOf(drops.ask(pinned, count, deadline)).drops() > 0;
+    }
+
+    private <R> R resultOf(CoveredResult<R> reply) {
+      if (reply.coverage().entryOf(partition).isEmpty()) {
+        throw new ProblemException(
+            503, "partition %s is unavailable. It is safe to ask again".formatted(partition));
+      }
+      return reply.result();
+    }
   }
 }

@@ -32,6 +32,9 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.DoubleUnaryOperator;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
@@ -76,7 +79,7 @@ class CountsOnceIT {
     Path area = Files.writeString(root.resolve("area.geojson"), box(-180, 0, 180, 80));
     cluster =
         TestCluster.up(
-            root.resolve("cluster"), 1, 56, "--single-copy", "--", "--allowed-area=" + area);
+            root.resolve("cluster"), 1, 68, "--single-copy", "--", "--allowed-area=" + area);
     connection = cluster.connect();
   }
 
@@ -245,6 +248,67 @@ class CountsOnceIT {
 
     send(client, Points.of(Space.GEO, 50.0000001, 2));
     assertThat(held()).isEqualTo(2);
+  }
+
+  /// WL1. A float is printed with as few digits as tell it from the next.
+  @ParameterizedTest
+  @EnumSource(names = {"COMMAND", "PYTHON"})
+  void aTinyFileCountsOnceThoughSomeOrAllOfItBecomesFloats(Client client) throws Exception {
+    send(Client.COMMAND, Points.of(Space.GEO, 40.712802, -74.006013));
+
+    assertThat(send(client, Points.of(Space.GEO, 40.712803, -74.00601))).contains("twice");
+    assertThat(send(client, Points.of(Space.GEO, 40.712803, -74.006013))).contains("twice");
+    assertThat(held()).isOne();
+  }
+
+  /// WL2.
+  @ParameterizedTest
+  @EnumSource(names = {"COMMAND", "PYTHON"})
+  void andThoughItIsPartitionedOtherwise(Client client) throws Exception {
+    String text =
+        "lat,lon,p\n40.712801,-74.006013,%s\n41.712801,-75.006013,%s\n"
+            .formatted(partition, NEXT_PARTITION.getAndIncrement());
+    run("ingest", text, "--partition-column=p").exits(0);
+
+    assertThat(send(client, Points.of(Space.GEO, 40.712801, -74.006013, 41.712801, -75.006013)))
+        .contains("twice");
+    assertThat(held()).isOne();
+  }
+
+  /// WL3. Each scan is within a metre or two of one locker.
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newScansOfAnOldPlaceAreNoRepeatButTheirRoundingsAre(boolean oldAreFloats) throws Exception {
+    var random = new Random(6);
+    Supplier<Points> day =
+        () ->
+            new Points(
+                Space.GEO,
+                IntStream.range(0, 200)
+                    .mapToDouble(i -> ((i % 2 == 0 ? 40e6 : -100e6) + random.nextInt(60)) / 1e6)
+                    .toArray());
+    Points exact = day.get();
+    Points floats = mapped(exact, it -> Double.parseDouble(Float.toString((float) it)));
+    send(Client.JAVA, oldAreFloats ? floats : exact);
+
+    assertThat(send(Client.COMMAND, oldAreFloats ? exact : floats)).contains("to other digits");
+    assertThat(send(Client.COMMAND, day.get())).isEmpty();
+    assertThat(held()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soAreRoundingsToDecimals(boolean oldAreRounded) throws Exception {
+    var exact = new Points(Space.GEO, new Random(8).doubles(200, 10, 60).toArray());
+    Points rounded = mapped(exact, it -> Math.rint(it * 1e6) / 1e6);
+    send(Client.JAVA, oldAreRounded ? rounded : exact);
+
+    assertThat(send(Client.COMMAND, oldAreRounded ? exact : rounded)).contains("to other digits");
+    assertThat(held()).isEqualTo(100);
+  }
+
+  private static Points mapped(Points places, DoubleUnaryOperator change) {
+    return new Points(places.space(), Arrays.stream(places.coordinates()).map(change).toArray());
   }
 
   private static String defaultId(String text, String... options) throws IOException {
