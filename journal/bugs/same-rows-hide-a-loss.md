@@ -1,6 +1,6 @@
 # A new batch with the rows of a lost one ended the alarm
 
-> WC1
+> WC1, WF5
 
 **Found by.** An independent tester of the core.
 
@@ -9,9 +9,10 @@
 **Cause.** A version's digest covers the batches' rows, and not their ids. A loss was only ever the result of the latest comparison.
 
 **Fix.** The first plan, status or periodic record that sees a loss adds a mark from which nothing descends, and which only `accept-loss` removes. It is added as an advance, so one that comes after the acceptance has no effect.
+A tester of the fix found that one which came just before it outlasted it (WF5). The acceptance now looks again, and removes such a copy.
 
 **It stays open if that batch comes before anything has looked,** which takes under a minute. The ids would have to be in the digest. Those of stored versions, plans and backups must stay as they are, so each receipt would have to say which kind it is, which changes the formats of the log, the runs and both kinds of backup.
 
 **Cost.** A loss must be accepted even if all of it has been sent again, in order.
 
-**Tests.** `RecordedCutsTest.aLossThatWasSeenOutlastsANewBatchWithTheSameRows`; `soDoesOneThatNothingHadSeenYet` is expected to fail.
+**Tests.** `RecordedCutsTest.aLossThatWasSeenOutlastsANewBatchWithTheSameRows` and `aLossThatIsNotedAgainAsItIsAcceptedEnds`; `soDoesOneThatNothingHadSeenYet` is expected to fail.

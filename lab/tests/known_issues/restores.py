@@ -175,7 +175,10 @@ def resuming_an_old_release_s_restore_of_a_restored_cluster() -> str:
     for file, content in runs.items():
         file.write_bytes(content)
     kill([node])
-    return f"the restore exits with {spawn('backups', 'restore', '--url', alone(1).url).wait()}"
+    node.launcher = DEPOT
+    node.start()
+    assert until(lambda: node.status().get("formatLevel", 0) > 5)
+    return f"the restore exits with {spawn('backups', 'restore', '--url', node.url).wait()}"
 
 
 @mended("WO8", r"it exits with 1, and the restore stays unfinished")

@@ -70,8 +70,32 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
     }
     var accept = new RecordCommand.AcceptLoss(found.records().serial(), new Marks(marks));
     var _ = records.submit(accept, Timing.CLIENT_COMMIT);
+    acceptLateNotes(recorded, marks);
     log.warn("An operator has accepted the loss of changes in partitions {}", lost);
     return lost;
+  }
+
+  /// A comparison that was under way may have noted the same loss again since the survey. None can
+  /// once an acceptance has committed.
+  ///
+  /// @param seen the marks that were accepted
+  private void acceptLateNotes(Marks seen, List<Mark> reached) throws ArchiveUnavailableException {
+    PartitionRecords.Snapshot now = records.read(Timing.CLIENT_COMMIT);
+    var again = new ArrayList<Mark>();
+    for (Mark mark : reached) {
+      List<Mark> left =
+          now.marks().restrictedTo(Set.of(mark.partition())).list().stream()
+              .filter(it -> it.version() <= mark.version() && !it.equals(mark))
+              .toList();
+      if (!left.isEmpty() && seen.list().containsAll(left)) {
+        again.add(mark);
+      }
+    }
+    if (!again.isEmpty()) {
+      var _ =
+          records.submit(
+              new RecordCommand.AcceptLoss(now.serial(), new Marks(again)), Timing.CLIENT_COMMIT);
+    }
   }
 
   /// A loss is named by its partitions' marks, which stay until it is accepted. The result is never

@@ -56,10 +56,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -355,6 +357,39 @@ class RecordedCutsTest {
     List<MissingPartitions> missing = missing();
     KnownBug.expectFailure(
         "WC1", "Expecting actual not to be empty", () -> assertThat(missing).isNotEmpty());
+  }
+
+  @Test
+  void aLossThatIsNotedAgainAsItIsAcceptedEnds() throws Exception {
+    Path old = saveFirstBatches();
+    save(0, 3);
+    records().recordAll();
+    groups.getFirst().putBack(old);
+    var held = new AtomicBoolean();
+    var accepting = new CompletableFuture<Void>();
+    var noted = new CompletableFuture<Void>();
+    beforeCommit =
+        command -> {
+          if (command.contains("\"advance\"") && held.compareAndSet(false, true)) {
+            accepting.join();
+          } else if (command.contains("\"accept-loss\"")) {
+            accepting.complete(null);
+            noted.join();
+          }
+        };
+    var _ =
+        threads.submit(() -> {
+          try {
+            return checks.getLast().missing(_ -> true);
+          } finally {
+            noted.complete(null);
+          }
+        });
+    await().untilTrue(held);
+
+    administration().acceptLosses(Set.of(0), ExpectedRevision.ANY);
+
+    assertThat(missing()).isEmpty();
   }
 
   @Test
