@@ -3,7 +3,7 @@ import shutil
 import time
 
 from cases import mended, open_bug
-from cluster import WORK, Node, alike, batch, depot, formed, kill, places, start, until
+from cluster import WORK, Node, alike, batch, depot, formed, kill, places, spawn, start, until
 
 
 def with_store() -> list[Node]:
@@ -113,3 +113,28 @@ def retraction_that_finds_no_row() -> str:
     node = with_store()[0]
     depot("backups", "restore", "--take-over", "--url", node.url)
     return f"the batch got {node.call('PUT', f'{load}/batches/0', batch(places(10, 1)))[0]}"
+
+
+@open_bug("WF4", r"partition 1 waits to be founded, and a plan gets 503")
+def rollback_to_before_a_partition_that_a_planner_knows() -> str:
+    nodes = with_store()
+    planner = Node(3, "--roles", "planner")
+    planner.start()
+    nodes[0].save(0, "first", places(10))
+    kill(nodes)
+    for each in nodes:
+        shutil.copytree(each.dir, f"{each.dir}-old")
+    formed(nodes)
+    depot("admin", "add-partitions", 1, "--url", nodes[0].url)
+    planner.save(1, "later", places(10, 1))
+    depot("backups", "take", "--url", nodes[0].url)
+    kill(nodes)
+    for each in nodes:
+        shutil.rmtree(each.dir)
+        shutil.move(f"{each.dir}-old", each.dir)
+    start(nodes)
+    assert until(nodes[0].status)
+    until(lambda: nodes[0].status().get("missing") and "to found" not in str(nodes[0].status()), 60)
+    spawn("admin", "accept-loss", "--accept-risk", "--url", nodes[0].url).wait()
+    state = "waits to be founded" if "to found" in str(nodes[0].status()) else "is founded"
+    return f"partition 1 {state}, and a plan gets {nodes[0].plan(k=1, seconds=0)[0]}"
