@@ -169,9 +169,6 @@ public final class PlanJobServer {
     }
   }
 
-  /// A large question that another planner is working on.
-  private record Spare(String client, PlanJob question, Deadline replyLimit) {}
-
   /// One request on this planner. It keeps no question, which may be large, once it has ended.
   final class Job {
     final String id = UUID.randomUUID().toString();
@@ -271,7 +268,7 @@ public final class PlanJobServer {
   /// The total size of the large questions whose threads have not ended.
   private long largeBytes;
 
-  private final SequencedMap<String, Spare> spares = new LinkedHashMap<>();
+  private final SpareQuestions spares = new SpareQuestions();
 
   private final UnpublishedJobs unpublished;
 
@@ -371,8 +368,7 @@ public final class PlanJobServer {
     synchronized (jobs) {
       job = jobs.get(poll.request());
       if (poll.action() == Action.RELEASE) {
-        spares.computeIfPresent(
-            poll.request(), (_, spare) -> spare.client().equals(poll.client()) ? null : spare);
+        spares.release(poll.request(), poll.client());
         if (job != null) {
           job.leases.release(poll.client());
           if (poll.detached() && work.reach().isImpaired()) {
@@ -405,28 +401,23 @@ public final class PlanJobServer {
   private boolean keepSpare(Poll poll) {
     double seconds = poll.question().seconds();
     Deadline asked = Deadline.after(seconds, nanoClock).begunAgo(poll.secondsElapsed());
-    var spare = new Spare(poll.client(), poll.question(), PlanRequests.replyLimit(asked, seconds));
+    Deadline replyLimit = PlanRequests.replyLimit(asked, seconds);
     synchronized (jobs) {
-      spares.put(poll.request(), spare);
+      spares.put(poll.request(), poll.client(), poll.question(), replyLimit);
       trimSpares();
-      return spares.containsKey(poll.request());
+      return spares.get(poll.request()).isPresent();
     }
   }
 
   /// Spare questions have only the memory that this planner's own leave.
   private void trimSpares() {
-    spares.values().removeIf(spare -> spare.replyLimit().passed());
-    long bytes = spares.values().stream().mapToLong(it -> it.question().largeBytes()).sum();
-    while (!spares.isEmpty() && largeBytes + bytes > PlanRequests.MAX_LARGE_QUESTIONS_BYTES) {
-      bytes -= spares.pollLastEntry().getValue().question().largeBytes();
-    }
+    spares.trimTo(PlanRequests.MAX_LARGE_QUESTIONS_BYTES - largeBytes);
   }
 
   private Poll withSpareQuestion(Poll poll) {
-    Spare spare = spares.get(poll.request());
-    return spare == null || poll.question().json().length > 0
+    return poll.question().json().length > 0
         ? poll
-        : poll.withJson(spare.question().json());
+        : spares.get(poll.request()).map(spare -> poll.withJson(spare.json())).orElse(poll);
   }
 
   /// Even an unknown request is remembered, since this planner might be asked to take it over.
