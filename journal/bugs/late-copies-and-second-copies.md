@@ -1,6 +1,6 @@
 # On busy cores a cluster that had recovered stayed degraded, and a replica copied twice
 
-> K65
+> K65, WG3
 
 **Found by.** `FaultsIT` on eight cores, beside a load average of 100 to 400 on 32, and a developer who logged each of its polls.
 
@@ -11,13 +11,14 @@
 
 **Cause.** Since [a plan is listed only on nodes that have it](ready-without-a-plan.md), its third copy is listed by a commit of its own if it takes over 50 ms. On busy cores it mostly does, so under traffic some plan always lacked one.
 
-A source keeps its log for 5 s after a copy's last call, and a leader keeps it for a follower that answers appends. A replica that took longer than that to open its files did neither, and nor did one that copied from another follower.
+A source keeps its log for 5 s after a copy's last call, and a leader keeps it for a follower that answers appends. A replica that took longer than that to open its files did neither.
 The logs of the failed run do not say why its replica stopped, so this cause is inferred; a test shows the gap.
 
 **Fix.** The status gives the plans that it first saw two seconds for their last copy, as it does a follower, and leaves out later ones. `healthy` still means three listed and checked copies of every plan that there was when it was asked.
 
-A leader keeps its log for any member that shows that it is starting, within the same limits on checkpoints and free space as for a slow follower. A trim that is requested, as by a purge, does not wait for such a member.
+For 30 s after it has served a copy, a leader keeps its log for a member that shows that it is starting. A trim that is requested, as by a purge, does not wait for such a member.
+At first that had no limit of time, and an independent tester of the fix tried it with a member that waited for the catalog: its leader could keep up to 64 checkpoints, with every file that they held.
 
-**Cost.** A status takes up to 2 s longer, and up to five more commits, while a new plan has too few holders. A member that waits to start makes its leader keep up to 64 checkpoints.
+**Cost.** A status takes up to 2 s longer, and up to five more commits, while a new plan has too few holders. Old checkpoints can stay 30 s longer.
 
-**Tests.** `PlanRepairTest.aCountAwaitsTheLastCopyOfANewPlanAndLeavesOutLaterPlans`, `SlowCopyTest.theLeaderKeepsItsLogWhileAMemberIsSlowToStartUnlessAskedToTrim`, and `FaultsIT`.
+**Tests.** `PlanRepairTest.aCountAwaitsTheLastCopyOfANewPlanAndLeavesOutLaterPlans`, `SlowCopyTest.theLeaderKeepsItsLogWhileAMemberIsSlowToStartUnlessAskedToTrim`, `SlowCopyTest.butNotForLongAfterACopy` and `FaultsIT`.

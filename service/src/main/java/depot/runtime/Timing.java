@@ -211,6 +211,9 @@ public final class Timing {
 
     /// A peer's copy that has asked for nothing for this long no longer delays trimming.
     public static final Duration COPY_IDLE_TIMEOUT = Duration.ofSeconds(5);
+
+    /// For this long after serving a copy, a leader keeps its log for a member that is starting.
+    public static final Duration START_AFTER_COPY = Duration.ofSeconds(30);
   }
 
   /// Pauses between the background passes over a node's files.

@@ -59,22 +59,12 @@ class SlowCopyTest {
   void theLeaderKeepsItsLogWhileAMemberIsSlowToStartUnlessAskedToTrim(@TempDir Path root)
       throws Exception {
     try (var group = new TestGroup(root, 3, 3)) {
+      Node leader = group.node("a");
+      long term = leadAndStopTheLastMember(group);
       group.write(1);
-      group.assertNothingLost();
-      Node slow = group.followers().getFirst();
-      var restoring = new CompletableFuture<Boolean>();
       var restored = new CompletableFuture<Boolean>();
-      slow.stop();
-      slow.machine.duringNextRestore = () -> restoring.complete(true) && restored.join();
       try {
-        slow.start();
-        eventually(restoring::isDone);
-        group.write(1);
-        Node leader = group.leader();
-        long term = leader.replica().status().term();
-        long before = leader.replica().checkpoints().latest();
-        leader.replica().requestCheckpoint();
-        eventually(() -> leader.replica().checkpoints().latest() > before);
+        startSlowlyAndTakeACheckpoint(group, restored);
 
         // One that has lost an election meanwhile has no followers to wait for.
         await()
@@ -89,6 +79,45 @@ class SlowCopyTest {
       }
       group.assertNothingLost();
     }
+  }
+
+  /// A member may wait for hours, and the checkpoints would hold every file that was merged since.
+  @Test
+  void butNotForLongAfterACopy(@TempDir Path root) throws Exception {
+    try (var group = new TestGroup(root, 3, 3)) {
+      var _ = leadAndStopTheLastMember(group);
+      var restored = new CompletableFuture<Boolean>();
+      try {
+        startSlowlyAndTakeACheckpoint(group, restored);
+
+        await().atMost(Duration.ofMinutes(2)).until(() -> areTrimmed(List.of(group.node("a"))));
+      } finally {
+        restored.complete(true);
+      }
+    }
+  }
+
+  /// Returns the term. Among equal logs, a copy comes from the first member's.
+  private static long leadAndStopTheLastMember(TestGroup group) throws Exception {
+    group.makeLeader(group.node("a"));
+    long term = group.node("a").replica().status().term();
+    group.write(1);
+    group.assertNothingLost();
+    group.node("c").stop();
+    return term;
+  }
+
+  private static void startSlowlyAndTakeACheckpoint(
+      TestGroup group, CompletableFuture<Boolean> restored) throws Exception {
+    var restoring = new CompletableFuture<Boolean>();
+    group.node("c").machine.duringNextRestore = () -> restoring.complete(true) && restored.join();
+    group.node("c").start();
+    eventually(restoring::isDone);
+    group.write(1);
+    Replica leader = group.node("a").replica();
+    long before = leader.checkpoints().latest();
+    leader.requestCheckpoint();
+    eventually(() -> leader.checkpoints().latest() > before);
   }
 
   private static void checkpointAndTrim(TestGroup group, List<Node> nodes) throws IOException {

@@ -40,7 +40,7 @@ public final class CatchUpSource {
   private final ReplicaDirectory replicaDir;
   private final Consumer<String> onDamage;
   private volatile long servedAtNanos =
-      System.nanoTime() - Timing.Checkpoints.COPY_IDLE_TIMEOUT.toNanos();
+      System.nanoTime() - Timing.Checkpoints.START_AFTER_COPY.toNanos();
 
   /// By digest: the files of the manifests that have been served recently.
   private final Map<String, Offer> offered = new ConcurrentHashMap<>();
@@ -58,6 +58,11 @@ public final class CatchUpSource {
   /// Whether a copy is under way, for which old checkpoints and entries should be kept.
   public boolean isServingCopy() {
     return System.nanoTime() - servedAtNanos < Timing.Checkpoints.COPY_IDLE_TIMEOUT.toNanos();
+  }
+
+  /// Whether a peer may still be opening the files that it has copied.
+  public boolean hasJustServedCopy() {
+    return System.nanoTime() - servedAtNanos < Timing.Checkpoints.START_AFTER_COPY.toNanos();
   }
 
   public CheckpointManifest manifest() throws IOException {

@@ -66,12 +66,13 @@ final class CheckpointPolicy {
             && !awaitedByFollower(oldest.checkpoint));
   }
 
-  /// One that is still starting counts too, or it would copy again each time that it has started.
-  /// But it may wait for ever, and so holds back no trim that was requested.
+  /// Just after a copy, one that is still starting counts too, or it would have to copy again. It
+  /// holds back no trim that was requested.
   private boolean awaitedByFollower(Checkpoint checkpoint) {
+    boolean awaitsStart = urgent == 0 && catchUpSource.hasJustServedCopy();
     return adapter.senders().values().stream()
         .filter(sender -> {
-          Duration silence = urgent > 0 ? sender.timeSinceRaftReply() : sender.timeSinceContact();
+          Duration silence = awaitsStart ? sender.timeSinceContact() : sender.timeSinceRaftReply();
           return silence.compareTo(Timing.Checkpoints.TRIM_DELAY) < 0;
         })
         .anyMatch(sender -> sender.acknowledgedIndex() < checkpoint.position().index());
