@@ -1,6 +1,6 @@
 # The status left out an open load that a waiting replica had
 
-> WC2
+> WC2, WG2
 
 **Found by.** An independent tester of the core.
 
@@ -10,6 +10,9 @@
 
 **Fix.** At the same version, the one with more entries counts. The partition is still named in `openLoadsUnknown`, since those entries may be uncommitted, and a running follower's last ones unapplied.
 
-**Cost.** None.
+An independent tester of that fix found that the longer log can be a deposed leader's, whose uncommitted end then hid an acknowledged load. A reply does not say the term of its last entry, but the replica's report has its present term.
+So the status lists the loads of the longest log, and those of the longest among the replicas in the latest term.
+
+**Cost.** Until there is a leader, it may also list loads that were never acknowledged, or have been closed.
 
 **Tests.** In `UnknownOpenLoadsTest`: `aWaitingReplicasLoadsAreListedIfItsLogIsAhead` and `soAreThoseOfTheFollowerWithMoreEntries`.

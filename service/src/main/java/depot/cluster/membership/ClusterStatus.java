@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -249,17 +248,12 @@ public record ClusterStatus(
         plans);
   }
 
-  /// With the loads that waiting replicas have on their disks, unless another has applied as much.
-  ClusterStatus withStoredLoads(Map<Integer, StoredLoads> stored, ReplicaCopies copies) {
-    var ahead = new TreeMap<>(stored);
-    ahead
-        .values()
-        .removeIf(loads ->
-            copies.furthestApplied(loads.partition()).filter(loads::isCoveredBy).isPresent());
+  /// With these loads in place of the others of their partitions.
+  ClusterStatus withStoredLoads(Map<Integer, List<OpenLoad>> stored) {
     List<OpenLoad> all =
         Stream.concat(
-                openLoads.stream().filter(load -> !ahead.containsKey(load.partition())),
-                ahead.values().stream().flatMap(it -> it.openLoads().stream()))
+                openLoads.stream().filter(load -> !stored.containsKey(load.partition())),
+                stored.values().stream().flatMap(List::stream))
             .sorted(Comparator.comparingInt(OpenLoad::partition))
             .toList();
     return new ClusterStatus(

@@ -11,6 +11,7 @@ import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.RpcTransport;
 import depot.cluster.rpc.Timeouts;
+import depot.plan.OpenLoad;
 import depot.raft.ReplicaStatus;
 import depot.runtime.Release;
 import depot.runtime.Threads;
@@ -217,12 +218,12 @@ public final class NodeReporter {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
       copies.update(of(copies.behind()));
     }
-    Map<Integer, StoredLoads> stored = storedLoads.run(map, copies, this::endpointOf);
+    Map<Integer, List<OpenLoad>> stored = storedLoads.run(map, copies, this::endpointOf);
     Optional<PlanCopies> plans = planCopies(copies, limit);
     ClusterStatus.Records records =
         plans.isPresent() ? records(map, copies, limit) : ClusterStatus.Records.NOTHING_FOUND;
     return ClusterStatus.of(map, copies, plans, records, partitions.clockProblem(), transport::url)
-        .withStoredLoads(stored, copies);
+        .withStoredLoads(stored);
   }
 
   private static <T> T within(Deadline limit, Callable<T> step) throws IOException {

@@ -8,21 +8,26 @@ import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.RpcTransport;
 import depot.cluster.rpc.Timeouts;
+import depot.plan.OpenLoad;
 import depot.raft.Replica;
 import depot.runtime.Threads;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,8 +42,24 @@ final class StoredLoadSurvey {
 
   private static final Duration REPLAY_WAIT = Timeouts.CALL.dividedBy(2);
 
-  private static final Comparator<StoredLoads> OLDEST_FIRST =
-      Comparator.comparingLong(StoredLoads::version).thenComparingLong(StoredLoads::lastIndex);
+  private static final Comparator<Log> BY_LENGTH =
+      Comparator.comparingLong((Log it) -> it.loads().version())
+          .thenComparingLong(it -> it.loads().lastIndex());
+
+  /// What one replica has.
+  private record Log(NodeReport.Held replica, StoredLoads loads) {
+    static Log appliedBy(NodeReport.Held replica) {
+      PartitionLifecycle.Contents contents = replica.contents().orElseThrow();
+      long index = replica.status().appliedIndex();
+      return new Log(
+          replica,
+          new StoredLoads(replica.group(), contents.version(), index, contents.openLoads()));
+    }
+
+    long term() {
+      return replica.status().term();
+    }
+  }
 
   private final RpcTransport transport;
   private final LocalReplicas replicas;
@@ -55,18 +76,41 @@ final class StoredLoadSurvey {
     transport.serve(READ, (wanted, _) -> own(wanted));
   }
 
-  /// For each partition without a leader, what the longest log of its waiting replicas has.
-  Map<Integer, StoredLoads> run(
+  /// The open loads of each partition that has no leader, and a waiting replica that has answered.
+  Map<Integer, List<OpenLoad>> run(
       CatalogMap map, ReplicaCopies copies, Function<Member, RpcEndpoint> endpoints) {
     if (map.formatLevel() < FormatLevels.RELEASE_0_3) {
       return Map.of();
     }
-    return BoundedFanOut.map(
-            map.members(), node -> ask(endpoints.apply(node), waitingOn(node, copies)))
-        .stream()
-        .flatMap(List::stream)
-        .collect(
-            Collectors.toMap(StoredLoads::partition, it -> it, BinaryOperator.maxBy(OLDEST_FIRST)));
+    return choose(
+        BoundedFanOut.map(
+                map.members(),
+                node -> Map.entry(node.id(), ask(endpoints.apply(node), waitingOn(node, copies))))
+            .stream()
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
+        copies);
+  }
+
+  /// The longest log may be a deposed leader's, whose end was never committed. And a replica may be
+  /// behind in the latest term. So the loads of both count: of the longest log, and of the longest
+  /// among the replicas in that term.
+  static Map<Integer, List<OpenLoad>> choose(
+      Map<String, List<StoredLoads>> byNode, ReplicaCopies copies) {
+    var logs = new TreeMap<Integer, List<Log>>();
+    byNode.forEach((node, all) ->
+        all.forEach(loads ->
+            logs.computeIfAbsent(loads.partition(), _ -> new ArrayList<>())
+                .add(new Log(copies.held(loads.partition(), node).orElseThrow(), loads))));
+    var chosen = new TreeMap<Integer, List<OpenLoad>>();
+    logs.forEach((partition, ofPartition) -> {
+      copies.furthestApplied(partition).map(Log::appliedBy).ifPresent(ofPartition::add);
+      var byId = new LinkedHashMap<String, OpenLoad>();
+      Stream.of(Comparator.comparingLong(Log::term).thenComparing(BY_LENGTH), BY_LENGTH)
+          .flatMap(order -> Collections.max(ofPartition, order).loads().openLoads().stream())
+          .forEach(load -> byId.putIfAbsent(load.id(), load));
+      chosen.put(partition, List.copyOf(byId.values()));
+    });
+    return chosen;
   }
 
   private static int[] waitingOn(Member node, ReplicaCopies copies) {

@@ -10,11 +10,4 @@ public record StoredLoads(int partition, long version, long lastIndex, List<Open
   public StoredLoads {
     openLoads = List.copyOf(openLoads);
   }
-
-  /// Whether a replica has applied as much as this disk holds.
-  boolean isCoveredBy(NodeReport.Held replica) {
-    long applied = replica.contents().map(PartitionLifecycle.Contents::version).orElse(-1L);
-    return applied > version
-        || (applied == version && replica.status().appliedIndex() >= lastIndex);
-  }
 }

@@ -36,16 +36,30 @@ class UnknownOpenLoadsTest {
     assertThat(status.openLoadsUnknown()).containsExactly(0, 1);
   }
 
-  /// The running replica has Monday's load, at version 1 and entry 5.
+  /// The running replica has Monday's load, at version 1 and entry 5, and is in term 2. A longer
+  /// log of an earlier term may be a deposed leader's.
   @ParameterizedTest
-  @CsvSource({"1,6,tuesday", "2,4,tuesday", "1,5,monday", "0,9,monday"})
-  void aWaitingReplicasLoadsAreListedIfItsLogIsAhead(long version, long lastIndex, String listed) {
-    var copies = new ReplicaCopies(settled, Map.of(holders.getFirst(), following(5, MONDAY)));
-    var stored = Map.of(0, new StoredLoads(0, version, lastIndex, TUESDAY));
+  @CsvSource({
+    "2,1,6,tuesday",
+    "2,2,4,tuesday",
+    "2,1,4,monday",
+    "2,0,9,monday",
+    "1,1,9,monday tuesday",
+    "1,2,9,monday tuesday",
+    "1,1,4,monday"
+  })
+  void aWaitingReplicasLoadsAreListedIfItsLogIsAhead(
+      long term, long version, long lastIndex, String listed) {
+    NodeReport waiting = report(ReplicaStatus.Phase.WAITING, term, 0, Optional.empty());
+    var copies =
+        new ReplicaCopies(
+            settled, Map.of(holders.get(0), following(5, MONDAY), holders.get(1), waiting));
+    var stored = Map.of(holders.get(1), List.of(new StoredLoads(0, version, lastIndex, TUESDAY)));
 
-    assertThat(statusOf(settled, copies).withStoredLoads(stored, copies).openLoads())
-        .map(OpenLoad::id)
-        .containsExactly(listed);
+    ClusterStatus status =
+        statusOf(settled, copies).withStoredLoads(StoredLoadSurvey.choose(stored, copies));
+
+    assertThat(status.openLoads()).map(OpenLoad::id).containsExactly(listed.split(" "));
   }
 
   @Test
@@ -59,18 +73,18 @@ class UnknownOpenLoadsTest {
   }
 
   private static NodeReport following(long appliedIndex, List<OpenLoad> loads) {
+    var contents = new PartitionLifecycle.Contents(1, 1, 1, loads);
+    return report(ReplicaStatus.Phase.FOLLOWING, 2, appliedIndex, Optional.of(contents));
+  }
+
+  private static NodeReport report(
+      ReplicaStatus.Phase phase,
+      long term,
+      long appliedIndex,
+      Optional<PartitionLifecycle.Contents> contents) {
     var status =
-        new ReplicaStatus(
-            ReplicaStatus.Phase.FOLLOWING,
-            "",
-            Optional.empty(),
-            List.of(),
-            1,
-            appliedIndex,
-            List.of());
-    var held =
-        new NodeReport.Held(
-            0, status, Optional.of(new PartitionLifecycle.Contents(1, 1, 1, loads)));
+        new ReplicaStatus(phase, "", Optional.empty(), List.of(), term, appliedIndex, List.of());
+    var held = new NodeReport.Held(0, status, contents);
     return new NodeReport(
         "machine",
         Optional.empty(),
