@@ -73,7 +73,6 @@ final class PlanBodyStore {
     this(directory, () -> DiskSpaceGuard.roomForPlans(directory));
   }
 
-  /// @param roomBytes is asked only once the directory exists
   PlanBodyStore(Path directory, LongSupplier roomBytes) {
     this.directory = directory.toAbsolutePath();
     this.roomBytes = roomBytes;
@@ -90,6 +89,12 @@ final class PlanBodyStore {
 
   /// Returns the body's key once it would survive a loss of power.
   String put(PlanBody body) throws IOException {
+    // A body that is refused is not expected: no planner lists it here.
+    if (body.bytes().length > roomBytes.getAsLong()) {
+      throw new IOException(
+          "a plan of %s bytes would take the room that the disk keeps for its logs"
+              .formatted(body.bytes().length));
+    }
     String key = body.key();
     try {
       write(body, key);
@@ -101,11 +106,6 @@ final class PlanBodyStore {
 
   private void write(PlanBody body, String key) throws IOException {
     createDirectory();
-    if (body.bytes().length > roomBytes.getAsLong()) {
-      throw new IOException(
-          "a plan of %s bytes would take the room that the disk keeps for its logs"
-              .formatted(body.bytes().length));
-    }
     Path temporary = Files.createTempFile(directory, TEMPORARY_PREFIX, "");
     try {
       try (var file = FileChannel.open(temporary, WRITE)) {

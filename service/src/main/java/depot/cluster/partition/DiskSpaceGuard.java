@@ -2,6 +2,7 @@ package depot.cluster.partition;
 
 import depot.cluster.catalog.DiskLevel;
 import java.io.File;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.LongSupplier;
 
@@ -34,8 +35,14 @@ public final class DiskSpaceGuard implements LongSupplier {
 
   /// The bytes that plans may still take on a directory's disk. They get half of the reserve, since
   /// a log that cannot be written stops its replica.
+  ///
+  /// @param directory need not exist yet
   public static long roomForPlans(Path directory) {
-    DiskSpaceGuard disk = of(directory);
+    Path existing = directory.toAbsolutePath();
+    while (!Files.exists(existing) && existing.getParent() != null) {
+      existing = existing.getParent();
+    }
+    DiskSpaceGuard disk = of(existing);
     return disk.getAsLong() + disk.reserveBytes / 2;
   }
 

@@ -1,6 +1,7 @@
 package depot.cluster.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
@@ -58,6 +59,15 @@ class PlanBodyClientTest {
     assertThat(saved.finalHolders().join()).hasSizeGreaterThan(1).doesNotContain("n0");
     await().until(() -> network.underWay.get() == 0);
     assertThat(directory.resolve("n0").resolve(body.key())).doesNotExist();
+  }
+
+  @Test
+  void andStaysReady() {
+    var store = new PlanBodyStore(directory, () -> 0);
+
+    assertThatIOException().isThrownBy(() -> store.put(PlanBody.of(SamplePlans.at("plan", 1, 1))));
+
+    assertThat(store.countExpectedButLacking()).isZero();
   }
 
   private Optional<List<String>> zonesSavedIn(int zones, String... deadZones) throws Exception {
