@@ -195,10 +195,9 @@ class Cluster:
                     " give a new id as load="
                 )
                 raise DepotError(detail, 409, {"detail": detail})
-        # Parsers differ only on coordinates with many digits.
-        unrounded = array[(array.round(9) != array).any(axis=1)][:_SAMPLED_ROWS]
-        sample = np.concatenate([unrounded, array[:: max(1, len(array) // _SAMPLED_ROWS)]])[:_SAMPLED_ROWS]
-        return {"sample": {"rows": sorted(matched), "coordinates": sample.ravel().tolist()}} if matched else {}
+        if not matched:
+            return {}
+        return {"sample": {"rows": sorted(matched), "coordinates": _readings.longest_places(array, _SAMPLED_ROWS).ravel().tolist()}}
 
     def _require_in_area(self, partition: int, load: str, array: np.ndarray, area: "dict[str, Any]") -> None:
         """Otherwise the batches inside the area would be saved, and the load never finish."""

@@ -19,14 +19,14 @@ _FIELD_ORDERS = ("ymd", "dmy", "mdy")
 _SAMPLED_VALUES = 100
 _FEW_REJECTS = 10
 _GAP = -1
+_MAX_DECIMALS = 14
 
 
 def repeats(frame: Any, rows: int, periods: "set[Optional[str]]", sizes: "set[int]") -> Iterator[np.ndarray]:
     """How many drops each row gives, under each choice of counts, weights, dates and period that has one of the sizes."""
     counts = [np.ones(rows, np.int64)]
     weighed, dated = [np.ones(rows, bool)], [np.ones(rows, bool)]
-    columns = [np.asarray(_points.decoded(frame[name])) for name in _points.column_names(frame)]
-    columns = [column for column in columns if column.shape == (rows,)]
+    columns = [column for column in _columns(frame) if column.shape == (rows,)]
     for numbers in filter(np.size, map(_numbers, columns)):
         gaps = np.isnan(numbers)
         whole, weights = (numbers >= 0) & (numbers == np.rint(numbers)), _points.are_weights(numbers)
@@ -50,6 +50,25 @@ def repeats(frame: Any, rows: int, periods: "set[Optional[str]]", sizes: "set[in
                 kept = count.copy()
                 kept[rejects] = 0
                 yield kept
+
+
+def longest_places(array: np.ndarray, limit: int) -> np.ndarray:
+    """Those with the most decimals, since parsers and roundings change only such. Equals come from all over the rows."""
+    decimals = np.zeros(len(array), np.int8)
+    for kept in range(_MAX_DECIMALS):
+        decimals += (array.round(kept) != array).any(axis=1)
+    shuffled = np.random.default_rng(0).permutation(len(array))
+    longest = array[shuffled[np.argsort(-decimals[shuffled], kind="stable")][: limit * limit]]
+    return longest[np.sort(np.unique(longest, axis=0, return_index=True)[1])[:limit]]
+
+
+def _columns(frame: Any) -> Iterator[np.ndarray]:
+    """But for those that share a name, or have no form in NumPy: the command took no counts, weights or dates from such."""
+    for name in _points.column_names(frame):
+        try:
+            yield np.asarray(_points.decoded(frame[name]))
+        except (KeyError, NotImplementedError, TypeError, ValueError):
+            continue
 
 
 def _may_leave(drops: int, sizes: "set[int]") -> bool:

@@ -33,7 +33,7 @@ public record LoadManifest(
 
   /// A fingerprint that begins so, and then with a digit, is of the floats nearest to rows that
   /// have so many decimals and are no floats. Two such files with the same digit are not one
-  /// rounded in two ways.
+  /// rounded in two ways. With `f` for the digit, it is of the floats of one partition's rows.
   public static final String DECIMALS_PREFIX = "fffffff";
 
   public static final int MAX_PARTS = 10_000;

@@ -143,7 +143,11 @@ final class FileLoads {
           partition, manifestOf(part), scan.thousandths(partition), Optional.empty());
     }
     LoadManifest manifest =
-        manifestOf(part).withFingerprints(namesOf(readingsOf(part.file()).limit(2), part));
+        manifestOf(part)
+            .withFingerprints(
+                namesOf(readingsOf(part.file()).limit(2), part).stream()
+                    .limit(LoadManifest.MAX_FINGERPRINTS)
+                    .toList());
     Optional<LoadSample> sample =
         earlier.withoutFingerprints(partition).stream()
             .filter(it -> it.rows() == manifest.rows())
@@ -178,8 +182,8 @@ final class FileLoads {
     return readings
         .flatMap(scan ->
             Stream.concat(
-                scan.fingerprints(part.partition()).stream(),
-                Stream.of(scan.defaultId()).filter(id -> !id.equals(manifestOf(part).id()))))
+                Stream.of(scan.defaultId()).filter(id -> !id.equals(manifestOf(part).id())),
+                scan.fingerprints(part.partition()).stream()))
         .distinct()
         .toList();
   }

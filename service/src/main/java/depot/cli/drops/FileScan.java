@@ -12,7 +12,6 @@ import depot.geometry.Points;
 import depot.geometry.Weights;
 import depot.load.LoadManifest;
 import depot.load.LoadPeriod;
-import depot.load.LoadSample;
 import depot.store.Digest;
 import java.time.LocalDate;
 import java.util.Arrays;
@@ -44,8 +43,7 @@ final class FileScan {
   private final Map<Integer, Long> thousandthsByPartition = new HashMap<>();
 
   private final Map<Integer, Integer> firstDayByPartition = new HashMap<>();
-  private final Map<Integer, Points> samples = new HashMap<>();
-  private final Map<Integer, Points> unroundedSamples = new HashMap<>();
+  private final Map<Integer, LongestPlaces> samples = new HashMap<>();
   private final Fingerprints fingerprinter = new Fingerprints();
   private Map<Integer, List<String>> fingerprints = Map.of();
   private String defaultId = "";
@@ -65,8 +63,7 @@ final class FileScan {
                 .formatted(partition, Weights.MAX / Weights.UNIT));
       }
       hashers.computeIfAbsent(partition, _ -> new RowHasher()).add(rows);
-      samples.computeIfAbsent(partition, _ -> sampleOf(rows.places()));
-      sampleUnrounded(partition, rows.places());
+      samples.computeIfAbsent(partition, _ -> new LongestPlaces()).add(rows.places());
       if (rows.isDated()) {
         IntStream.range(0, rows.size())
             .map(rows::day)
@@ -77,31 +74,9 @@ final class FileScan {
     });
   }
 
-  /// Parsers differ only on coordinates with many digits.
-  private void sampleUnrounded(int partition, Points places) {
-    Points found = unroundedSamples.computeIfAbsent(partition, _ -> Points.of(places.space()));
-    double[] coordinates = places.coordinates();
-    for (int i = 0; i < coordinates.length && found.size() < LoadSample.MAX_PLACES; i++) {
-      if (Math.rint(coordinates[i] * 1e9) / 1e9 != coordinates[i]) {
-        int row = i / places.space().axes();
-        found = found.concat(places.select(row));
-        i = places.offset(row + 1) - 1;
-      }
-    }
-    unroundedSamples.put(partition, found);
-  }
-
-  private static Points sampleOf(Points places) {
-    int size = Math.min(places.size(), LoadSample.MAX_PLACES);
-    return places.select(IntStream.range(0, size).map(i -> i * (places.size() / size)).toArray());
-  }
-
   /// A few of its places in a partition.
   Points sample(int partition) {
-    Points all =
-        Objects.requireNonNull(unroundedSamples.get(partition))
-            .concat(Objects.requireNonNull(samples.get(partition)));
-    return all.select(IntStream.range(0, Math.min(all.size(), LoadSample.MAX_PLACES)).toArray());
+    return Objects.requireNonNull(samples.get(partition)).places();
   }
 
   /// The earliest date of its rows in a partition.

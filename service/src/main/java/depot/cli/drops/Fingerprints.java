@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,10 @@ final class Fingerprints {
   private static final int MAX_DECIMALS = 8;
   private static final int MAX_ROUND_DECIMALS = 2;
 
+  /// It agrees with the floats of a whole load, but not with itself: two files may have a share in
+  /// common, as with a standing order.
+  private static final String FLOATS_OF_SHARE = LoadManifest.DECIMALS_PREFIX + "f";
+
   /// The rows, for as long as they are few.
   private @Nullable Points few;
 
@@ -35,6 +40,7 @@ final class Fingerprints {
   private final RowHasher unconverted = new RowHasher();
   private final PlaceSketch sketch = new PlaceSketch();
   private final Map<Integer, PlaceSketch> sketchesOfShares = new HashMap<>();
+  private final Map<Integer, RowHasher> floatsOfShares = new HashMap<>();
 
   void add(DropFiles.Chunk chunk, SortedMap<Integer, Drops> byPartition) {
     asRead.add(asFloats(chunk.drops().places()));
@@ -44,11 +50,13 @@ final class Fingerprints {
     }
     unconverted.add(asFloats(chunk.unconverted()));
     sketch.add(chunk.drops().places());
-    byPartition.forEach((partition, rows) ->
-        sketchesOfShares.computeIfAbsent(partition, _ -> new PlaceSketch()).add(rows.places()));
+    byPartition.forEach((partition, rows) -> {
+      sketchesOfShares.computeIfAbsent(partition, _ -> new PlaceSketch()).add(rows.places());
+      floatsOfShares.computeIfAbsent(partition, _ -> new RowHasher()).add(asFloats(rows.places()));
+    });
   }
 
-  /// By partition. Each also has the sketch of its own share, which may be sent again by itself,
+  /// By partition. Each also has the sketch and floats of its share, which may be sent again alone,
   /// unless that is a single row. Call it once, after the last chunk.
   Map<Integer, List<String>> finish() {
     var ofFile = new ArrayList<>(ofFloats());
@@ -63,6 +71,10 @@ final class Fingerprints {
       }
       if (sketchesOfShares.size() == 1 || share.rows() > 1) {
         all.add(SHARE_PREFIX + idOf(share.finish()).substring(SHARE_PREFIX.length()));
+      }
+      if (sketchesOfShares.size() > 1 && share.rows() > 1) {
+        String floats = idOf(Objects.requireNonNull(floatsOfShares.get(partition)));
+        all.add(FLOATS_OF_SHARE + floats.substring(FLOATS_OF_SHARE.length()));
       }
       byPartition.put(partition, all);
     });

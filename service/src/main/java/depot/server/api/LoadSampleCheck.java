@@ -14,6 +14,7 @@ import depot.query.CoveredResult;
 import depot.query.DropLookupQuery;
 import depot.query.DropSource;
 import depot.query.FilteredQuery;
+import depot.query.NearestDropsQuery;
 import depot.runtime.Timing;
 import depot.search.Deadline;
 import depot.server.http.ProblemException;
@@ -36,6 +37,9 @@ public record LoadSampleCheck(Supplier<DropSource> sources) {
 
   private static final double PARSER_TOLERANCE = 1e-12;
 
+  /// Of a coordinate above 1: rounding to nine decimals, which is as little as a parser does.
+  private static final double LAST_DIGITS_ERROR = Decimals.maxError(9);
+
   /// Places that differ only beyond these, by half a centimetre in degrees, are the same.
   private static final int FINEST_DECIMALS = 7;
 
@@ -53,7 +57,7 @@ public record LoadSampleCheck(Supplier<DropSource> sources) {
 
   /// Places that are all held exactly are those of returning customers: the same rows would have
   /// had the same hash.
-  private boolean isHeldToOtherDigits(Points places, int partition) {
+  boolean isHeldToOtherDigits(Points places, int partition) {
     var held = new HeldPlaces(sources.get(), partition);
     BitSet exact = held.lookUp(places);
     var moved = new ArrayList<Integer>();
@@ -70,8 +74,8 @@ public record LoadSampleCheck(Supplier<DropSource> sources) {
     }
     // A parser moves a few places, by far less than any neighbour is away.
     if (moved.stream()
-        .anyMatch(place ->
-            held.hasNear(places, place, _ -> PARSER_TOLERANCE * magnitude(places, place)))) {
+        .anyMatch(
+            place -> held.hasNear(places, place, _ -> parserError(magnitude(places, place))))) {
       return true;
     }
     // Rounding moves most. So does the noise of new scans at an old place, but not onto roundings.
@@ -110,10 +114,12 @@ public record LoadSampleCheck(Supplier<DropSource> sources) {
             .flatMap(toDecimals -> Stream.of(toDecimals, toFloat.andThen(toDecimals))));
   }
 
+  private static double parserError(double magnitude) {
+    return Math.max(PARSER_TOLERANCE * magnitude, LAST_DIGITS_ERROR * Math.min(1, magnitude));
+  }
+
   private static double magnitude(Points places, int place) {
-    return Math.max(
-        Math.max(Math.abs(places.coordinate(place, 0)), Math.abs(places.coordinate(place, 1))),
-        FLOAT_TOLERANCE);
+    return Arrays.stream(places.at(place)).map(Math::abs).reduce(FLOAT_TOLERANCE, Math::max);
   }
 
   /// One version of a partition.
@@ -150,12 +156,22 @@ public record LoadSampleCheck(Supplier<DropSource> sources) {
 
     /// @param margin about a coordinate of each value
     boolean hasNear(Points places, int place, DoubleUnaryOperator margin) {
-      int xAxis = places.space() == Space.GEO ? 1 : 0;
-      double x = places.coordinate(place, xAxis);
-      double y = places.coordinate(place, 1 - xAxis);
       double limit = FLOAT_TOLERANCE * magnitude(places, place);
-      double dx = Math.min(limit, margin.applyAsDouble(x));
-      double dy = Math.min(limit, margin.applyAsDouble(y));
+      double[] at = places.at(place);
+      double[] margins = Arrays.stream(at).map(margin).map(it -> Math.min(limit, it)).toArray();
+      if (at.length > 2) {
+        // An area has only two axes. This ball holds the whole box.
+        var nearest = new NearestDropsQuery(places.select(place), 3 * limit);
+        return resultOf(drops.ask(pinned, nearest, deadline)).findings().stream()
+            .anyMatch(found ->
+                IntStream.range(0, at.length)
+                    .allMatch(axis -> Math.abs(found.drop()[axis] - at[axis]) <= margins[axis]));
+      }
+      int xAxis = places.space() == Space.GEO ? 1 : 0;
+      double x = at[xAxis];
+      double y = at[1 - xAxis];
+      double dx = margins[xAxis];
+      double dy = margins[1 - xAxis];
       var box =
           new Area(
               places.space(),

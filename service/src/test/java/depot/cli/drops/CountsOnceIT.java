@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import depot.KnownBug;
 import depot.cli.CommandRun;
 import depot.cli.Shell;
 import depot.client.ClusterConnection;
@@ -19,6 +20,7 @@ import depot.formats.LoadJson;
 import depot.formats.RequestIntegrity;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.load.Decimals;
 import depot.load.LoadManifest;
 import java.io.IOException;
 import java.net.http.HttpResponse;
@@ -42,6 +44,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
@@ -79,7 +82,7 @@ class CountsOnceIT {
     Path area = Files.writeString(root.resolve("area.geojson"), box(-180, 0, 180, 80));
     cluster =
         TestCluster.up(
-            root.resolve("cluster"), 1, 68, "--single-copy", "--", "--allowed-area=" + area);
+            root.resolve("cluster"), 1, 84, "--single-copy", "--", "--allowed-area=" + area);
     connection = cluster.connect();
   }
 
@@ -305,6 +308,73 @@ class CountsOnceIT {
 
     assertThat(send(Client.COMMAND, oldAreRounded ? exact : rounded)).contains("to other digits");
     assertThat(held()).isEqualTo(100);
+  }
+
+  /// WL6. One row in a hundred has all its digits, and the others have five or twelve decimals.
+  @ParameterizedTest
+  @CsvSource({"COMMAND, 5", "PYTHON, 5", "COMMAND, 12", "PYTHON, 12"})
+  void aFewLongRowsShowThatALoadWithoutFingerprintsComesAgain(Client client, int decimals)
+      throws Exception {
+    double[] exact = new Random(9).doubles(2_000, 10, 60).toArray();
+    double[] again = exact.clone();
+    for (int i = 0; i < exact.length; i++) {
+      if (i % 200 < 198) {
+        exact[i] = Decimals.round(exact[i], decimals);
+        again[i] = exact[i];
+      } else {
+        again[i] = decimals == 5 ? Decimals.round(exact[i], 9) : Math.nextUp(exact[i]);
+      }
+    }
+    send(Client.JAVA, new Points(Space.GEO, exact));
+
+    assertThat(send(client, new Points(Space.GEO, again))).contains("to other digits");
+    assertThat(held()).isEqualTo(1_000);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"COMMAND", "PYTHON"})
+  void soDoItsLaterRowsIfItsFirstHaveBeenErased(Client client) throws Exception {
+    double[] exact = new Random(10).doubles(2_000, 10, 60).toArray();
+    IntStream.range(0, 20).forEach(row -> exact[2 * row + 1] += 100);
+    var saved = new Points(Space.GEO, exact);
+    send(Client.JAVA, saved);
+    put("erasures/e", box(100, 0, 170, 70));
+
+    assertThat(send(client, mapped(saved, Math::nextUp))).contains("to other digits");
+    assertThat(held()).isEqualTo(980);
+  }
+
+  /// Nothing in the second file shows which of its rows had more digits.
+  @Test
+  void andOneWhoseOnlyLongRowComesAgainAsShortAsTheRest() throws Exception {
+    Points shortened =
+        mapped(
+            new Points(Space.GEO, new Random(11).doubles(2_000, 10, 60).toArray()),
+            it -> Decimals.round(it, 4));
+    double[] saved = shortened.coordinates().clone();
+    saved[1_000] = Math.nextUp(saved[1_000]);
+    send(Client.JAVA, new Points(Space.GEO, saved));
+
+    send(Client.COMMAND, shortened);
+
+    long drops = held();
+    KnownBug.expectFailure("WL6", "but was: 2000", () -> assertThat(drops).isEqualTo(1_000));
+  }
+
+  /// WL11.
+  @ParameterizedTest
+  @EnumSource
+  void aPartitionsShareDoesNotCountAgainAsFloats(Client client) throws Exception {
+    var share = new Points(Space.GEO, new Random(12).doubles(100, 10, 60).toArray());
+    var text = new StringBuilder("lat,lon,p\n5,6,%s\n".formatted(NEXT_PARTITION.getAndIncrement()));
+    for (int row = 0; row < share.size(); row++) {
+      text.append(
+          "%s,%s,%s\n".formatted(share.coordinate(row, 0), share.coordinate(row, 1), partition));
+    }
+    run("ingest", text.toString(), "--partition-column=p").exits(0);
+
+    assertThat(send(client, mapped(share, it -> (float) it))).contains("count twice");
+    assertThat(held()).isEqualTo(50);
   }
 
   private static Points mapped(Points places, DoubleUnaryOperator change) {
