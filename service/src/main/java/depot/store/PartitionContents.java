@@ -12,7 +12,6 @@ import depot.index.DatedSegments;
 import depot.index.Segment;
 import depot.load.Load;
 import depot.load.LoadManifest;
-import depot.spatial.Area;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,7 +93,7 @@ final class PartitionContents {
       lastRemoval = lastRemovalInCheckpoint();
       lastErasure = lastRemoval;
       if (loads.anyRestore()) {
-        limitPendingRetractions();
+        new RetractionRepair(space, runs, removals, directory).limitPendingRetractions();
       }
     } catch (IOException | RuntimeException | InternalError failure) {
       files().forEach(SortedRun::release);
@@ -163,6 +162,9 @@ final class PartitionContents {
     Optional<BatchReceipt> earlier = find(batch.id());
     if (earlier.isPresent()) {
       pendingParts.forget(batch.id());
+      if (inLoad.isPresent() && earlier.get().batch().equals(batch) && has(RestoreGap.LOADS)) {
+        countRestoredBatch(inLoad.get());
+      }
       return earlier.get().answer(batch);
     }
     loads.admit(inLoad);
@@ -173,6 +175,31 @@ final class PartitionContents {
       inLoad.ifPresent(loads::count);
     }
     return result;
+  }
+
+  boolean has(RestoreGap gap) {
+    return find(gap.key().id()).isPresent();
+  }
+
+  /// Counts a batch that has come again, if it was restored and its load was not. An empty version
+  /// notes that, so it is counted once.
+  private void countRestoredBatch(LoadBatch batch) throws IOException {
+    Optional<Load> load = loads.findOpen(batch.loadId());
+    Digest counted = skippedId("counted " + batch.batchId());
+    if (load.isEmpty()
+        || find(batch.batchId()).filter(BatchReceipt::restored).isEmpty()
+        || find(counted).isPresent()) {
+      return;
+    } else if (find(Remover.retractionId(batch.batchId())).isPresent()) {
+      loads.retract(batch.loadId(), 0);
+      loads.requireNotRetracted(batch.loadId());
+    }
+    // A load that was restored has counted its batches already.
+    if (load.get().savedRows() < savedRowsOf(load.get().manifest())) {
+      loads.admit(Optional.of(batch));
+      skipAs(counted);
+      loads.count(batch);
+    }
   }
 
   /// The first page of the receipts of the batches up to a version, in order of id.
@@ -229,17 +256,23 @@ final class PartitionContents {
   /// Restores a load whose receipts have been restored.
   void restoreLoad(Load load, EntryRules rules) {
     LoadManifest manifest = load.manifest();
-    long savedRows = 0;
-    boolean anyRetracted = false;
+    boolean anyRetracted =
+        IntStream.range(0, manifest.batches())
+            .mapToObj(index -> LoadBatch.batchId(manifest.id(), index))
+            .anyMatch(id -> find(Remover.retractionId(id)).isPresent());
+    loads.restore(load, savedRowsOf(manifest), anyRetracted, rules);
+  }
+
+  /// By the receipts of its batches.
+  private long savedRowsOf(LoadManifest manifest) {
+    long rows = 0;
     for (int index = 0; index < manifest.batches(); index++) {
       Digest id = LoadBatch.batchId(manifest.id(), index);
-      if (find(Remover.retractionId(id)).isPresent()) {
-        anyRetracted = true;
-      } else if (find(id).isPresent()) {
-        savedRows += manifest.rowsOfBatch(index);
+      if (find(id).isPresent() && find(Remover.retractionId(id)).isEmpty()) {
+        rows += manifest.rowsOfBatch(index);
       }
     }
-    loads.restore(load, savedRows, anyRetracted, rules);
+    return rows;
   }
 
   /// Keeps a part, and returns all the parts of its batch once they have come.
@@ -501,47 +534,6 @@ final class PartitionContents {
                   space,
                   manifest.version()));
     }
-  }
-
-  /// Before format level 3, the retraction of a restored batch could be recorded for drops that
-  /// were not there, and no merge could then apply it. This gives such a checkpoint the state that
-  /// its log now gives: the retraction takes only the drops that are there.
-  private void limitPendingRetractions() throws IOException {
-    boolean changed = false;
-    for (int index = 0; index < runs.live().size(); index++) {
-      SortedRun run = runs.live().get(index);
-      List<SortedRun> older = runs.live().subList(0, index);
-      Optional<Removal> pending = removals.pendingIn(run);
-      if (pending.isEmpty() || removals.isExpiry(run)) {
-        continue;
-      }
-      if (pending.get().erased().isEmpty()) {
-        changed |= limitRetraction(pending.get(), run, older);
-      } else if (changed) {
-        var area = new Area(space, pending.get().erased(), List.of());
-        removals.erasureOf(area, older).ifPresent(removals::add);
-      }
-    }
-  }
-
-  /// Says whether it took more than there was.
-  private boolean limitRetraction(Removal retraction, SortedRun run, List<SortedRun> older)
-      throws IOException {
-    Segment present = removals.presentIn(run.segment(), older, Segment.of(Points.of(space)));
-    if (present.drops() == retraction.drops()) {
-      return false;
-    }
-    try (RunWriter writer = writer(run.range() + ".limited")) {
-      Segment.merge(space, List.of(present), writer);
-      run.receipts().stream().forEach(writer::add);
-      runs.replace(writer.finish(run.range()));
-    }
-    removals.forgetRetraction(retraction.version());
-    if (present.drops() > 0) {
-      removals.add(
-          new Removal(retraction.version(), retraction.since(), present.drops(), List.of()));
-    }
-    return true;
   }
 
   private SortedRun linkAndOpen(Path file) throws IOException {
