@@ -70,6 +70,6 @@ final class LongestPlaces {
       hash = (hash + Double.doubleToLongBits(places.coordinate(place, axis))) * ODD_MULTIPLIER;
       hash ^= hash >>> Integer.SIZE;
     }
-    return hash * ODD_MULTIPLIER >>> (Long.SIZE - HASH_BITS);
+    return (hash * ODD_MULTIPLIER) >>> (Long.SIZE - HASH_BITS);
   }
 }
