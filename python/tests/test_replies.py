@@ -98,6 +98,19 @@ class RepliesTest(unittest.TestCase):
         asked = json.loads(self.heard[1][1])
         self.assertEqual((asked["capacity"], asked["fixedCapacities"]), ("2x", ["300", ""]))
 
+    def test_a_plan_without_a_capacity_keeps_those_of_its_sites(self):
+        depots = pandas.DataFrame({"lat": [5, 6], "lon": [7, 8], "Capacity": [300, None]})
+        self.cluster().plan(2, fixed=depots)
+        asked = json.loads(self.heard[1][1])
+        self.assertEqual(asked.get("columns"), {"fixed": {"capacity": ["300", ""]}})
+        self.assertNotIn("fixedCapacities", asked)
+
+    def test_capacities_leave_room_for_ids_and_names(self):
+        sites = pandas.DataFrame({"lat": 5, "lon": 7, "id": range(100_000), "name": "a", "code": "b", "capacity": 3})
+        with self.assertWarnsRegex(UserWarning, "will not keep the capacities in sites"):
+            self.cluster().plan(2, sites=sites)
+        self.assertEqual(set(json.loads(self.heard[1][1])["columns"]["sites"]), {"id", "name", "code"})
+
     def test_a_column_that_only_resembles_the_capacity_is_refused(self):
         depots = pandas.DataFrame({"lat": [5], "lon": [7], "Capacity (kg)": [300]})
         with self.assertRaisesRegex(ValueError, r"'Capacity \(kg\)' is not read"):

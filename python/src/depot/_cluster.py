@@ -287,8 +287,8 @@ class Cluster:
 
         The other arguments are the fields of `POST /v1/plans`, in Python's spelling: `seconds`,
         `radius`, `allow_partial`, `from_` and so on. `fixed`, `sites`, `score` and `from_` take
-        arrays, data frames or plans, whose sites keep their `id`, `name` and code, and under a
-        `capacity` their own from a column of that name. `progress` gets a
+        arrays, data frames or plans, whose sites keep their `id`, `name`, code and `capacity`,
+        which limits them only if the question has one too. `progress` gets a
         `Progress` a few times a second. An interrupt cancels the request. A plan whose cut grew
         over 10 s old during the wait is not returned: the error's `problem` names that `plan`.
         If another thread has got a plan of newer drops meanwhile, the question is asked anew.
@@ -410,7 +410,7 @@ def _require_current(plan_id: int, cut_began: float) -> None:
 
 
 def _columns_of_sites(fields):
-    """The ids, names and codes of the given sites, as the question's `columns`."""
+    """The ids, names, codes and capacities of the given sites, as the question's `columns`."""
     columns = {}
     room = _MAX_COLUMN_VALUES
     for field in ("from", "score", "fixed", "sites"):
@@ -425,6 +425,14 @@ def _columns_of_sites(fields):
         elif table:
             room -= size
             columns["fixed" if field == "score" else field] = table
+    # A later question may take its sites from this plan, and have a capacity.
+    for field in ("score", "fixed", "sites"):
+        capacities = _labels(fields.get(field), ["capacity"]).get("capacity", [])
+        if len(capacities) > room:
+            warnings.warn(f"the plan will not keep the capacities in {field}, which are too many", stacklevel=3)
+        elif capacities:
+            room -= len(capacities)
+            columns.setdefault("fixed" if field == "score" else field, {})["capacity"] = capacities
     return columns
 
 
