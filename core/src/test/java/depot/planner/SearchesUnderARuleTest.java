@@ -15,6 +15,7 @@ import depot.query.LocalDropSource;
 import depot.query.NetQuery;
 import depot.search.Deadline;
 import depot.search.schedule.WorkClock;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
@@ -111,6 +112,28 @@ class SearchesUnderARuleTest {
       Plan score = drops.solve(Question.score(plan.sites()).withRules(question.rules().with(same)));
 
       assertThat(plan.radius()).as("seed %s", seed).isLessThanOrEqualTo(1.001 * score.radius());
+    }
+  }
+
+  @Test
+  void soHasOneForARadiusWhoseDepotsStandOnDrops() {
+    for (int seed = 0; seed < 100; seed++) {
+      double[] lattice =
+          new SplittableRandom(seed).ints(200, -4, 5).mapToDouble(it -> 100 * it).toArray();
+      var places = new Points(SQUARE.space(), lattice);
+      KCenter drops = KCenter.of(List.of(Drops.of(places))).reproducible(1);
+      Question question =
+          Question.fewestSites(1000)
+              .within(Duration.ZERO)
+              .withFixed(places.select(0, 1, 2))
+              .withCapacity("100")
+              .withCover(0.1 * (2 + seed % 4));
+
+      Plan plan = drops.solve(question);
+      Plan score = drops.solve(Question.score(plan.sites()).withRules(question.rules()));
+
+      assertThat(plan.radius()).as("seed %s", seed).isLessThanOrEqualTo(1.001 * score.radius());
+      assertThat(score.radius()).as("seed %s", seed).isLessThanOrEqualTo(1.001 * plan.radius());
     }
   }
 

@@ -199,8 +199,9 @@ public final class BottleneckAssignment {
         i -> {
           Cell cell = blockage.cells.get(i);
           double depth = chord + cell.reach() - blockage.chordToExit(i);
-          return cell.reach() > minReach && depth > 0
-              ? cell.weight() * Vec.square(depth / (2 * cell.reach()))
+          // One that only touches counts too: at a chord of 0, nothing else bounds the next chord.
+          return cell.reach() > minReach && depth >= 0
+              ? Math.max(Double.MIN_NORMAL, cell.weight() * Vec.square(depth / (2 * cell.reach())))
               : 0;
         });
     var chosen = new ArrayList<Cell>();
