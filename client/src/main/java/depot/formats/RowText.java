@@ -11,11 +11,28 @@ import java.util.Set;
 /// @param names of the columns, all different. Rows of one table share the list
 /// @param coordinates the names of those that the point was read from
 /// @param layout how its file writes numbers
+/// @param hasFeatureId whether the column `id` is a GeoJSON feature's own, and not a property
 public record RowText(
-    List<String> names, List<String> values, Set<String> coordinates, CsvLayout layout) {
+    List<String> names,
+    List<String> values,
+    Set<String> coordinates,
+    CsvLayout layout,
+    boolean hasFeatureId) {
+  /// Of a table.
+  public RowText(
+      List<String> names, List<String> values, Set<String> coordinates, CsvLayout layout) {
+    this(names, values, coordinates, layout, false);
+  }
+
   /// Of a format whose numbers have decimal points.
   public RowText(List<String> names, List<String> values, Set<String> coordinates) {
     this(names, values, coordinates, CsvLayout.PLAIN);
+  }
+
+  /// Of a point of GeoJSON.
+  public static RowText ofFeature(
+      List<String> names, List<String> values, Set<String> coordinates, boolean hasFeatureId) {
+    return new RowText(names, values, coordinates, CsvLayout.PLAIN, hasFeatureId);
   }
 
   /// A header's names, with a number added to each that repeats an earlier one.

@@ -35,6 +35,7 @@ public final class DropDirectory {
   private static final String BACKUP_MANIFEST = "backup.json";
   private static final Pattern BACKUP_FILE =
       Pattern.compile("backup\\.json|\\d+\\.(receipts|loads|erasures)");
+  private static final Pattern ROAD_MAP_FILE = Pattern.compile("maps\\.json|[0-9a-f]{64}\\.roads");
 
   /// Whatever columns follow those two, and also after a spreadsheet has saved it again.
   private static final Pattern HEADER_OF_ASSIGN =
@@ -132,6 +133,9 @@ public final class DropDirectory {
     }
     return (PlanFiles.holdsPlan(directory) && PlanFiles.isOfPlan(file.path()))
         || (BACKUP_FILE.matcher(name).matches() && Files.exists(directory.resolve(BACKUP_MANIFEST)))
+        || (ROAD_MAP_FILE.matcher(name).matches()
+            && directory.endsWith("roads")
+            && Files.exists(directory.resolveSibling(BACKUP_MANIFEST)))
         || file.firstLine().equals(RejectsFile.HEADER);
   }
 

@@ -399,7 +399,8 @@ final class GeoJsonChunkReader implements ChunkReader {
         values.add(used == number(given) ? given.toString() : Double.toString(used));
       }
     }
-    if (feature.has("id") && !feature.path("properties").has("id")) {
+    boolean hasFeatureId = feature.has("id") && !feature.path("properties").has("id");
+    if (hasFeatureId) {
       names.add("id");
       values.add(JsonValue.asField(feature.get("id")));
     }
@@ -409,7 +410,8 @@ final class GeoJsonChunkReader implements ChunkReader {
           names.add(name);
           values.add(JsonValue.asField(value));
         });
-    return new RowText(RowText.distinctNames(names), values, header.coordinateNames());
+    return RowText.ofFeature(
+        RowText.distinctNames(names), values, header.coordinateNames(), hasFeatureId);
   }
 
   private BadInputException refusal(String reason) {

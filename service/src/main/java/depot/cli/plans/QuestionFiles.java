@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -110,7 +111,7 @@ final class QuestionFiles {
         columns(
             isCsvOfPlan(file, rows.getFirst())
                 ? rows.stream().map(QuestionFiles::unguarded).toList()
-                : rows.stream().map(withPropertyAsId(file, rows)).toList()),
+                : rows.stream().map(withPropertyAsId(rows)).toList()),
         file,
         rows.getFirst().layout());
   }
@@ -125,9 +126,9 @@ final class QuestionFiles {
 
   /// In GeoJSON, `id` may be only a feature's number. A property such as `ID` takes its place if it
   /// tells the features apart.
-  private static UnaryOperator<RowText> withPropertyAsId(Path file, List<RowText> rows) {
+  private static UnaryOperator<RowText> withPropertyAsId(List<RowText> rows) {
     boolean hasBetter =
-        file.toString().matches("(?is).*json[ls]?(\\.gz)?")
+        rows.stream().anyMatch(RowText::hasFeatureId)
             && rows.stream()
                 .flatMap(row -> row.names().stream())
                 .filter(name ->
@@ -137,12 +138,11 @@ final class QuestionFiles {
                     rows.stream().map(row -> row.get(name)).filter(it -> !it.isBlank()).toList())
                 .anyMatch(ids -> !ids.isEmpty() && Set.copyOf(ids).size() == ids.size());
     return row -> {
-      int own = row.names().indexOf(SiteCodes.ID);
-      if (!hasBetter || own < 0) {
+      if (!hasBetter || !row.hasFeatureId()) {
         return row;
       }
       var names = new ArrayList<>(row.names());
-      names.set(own, "feature_id");
+      names.set(names.indexOf(SiteCodes.ID), "feature_id");
       return new RowText(
           RowText.distinctNames(names), row.values(), row.coordinates(), row.layout());
     };
@@ -200,18 +200,28 @@ final class QuestionFiles {
       columns.put(
           known ? lower : name,
           rows.stream()
-              .map(row ->
-                  isId ? idIn(row, written) : padded ? row.get(written).strip() : row.get(written))
+              .map(row -> isId || padded ? row.get(written).strip() : row.get(written))
               .toList());
+    }
+    if (rows.getFirst().layout().decimalMark() == ',') {
+      readThousandsInIds(columns);
     }
     return new SiteColumns(columns);
   }
 
-  /// An id may have a fraction of zero, but beside decimal commas `1.000` is a thousand.
-  private static String idIn(RowText row, String column) {
-    String id = row.get(column).strip();
-    return row.layout().decimalMark() == ',' && id.matches("[1-9]\\d{0,2}\\.000")
-        ? id.replace(".", "")
-        : id;
+  /// An id may have a fraction of zero, but beside decimal commas `1.000` is a thousand. If the ids
+  /// are the sites' codes too, those stay as they were written.
+  private static void readThousandsInIds(Map<String, List<String>> columns) {
+    List<String> written = columns.getOrDefault(SiteCodes.ID, List.of());
+    List<String> ids =
+        written.stream()
+            .map(id -> id.matches("[1-9]\\d{0,2}\\.000") ? id.replace(".", "") : id)
+            .toList();
+    if (!ids.equals(written)) {
+      columns.put(SiteCodes.ID, ids);
+      if (!ids.stream().allMatch(id -> id.isEmpty() || SiteCodes.isPlainNumber(id))) {
+        columns.putIfAbsent(SiteCodes.CODE, written);
+      }
+    }
   }
 }

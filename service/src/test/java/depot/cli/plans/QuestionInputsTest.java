@@ -120,6 +120,39 @@ class QuestionInputsTest {
   }
 
   @Test
+  void amongCodesItKeepsItsPoint() throws IOException {
+    List<SiteLabel> labels =
+        labels(write("depots.csv", "lat;lon;id\n49,1;8,5;1.000\n52,1;12,5;1.001\n50,1;9,5;1\n"));
+
+    assertThat(labels).map(SiteLabel::code).containsExactly("1.000", "1.001", "1");
+    assertThat(labels).map(SiteLabel::id).containsExactly(1000L, 1001L, 1L);
+  }
+
+  @Test
+  void aPlansOwnGeoJsonKeepsItsIdsBesideAnotherColumnOfThatName() throws IOException {
+    List<SiteLabel> first = labels(write("depots.csv", "id,ID,lat,lon\n1,2,49,8\n2,1,52,12\n"));
+    Path own = Files.copy(out().resolve("sites.geojson"), directory.resolve("own.geojson"));
+
+    assertThat(first).map(SiteLabel::id).containsExactly(1L, 2L);
+    assertThat(labels(own)).isEqualTo(first);
+  }
+
+  @Test
+  void theRoadMapsOfABackupAreNoDrops() throws IOException {
+    write("monday/0.csv", DROPS);
+    write("monday/roads/maps.json", "[]");
+    write("monday/roads/" + "3e".repeat(32) + ".roads", "a map");
+    Path backup = directory.resolve("monday");
+    plan(backup).complains(".roads", "may hold drops");
+
+    write("monday/backup.json", "{}");
+    plan(backup).exits(0);
+
+    write("monday/roads/more.csv", DROPS);
+    plan(backup).complains("roads", "may hold drops");
+  }
+
+  @Test
   void unmarkedTextInParquetIsText() throws IOException {
     assertThat(labels(INPUTS.resolve("depots-bytes.parquet"), "--capacity=column"))
         .map(SiteLabel::code)
