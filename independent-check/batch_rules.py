@@ -55,7 +55,7 @@ def versions_follow_time(history):
 
 def one_machine_acknowledges_nothing(history):
     chances = first_chances(history)
-    for outage in history.kinds["unavailable"]:
+    for outage in history.kinds["unavailable"] + history.kinds["unwritable"]:
         for put in history.acknowledged:
             if (put["partition"] == outage["partition"]
                     and outage["start"] < chances[put["content"]] and put["end"] < outage["end"]):

@@ -87,6 +87,8 @@ class CapacityCase(CoverCase):
                 self.holds(lows[kind], highs[kind], demands[kind].tolist()) for kind in (weights > 0, prices > 0)):
             yield "there is no box, or one lacks its demand"
             return
+        if not prices.any() and self.holds_as_places(lows, highs, weights.tolist(), demands.tolist(), bound, k):
+            return
         middles, ranges = self.surroundings(lows, highs, bound)
         greatest = max(self.of_candidates, default=self.usual)
 

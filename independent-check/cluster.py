@@ -19,7 +19,7 @@ class Node:
         self.dir, self.log, self.command = Path(entry["dir"]), entry["log"], entry["command"]
         self.ports = [int(self.url.rsplit(":", 1)[1]), entry["raftPort"]]
         self.user = user
-        self.child, self.options = None, []
+        self.child, self.options, self.started = None, [], 0
 
     def alive(self):
         if self.child:
@@ -37,6 +37,7 @@ class Node:
     def start(self):
         if self.alive():
             return
+        self.started = time.time()
         self.dir.mkdir(exist_ok=True)
         if self.user:
             subprocess.run(["chown", "-R", str(self.user), self.dir], check=True)
@@ -60,10 +61,10 @@ def start(*nodes):
 
 
 class Cluster:
-    def __init__(self, depot, directory, first_user):
+    def __init__(self, depot, directory, first_user, repair_after=REPAIR_AFTER):
         """With a first user, each node runs as a user of its own, so that routing rules can tell them apart."""
-        self.depot, self.dir, self.first_user = depot, directory, first_user
-        self.nodes, self.access = [], access.Access()
+        self.depot, self.dir, self.first_user, self.repair_after = depot, directory, first_user, repair_after
+        self.nodes, self.access, self.problems = [], access.Access(), None
 
     def command(self, *arguments):
         return [str(word) for word in (self.depot, *arguments)]
@@ -111,7 +112,7 @@ class Cluster:
             export.touch(mode=0o600)
             export.write_text(os.urandom(32).hex())
         self.up("--nodes", nodes, "--partitions", partitions, "--space", space, "--port", 0, *["--secure"] * secure,
-                "--", "--repair-after", REPAIR_AFTER, *["--export-token-file", export.resolve()] * secure)
+                "--", "--repair-after", self.repair_after, *["--export-token-file", export.resolve()] * secure)
 
     def any_url(self):
         return random.choice(self.nodes).url
@@ -126,6 +127,7 @@ class Cluster:
     def healthy_status(self):
         """The status, if every group is whole and at rest and every node says that it is ready."""
         status = self.status()
+        self.problems = status and status["problems"]
         if not status or status["state"] != "healthy":
             return None
         if any(group["state"] != "healthy" for group in [status["catalog"], *status["partitions"]]):
@@ -135,7 +137,7 @@ class Cluster:
 
 class DistantNode:
     def __init__(self, url):
-        self.id, self.url = None, url
+        self.id, self.url, self.started = None, url, None
 
     def alive(self):
         """It is not ours to start."""

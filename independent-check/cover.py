@@ -3,6 +3,7 @@
 import argparse
 import csv
 import io
+import itertools
 import json
 import math
 import sys
@@ -14,6 +15,7 @@ from typing import Any, Callable, Iterator
 import numpy as np
 from scipy.spatial import cKDTree
 
+from certificate import HOLDS, judge
 from drops import axes
 from geometry import geometry_of
 
@@ -73,6 +75,8 @@ class CoverCase:
         if not rows or min(weights + demands) <= 0 or not self.holds(lows, highs, demands):
             yield "there is no box, or one lacks its demand"
             return
+        if self.holds_as_places(lows, highs, weights, demands, bound, k):
+            return
         kept = math.ceil(sum(weights) - most_left_out(weights, demands, self.allowed))
         middles, ranges = self.surroundings(lows, highs, bound)
 
@@ -86,6 +90,26 @@ class CoverCase:
                         else self.some_ball_exceeds((kept - 1) // k, middles, ranges, lambda boxes: by_box[boxes].sum())):
             yield f"a ball touches at least {kept} / {k}"
 
+    def holds_as_places(self, lows: np.ndarray, highs: np.ndarray, weights: list[int], demands: list[int], bound: float, k: int) -> bool:
+        """Single places may be a plain certificate for one more site for each that can be left out. Distances keep their last bits here."""
+        sites = k + sum(total <= self.allowed for total in itertools.accumulate(sorted(demands)))
+        if k == 0 or (lows != highs).any() or sum(weights) == 0:
+            return False
+        most, places, tree = (sum(weights) - 1) // sites, lows.tolist(), cKDTree(self.vectors(lows))
+
+        def heaviest(centres: list[list[float]], radius: float) -> int:
+            reach = self.geometry.chord(radius) + 2 * self.geometry.chord_noise
+            return max((sum(weights[row] for row in tree.query_ball_point(self.geometry.vector(centre), reach)
+                            if self.geometry.distance(centre, places[row]) < radius * (1 - 1e-14)) for centre in centres), default=0)
+
+        if heaviest(self.question.get("fixed", []), bound) > 0 or sites > k and max(weights) > most:
+            return False
+        if isinstance(candidates := self.question.get("sites"), list):
+            return heaviest(candidates, bound) <= most
+        by_place = dict(zip(map(tuple, places), weights))
+        vectors_suffice = self.geometry.chord(bound) > 1e9 * self.geometry.chord_noise
+        return heaviest(places, 2 * bound) <= most or vectors_suffice and judge(self.space, by_place, sites, bound) == HOLDS
+
     def surroundings(self, lows: np.ndarray, highs: np.ndarray, bound: float) -> tuple[np.ndarray, np.ndarray]:
         """Each box's middle, and the chord from it within which a centre's ball touches the box."""
         middles = self.vectors((lows + highs) / 2)
@@ -93,7 +117,8 @@ class CoverCase:
         ranges = self.geometry.chord(bound) + np.max([np.linalg.norm(corner - middles, axis=1) for corner in corners], axis=0)
         if self.space == "geo":
             ranges[highs[:, 1] - lows[:, 1] > 180] = 3
-        return middles, ranges * (1 - 1e-14) - self.geometry.chord_noise
+        noise = self.geometry.chord_noise  # It is the plan's to gain, unless that would excuse most of the bound.
+        return middles, ranges * (1 - 1e-14) + (-noise if self.geometry.chord(bound) > 100 * noise else noise)
 
     def holds(self, lows: np.ndarray, highs: np.ndarray, demands: list[int]) -> bool:
         order = np.argsort(self.places[:, 0])

@@ -11,7 +11,7 @@ import network
 import probes
 from backups import Backups
 from cluster import Cluster, DistantCluster, kill
-from drills import DRILLS, Drills
+from drills import DRILLS, SIX_NODE_DRILLS, Drills
 from drops import AwkwardDrops, Drops
 from faults import NETWORK_FAULTS, PROCESS_FAULTS, Faults, Stuck
 from ingester import Ingester
@@ -21,7 +21,7 @@ from strangers import Strangers
 from what_ifs import WhatIfs
 from writers import Writers
 
-NODES, PARTITIONS = 5, 9
+PARTITIONS = 9
 
 
 class Run:
@@ -111,12 +111,12 @@ class LocalRun(Run):
     """Starts the cluster, breaks it, and stops it."""
 
     def __init__(self, options):
-        cluster = Cluster(options.depot, options.dir / "cluster", network.FIRST_USER if options.cuts else None)
+        cluster = Cluster(options.depot, options.dir / "cluster", network.FIRST_USER if options.cuts else None, options.repair_after)
         super().__init__(options, cluster, options.space, PARTITIONS)
 
     def drive(self):
         try:
-            self.cluster.found(NODES, PARTITIONS, self.space, self.options.secure)
+            self.cluster.found(self.options.nodes, PARTITIONS, self.space, self.options.secure)
             faults = self.new_faults()
             drills = Drills(self.cluster, self.record, self.random("drills"), self.writers, self.planners)
             self.under_traffic(lambda: self.strike(faults, drills))
@@ -131,9 +131,11 @@ class LocalRun(Run):
                 if backup := self.try_commands():
                     self.backups.restore(backup, self.space, self.writers)
                 self.commands.open_port_needs_a_secret()
-                self.commands.unavailable_partition(faults.settle("commands"))
+                self.commands.one_surviving_replica(faults.settle("commands"))
             probes.partition_destroyed(self.cluster, self.record, faults.settle("the end"), self.drops,
                                        copies=2 + self.options.seed % 2)
+            if not self.options.no_commands:
+                self.commands.unavailable_partition()
         finally:
             kill(*self.cluster.nodes)
 
@@ -142,8 +144,8 @@ class LocalRun(Run):
         faults.copy_disks()
         if self.options.secure:
             Strangers(self.cluster, self.record, self.drops).renew()
-        drills.perform([name for name in names if name in DRILLS])
-        faults.run([name for name in names if name not in DRILLS], self.options.seconds, each_once=bool(self.options.faults))
+        drills.perform([name for name in names if name in DRILLS + SIX_NODE_DRILLS])
+        faults.run([name for name in names if name not in DRILLS + SIX_NODE_DRILLS], self.options.seconds, each_once=bool(self.options.faults))
 
 
 class DistantRun(Run):

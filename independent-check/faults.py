@@ -15,6 +15,7 @@ PROCESS_FAULTS = ["kill_leader", "pause_leader", "pause_planner", "kill_all", "k
                   "drain_and_crash", "add_node", "forget_during_move", "remove_and_return", "declare_lost",
                   "stop_planner"]
 NETWORK_FAULTS = ["isolate_leader", "isolate_catalog_leader", "one_way_cut", "split_brain"]
+SIX_NODE_FAULTS = ["three_replicas_down"]
 
 
 class Stuck(Exception):
@@ -46,6 +47,8 @@ class Faults:
     def settle(self, name):
         began = time.time()
         while not (status := self.cluster.healthy_status()):
+            if time.time() - began > 30:
+                self.record.note("not whole", after=name, problems=self.cluster.problems)
             for node in self.nodes:
                 if not node.alive():
                     self.record.note("exited", node=node.id, after=name)
@@ -206,13 +209,29 @@ class Faults:
         self.outage([node], 0, 0)
 
     def two_replicas_down(self):
+        """The third may be read. It takes batches only once it has rebuilt the group, after a tenth of --repair-after."""
         group = self.busy_group()
         victims = self.random.choice([self.members(group)[1:], self.members(group)[:2]])
+        rebuild = time.time() + self.cluster.repair_after / 10
+        kill(*victims)
+        began = time.time()
+        self.wait(24, 27)
+        self.record.note("unwritable", partition=group["partition"], start=began, end=min(rebuild, time.time()))
+        start(*victims)
+
+    def three_replicas_down(self):
+        """The catalog keeps a majority, so partial plans go on."""
+        group = self.group_with_a_node_outside_the_catalog()
+        victims = self.members(group)
         kill(*victims)
         began = time.time()
         self.wait(24, 27)
         self.record.note("unavailable", partition=group["partition"], start=began, end=time.time())
         start(*victims)
+
+    def group_with_a_node_outside_the_catalog(self):
+        """The last two partitions are kept for `depot ingest`."""
+        return next(group for group in self.status["partitions"][:-2] if set(self.members(group)) - set(self.members(self.status["catalog"])))
 
     def administer(self, node, action):
         path = f"/v1/admin/nodes/{node.id}/{action}"

@@ -56,6 +56,8 @@ class Forger:
         newest = next(other for other in reversed(self.history.acknowledged) if other["partition"] == 0
                       and other["body"]["version"] > self.plan["partitions"][0]["version"])
         yield "B1", "an acknowledgment by one machine", self.added(
+            {"kind": "unwritable"}, partition=0, start=0, end=float("inf"))
+        yield "P2", "a plan over a partition that had no replica", self.added(
             {"kind": "unavailable"}, partition=0, start=0, end=float("inf"))
         yield "B2", "a batch saved twice", self.added(put, body=answer | {"version": answer["version"] + 1})
         yield "B2", "other drops accepted under an old id", self.added(put, content=rival["content"])

@@ -109,11 +109,18 @@ def a_night_has_one_plan(history):
 
 
 def is_starting(history, attempt):
-    """A node that we have emptied is still starting while it asks its peers which cluster is theirs. That ends before the cluster is whole again."""
+    """A node that we have started asks its seeds and peers which cluster is theirs. That ends before the cluster is whole again.
+
+    Of a cluster elsewhere we do not know when its nodes start.
+    """
     detail = attempt["body"]["detail"]
     whole = max((event["at"] for event in history.kinds["whole"] if event["at"] < attempt["start"]), default=0)
     emptied = any(event.get("url") == attempt["url"] and not event["put_back"] and whole < event["at"] < attempt["end"] for event in history.kinds["damage"])
-    return detail == "starting" or emptied and detail.startswith("waiting for [") and ": this disk is empty, and only [" in detail
+    if attempt.get("node_started") is None:
+        return detail == "starting"
+    return whole < attempt["node_started"] < attempt["end"] and (
+        detail == "starting" or detail.startswith("waiting for the seeds [")
+        or emptied and detail.startswith("waiting for [") and ": this disk is empty, and only [" in detail)
 
 
 def awaits_catalog(history: History, attempt: Event) -> bool:

@@ -137,17 +137,28 @@ class Commands:
     def saved(self, partition):
         return exchange(self.url, "GET", "/v1/status")["body"]["partitions"][partition].get("drops", 0)
 
-    def unavailable_partition(self, status):
-        """Two replicas of a partition go, but not every planner, nor the node that is asked."""
+    def one_surviving_replica(self, status):
+        """Two replicas of a partition at rest go, but not every planner, nor the node that is asked. The third has every batch."""
         planners = {node["id"] for node in status["nodes"] if "planner" in node["roles"]}
         names = sorted((replica["node"] for replica in status["partitions"][0]["replicas"]), key=planners.__contains__)
         victims = [self.cluster.named(name) for name in names[:2]]
         self.asked = next(index for index, node in enumerate(self.cluster.nodes) if node not in victims)
         kill(*victims)
+        if self.plan("a plan from one replica", 0, "survivor").returncode == 0:
+            covered = json.loads((self.dir / "survivor/plan.json").read_text())["partitions"]
+            self.record.expect("C1", "what a plan from one replica covers", versions_and_drops(status["partitions"]), versions_and_drops(covered))
+            self.run("C2", "verify of a plan from one replica", 0, "verify", self.dir / "survivor")
+        start(*victims)
+
+    def unavailable_partition(self):
+        """After `partition_destroyed`."""
         refusal = self.plan("a refusal", 1, "refused")
-        self.record.expect("C1", "the refusal names partition 0", True, bool(re.search(r"\b0\b", refusal.stderr)))
+        self.record.expect("C1", "the refusal names partition 1", True, bool(re.search(r"\b1\b", refusal.stderr)), refusal.stderr)
         self.record.expect("C1", "a refusal writes no plan", False, (self.dir / "refused/plan.json").exists())
         if self.plan("a partial plan", 3, "partial", "--allow-partial").returncode == 3:
             missing = json.loads((self.dir / "partial/plan.json").read_text())["missing"]
-            self.record.expect("C1", "the partial plan lists partition 0", True, 0 in missing)
-        start(*victims)
+            self.record.expect("C1", "the partial plan lists partition 1", [1], missing)
+
+
+def versions_and_drops(partitions):
+    return [[entry["partition"], entry["version"], entry["drops"]] for entry in partitions]

@@ -9,10 +9,11 @@ import tempfile
 from pathlib import Path
 
 from checker import check
+from cluster import REPAIR_AFTER
 from doctor import forgeries_are_caught
-from drills import DRILLS
+from drills import DRILLS, SIX_NODE_DRILLS
 from drive import drive
-from faults import NETWORK_FAULTS, PROCESS_FAULTS
+from faults import NETWORK_FAULTS, PROCESS_FAULTS, SIX_NODE_FAULTS
 from record import read_events
 from verdict import conclude
 
@@ -21,6 +22,8 @@ def parse():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=240, help="of faults under traffic")
+    parser.add_argument("--nodes", type=int, default=5, choices=[5, 6])
+    parser.add_argument("--repair-after", type=int, default=REPAIR_AFTER, metavar="SECONDS")
     parser.add_argument("--space", default="geo", choices=["geo", "euclidean:2", "euclidean:3", "euclidean:4"])
     # These four are off so that a plain run is typical, needs no root, and checks all that it can. Their gains were not
     # measured; journal/decisions/independent-check.md has the runs. --awkward gains extreme coordinates: turn it on after a
@@ -29,7 +32,7 @@ def parse():
     # trace one fault.
     parser.add_argument("--awkward", action="store_true", help="plant drops at the poles, or of sizes up to 1e18")
     parser.add_argument("--cuts", action="store_true", help="cut the network too; needs root, unshare and ip")
-    parser.add_argument("--faults", nargs="+", choices=DRILLS + PROCESS_FAULTS + NETWORK_FAULTS, metavar="NAME",
+    parser.add_argument("--faults", nargs="+", choices=DRILLS + PROCESS_FAULTS + NETWORK_FAULTS + SIX_NODE_DRILLS + SIX_NODE_FAULTS, metavar="NAME",
                         help="only these, and each at least once, of: %(choices)s")
     parser.add_argument("--secure", action="store_true", help="give the cluster TLS and tokens, and try to get past them")
     parser.add_argument("--no-commands", action="store_true", help="skip the checks of the command line")
@@ -48,6 +51,8 @@ def parse():
         parser.error("with --url, the cluster and its faults are yours")
     if not options.cuts and set(options.faults or []) & set(NETWORK_FAULTS):
         parser.error("faults of the network need --cuts")
+    if options.nodes != 6 and set(options.faults or []) & set(SIX_NODE_DRILLS + SIX_NODE_FAULTS):
+        parser.error("those faults need --nodes 6")
     return options
 
 

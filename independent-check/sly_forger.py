@@ -156,5 +156,10 @@ class SlyForger(Forger):
         yield "S1", "a token refused for its own duty", self.added(attempt, status=403, refusals=[])
         yield "S1", "a 503 that blames a catalog which answered", self.added(
             attempt, status=503, body={"detail": "the catalog did not answer"}, needs_catalog=True, **self.late())
+        just_started = self.late() | {"node_started": self.late()["start"] - 0.001}
         empty = {"detail": "waiting for [a]: this disk is empty, and only [b] vouch for cluster c", "missing": []}
-        yield "S1", "a 503 for an empty disk from a node that was not emptied", self.added(attempt, status=503, body=empty, **self.late())
+        yield "S1", "a 503 for an empty disk from a node that was not emptied", self.added(attempt, status=503, body=empty, **just_started)
+        for detail in ("starting", "waiting for the seeds [a] to answer"):
+            body = {"detail": detail, "missing": []}
+            yield "S1", f"'{detail}' from a node that had long run", self.added(attempt, status=503, body=body, **just_started | {"node_started": 0})
+            yield "S1", f"'{detail}' to a caller with no token", self.added(attempt, status=503, body=body, refusals=[401], **just_started)

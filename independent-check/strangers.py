@@ -4,6 +4,7 @@ import ssl
 import subprocess
 import time
 from pathlib import Path
+from random import choice
 
 from access import DUTIES
 from drops import csv
@@ -61,10 +62,11 @@ class Strangers:
         value = self.access.tokens.get(token, self.access.tokens["admin"][:-1] + "!")
         refusals = [] if token in opens else [401, 403] if not opens else [403] if token in DUTIES else [401]
         needs_catalog = beside_faults and token == "read" and method == "GET" and path.startswith("/v1/plans")
-        reply = exchange(self.cluster.any_url(), method, path, body, timeout=3, headers={
+        node = choice(self.cluster.nodes)
+        reply = exchange(node.url, method, path, body, timeout=3, headers={
             "Content-Type": "text/csv", "Authorization": None if token == "no token" else f"Bearer {value}"})
         self.record.note("stranger", **reply | ({"body": ""} if reply["status"] == 200 else {}), token=token, refusals=refusals,
-                         needs_catalog=needs_catalog)
+                         needs_catalog=needs_catalog, node_started=node.started)
 
     def try_certificates(self, directory):
         """Each refusal has its control: the same call with the cluster's own certificate."""

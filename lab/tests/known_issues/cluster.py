@@ -18,6 +18,7 @@ ROOT = Path(__file__).resolve().parents[3]
 DEPOT = os.environ.get("DEPOT", ROOT / "depot")
 PORT = int(os.environ.get("PORT", 11400))
 WORK = Path(os.environ["WORK"])
+RECOVERY_SECONDS = 60  # Promised in docs/operate/failures.md.
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
 
 
@@ -140,10 +141,13 @@ def kill(nodes):
 
 def unwritable(nodes, partitions, name, seconds):
     """How many of the partitions take no batch in that time, from writers that try the nodes in turn."""
+    end = time.monotonic() + seconds
+
     def write(partition):
         path = f"/v1/partitions/{partition}/batches/{name}"
         turns = iter(range(partition, sys.maxsize))
-        return until(lambda: nodes[next(turns) % len(nodes)].call("PUT", path, batch(places(10)), timeout=3)[0] == 200, seconds)
+        saved = until(lambda: nodes[next(turns) % len(nodes)].call("PUT", path, batch(places(10)), timeout=3)[0] == 200, seconds)
+        return saved and time.monotonic() <= end
     with ThreadPoolExecutor(len(partitions)) as pool:
         count = list(pool.map(write, partitions)).count(False)
     assert all(node.process.poll() is None for node in nodes), "a node has ended"

@@ -1,10 +1,11 @@
 """Foundings, restarts, drains and cut links, after which nothing should wait for ever."""
+import itertools
 import os
 import subprocess
 import time
 
 from cases import mended, open_bug
-from cluster import WORK, Node, alike, depot, formed, kill, members, spawn, until, unwritable
+from cluster import RECOVERY_SECONDS, WORK, Node, alike, depot, formed, kill, members, spawn, until, unwritable
 
 
 def require_own_network() -> None:
@@ -32,7 +33,18 @@ def five_with_cuttable_links(partitions: int) -> tuple[list[Node], dict]:
     return nodes, nodes[0].settled(catalog_size=5)
 
 
-@mended("CO2", "0 partitions took no write", "--net")
+def first_plan(nodes: list[Node], end: float, **options: bool) -> str:
+    """Asks the nodes in turn, while they refuse with a 503."""
+    for node in itertools.cycle(nodes):
+        code, plan = node.plan(k=3, seconds=0, **options)
+        if time.monotonic() > end:
+            break
+        if code != 503:
+            return f"a {'complete' if plan['complete'] else 'partial'} plan has {plan['drops']} drops" if code == 201 else f"a plan got {code}"
+    return "no plan came in time"
+
+
+@mended("CO2", "0 partitions took no write; a complete plan has 110 drops", "--net")
 def one_cut_link() -> str:
     """The link is cut between a partition's leader and its follower that leads the catalog."""
     nodes, status = five_with_cuttable_links(10)
@@ -42,23 +54,21 @@ def one_cut_link() -> str:
     leader = by_id[group["leader"]]
     cut([leader], follower)
     cut([follower], leader)
-    return f"{unwritable(nodes, [group['partition']], 'second', 100)} partitions took no write"
+    end = time.monotonic() + RECOVERY_SECONDS
+    return f"{unwritable(nodes, [group['partition']], 'second', RECOVERY_SECONDS)} partitions took no write; {first_plan(nodes, end)}"
 
 
-@mended("TC3", r"plans got \[201(, 503)?\]", "--net")
+@mended("TC3", "a complete plan has 50 drops", "--net")
 def leader_takes_no_calls() -> str:
     """No node can call the catalog's leader, whose own calls work."""
     nodes, status = five_with_cuttable_links(5)
     leader = next(node for node in nodes if node.id == status["catalog"]["leader"])
     others = [node for node in nodes if node is not leader]
     cut(others, leader)
-    codes, end = [], time.monotonic() + 75
-    while time.monotonic() < end and 201 not in codes:
-        codes.append(others[len(codes) % 4].plan(k=3, seconds=0, allowPartial=True)[0])
-    return f"plans got {sorted(set(codes))}"
+    return first_plan(others, time.monotonic() + RECOVERY_SECONDS, allowPartial=True)
 
 
-def restart_beside_a_death(zone: str) -> str:
+def restart_beside_a_death(zone: str, seconds: float) -> str:
     """Five machines are in zones of 3, 1 and 1. The catalog's member in one zone dies, and another member restarts 5 s later."""
     zones = "abcaa"
     nodes = formed([Node(number, "--partitions", 5, "--nodes", 5, "--zone", zones[number]) for number in range(5)])
@@ -70,18 +80,19 @@ def restart_beside_a_death(zone: str) -> str:
     time.sleep(5)
     kill([nodes[2]])
     nodes[2].start()
+    end = time.monotonic() + seconds
     assert until(nodes[2].status)
-    return f"{unwritable([node for node in nodes if node is not dead], range(5), 'second', 100)} partitions took no write"
+    return f"{unwritable([node for node in nodes if node is not dead], range(5), 'second', end - time.monotonic())} partitions took no write"
 
 
 @mended("CO1a", "0 partitions took no write")
 def restart_beside_a_death_in_the_large_zone() -> str:
-    return restart_beside_a_death("a")
+    return restart_beside_a_death("a", RECOVERY_SECONDS)
 
 
 @open_bug("CO1b", "5 partitions took no write")
 def restart_beside_a_death_in_a_small_zone() -> str:
-    return restart_beside_a_death("b")
+    return restart_beside_a_death("b", 100)
 
 
 @mended("DR1", "the drain exited with 1")

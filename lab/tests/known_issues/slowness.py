@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 from cases import mended
-from cluster import WORK, alike, depot, formed, road_grid, until, unwritable
+from cluster import RECOVERY_SECONDS, WORK, alike, depot, formed, road_grid, until, unwritable
 
 
 def slow_sync_switch() -> Path:
@@ -31,7 +31,7 @@ def slow_disks() -> str:
     paused.process.send_signal(signal.SIGSTOP)
     time.sleep(3)
     paused.process.send_signal(signal.SIGCONT)
-    stuck = unwritable(nodes, range(10), "third", 75)
+    stuck = unwritable(nodes, range(10), "third", RECOVERY_SECONDS)
     leaderless = any("has no leader" in problem for problem in until(nodes[0].status)["problems"])
     return f"{stuck} partitions took no write; {'some have no' if leaderless else 'all have a'} leader"
 
