@@ -1,4 +1,5 @@
 """Losses beyond the fault model, which should at least be noticed."""
+import os
 import shutil
 import signal
 
@@ -10,6 +11,7 @@ LOSS_IS_NOTICED = "a plan is refused for the loss"
 
 def copy_disk(node: Node) -> None:
     node.process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, node.process.pid, os.WSTOPPED | os.WNOWAIT)  # Every thread has stopped.
     shutil.copytree(node.dir, node.dir.with_suffix(".copy"))
     node.process.send_signal(signal.SIGCONT)
 

@@ -34,6 +34,12 @@ public interface Replica {
   /// [confirms][LogReport#isConfirmedBy] it. Empty unless this replica is running.
   <R> Optional<Reading<R>> readLocally(Supplier<Optional<R>> reader);
 
+  /// Whether the state machine has been put back to a checkpoint, and has yet to apply the entries
+  /// that were then on disk. They wait for a leader. Never blocks.
+  default boolean isReplaying() {
+    return false;
+  }
+
   /// On the leader: tells the followers now what is committed, because they are about to be read.
   /// Otherwise they hear within a tenth of a second. Returns at once.
   void announceCommits();

@@ -52,6 +52,24 @@ class ReplicaRestartTest {
     }
   }
 
+  /// After a start of all, they run on their checkpoints until they have elected a leader.
+  @Test
+  void aReplicaIsReplayingUntilItHasAppliedItsLog() throws Exception {
+    try (var testGroup = new TestGroup(root, 3, 3)) {
+      testGroup.write(5);
+      testGroup.assertNothingLost();
+      testGroup.stopAll();
+      for (Node node : testGroup.nodes()) {
+        node.start();
+      }
+
+      for (Node node : testGroup.nodes()) {
+        TestGroup.eventually(() -> node.phase().running() && !node.replica().isReplaying());
+        assertThat(node.machine.lines()).hasSize(5);
+      }
+    }
+  }
+
   @ParameterizedTest
   @EnumSource
   void aReplicaWaitsForTheOnlyOtherHolder(Loss loss) throws Exception {

@@ -176,10 +176,12 @@ record HostedPartition(
     return left;
   }
 
-  /// This replica's own version, which may be behind, and then its loads.
+  /// This replica's own version, which may be behind, and then its loads. Empty while it has only
+  /// its checkpoint's, which may be far behind its own disk.
   Optional<PartitionReply> readUnconfirmed(LoadQuery query) {
     return machine
         .store()
+        .filter(_ -> !replica.isReplaying())
         .flatMap(store -> {
           PartitionStore.Statistics now = store.statistics();
           return digestAt(now.version())

@@ -44,6 +44,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -84,6 +85,7 @@ public final class ReplicaLifecycle implements Replica {
   /// The end of a peer's log, if the replica is restarting in order to copy it.
   private final AtomicReference<LogPosition> wanted = new AtomicReference<>(LogPosition.NONE);
 
+  private volatile BooleanSupplier replaying = () -> false;
   private volatile boolean restartRequested;
   private volatile boolean closed;
   private Optional<RecoveryTarget> remembered = Optional.empty();
@@ -406,6 +408,7 @@ public final class ReplicaLifecycle implements Replica {
     }
     remembered = Optional.of(new RecoveryTarget(targetTerm, stored.log().last()));
     Checkpoint checkpoint = stored.checkpoint().orElseThrow();
+    replaying = () -> true;
     try {
       machine.restore(checkpoint.files());
     } catch (UnknownFormatException e) {
@@ -427,6 +430,9 @@ public final class ReplicaLifecycle implements Replica {
     }
     stored.addCommittedTo(adapter.digests());
     adapter.startVersions(stored.heldVersion(machine));
+    // If the end of this log is replaced, it is by entries of a later term.
+    LogPosition last = stored.log().last();
+    replaying = () -> LogPosition.of(adapter.getLastAppliedTermIndex()).precedes(last);
     return adapter;
   }
 
@@ -623,6 +629,11 @@ public final class ReplicaLifecycle implements Replica {
       Duration timeout, CompletableFuture<RaftReply> reply) {
     var late = new RaftReply.Unavailable("no majority answered in time");
     return reply.completeOnTimeout(late, timeout.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public boolean isReplaying() {
+    return replaying.getAsBoolean();
   }
 
   @Override

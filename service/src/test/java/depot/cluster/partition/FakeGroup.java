@@ -40,6 +40,8 @@ public final class FakeGroup {
   /// Replicas that go on running, and apply nothing more.
   public final Set<String> frozen = ConcurrentHashMap.newKeySet();
 
+  final Set<String> replaying = ConcurrentHashMap.newKeySet();
+
   /// Committed just after the next command, as if by other senders.
   final Queue<byte[]> interleaved = new ConcurrentLinkedQueue<>();
 
@@ -117,6 +119,11 @@ public final class FakeGroup {
 
     Member(String node) {
       this.node = node;
+    }
+
+    @Override
+    public boolean isReplaying() {
+      return replaying.contains(node);
     }
 
     @Override

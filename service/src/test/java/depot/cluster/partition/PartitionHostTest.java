@@ -333,6 +333,18 @@ class PartitionHostTest {
   }
 
   @Test
+  void replicasThatHaveYetToReplayTheirLogsOfferNothingToRescue() throws Exception {
+    group.checkpoint("n0", root.resolve("checkpoint"));
+    save("a", 5);
+    group.replaying.add("n0");
+    assertThat(exporters.get(3).unconfirmedCut(0).orElseThrow().versionOf(0)).isEqualTo(1);
+
+    group.replaying.addAll(List.of("n1", "n2"));
+    group.putBack(root.resolve("checkpoint"));
+    assertThat(exporters.get(3).unconfirmedCut(0)).isEmpty();
+  }
+
+  @Test
   void aVersionIsGoneOnlyIfEveryReplicaSaysSo() throws Exception {
     save("a", 10_000);
     save("b", 10_000);
