@@ -2,6 +2,7 @@ package depot.store;
 
 import depot.geometry.Polygon;
 import java.util.List;
+import java.util.UUID;
 
 /// The partitions that the cluster had when an erasure was first made. Any drop of a later one
 /// arrived after that erasure.
@@ -13,6 +14,8 @@ public record ErasureScope(int partitions, boolean exact) {
   /// That of an erasure from before format level 6.
   public static final ErasureScope UNKNOWN = new ErasureScope(0, false);
 
+  private static final int NEW_ID_PREFIX_CHARS = 8;
+
   /// The scope of the erasure that has some id.
   public record Found(ErasureScope scope, boolean samePolygons) {}
 
@@ -20,6 +23,17 @@ public record ErasureScope(int partitions, boolean exact) {
     if (partitions < 0 || partitions >= Integer.MAX_VALUE / 2) {
       throw new IllegalArgumentException("an erasure of %s partitions".formatted(partitions));
     }
+  }
+
+  /// No erasure from before a cluster was founded has an id that begins so. Only the end of an
+  /// identity is random.
+  public static String newIdPrefix(String clusterIdentity) {
+    return clusterIdentity.substring(clusterIdentity.length() - NEW_ID_PREFIX_CHARS);
+  }
+
+  public static String newId(String clusterIdentity) {
+    return newIdPrefix(clusterIdentity)
+        + UUID.randomUUID().toString().substring(NEW_ID_PREFIX_CHARS);
   }
 
   /// The key of an erasure's receipt.
