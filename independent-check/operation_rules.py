@@ -80,7 +80,7 @@ def backups_are_cuts(history):
         if [entry["partition"] for entry in entries] != list(range(history.partitions)):
             yield "K1", f"{where} does not have each partition once"
         if any(outage["start"] < backup["start"] and backup["end"] < outage["end"] for outage in history.kinds["unavailable"]):
-            yield "K1", f"{where} has a partition that had no majority"
+            yield "K1", f"{where} has a partition that had no replica"
         for entry in entries:
             yield from (("K1", f"{where}: {entry} {fault}") for fault in faults_of(history, backup, entry))
 

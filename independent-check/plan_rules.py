@@ -77,7 +77,7 @@ def plans_account_for_every_partition(history):
         for outage in history.kinds["unavailable"]:
             if (outage["partition"] in set(wanted) - set(plan["missing"]) and outage["start"] < issued(plan)
                     and any(seen["body"]["id"] == plan["id"] and seen["end"] < outage["end"] for seen in history.sightings)):
-                yield "P2", f"plan {plan['id']} covers partition {outage['partition']}, which had no majority"
+                yield "P2", f"plan {plan['id']} covers partition {outage['partition']}, which had no replica"
 
 
 def plans_answer_their_questions(history):
