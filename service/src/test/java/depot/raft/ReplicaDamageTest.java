@@ -151,7 +151,8 @@ class ReplicaDamageTest {
             case WHOLE_DIRECTORY -> replicaDir.directory();
           };
       if (deleted) {
-        DurableFiles.deleteTree(file);
+        // In one step: the repair would write into a directory that is half deleted.
+        DurableFiles.deleteTree(Files.move(file, root.resolve("deleted")));
       } else {
         TestGroup.flipBit(file, target == Target.OPEN_LOG_FILE ? 20 : 2);
       }

@@ -58,6 +58,7 @@ class ReplicaRestartTest {
     try (var testGroup = new TestGroup(root, 3, 3)) {
       testGroup.write(5);
       testGroup.assertNothingLost();
+      List<String> written = testGroup.leader().machine.lines();
       testGroup.stopAll();
       for (Node node : testGroup.nodes()) {
         node.start();
@@ -65,7 +66,7 @@ class ReplicaRestartTest {
 
       for (Node node : testGroup.nodes()) {
         TestGroup.eventually(() -> node.phase().running() && !node.replica().isReplaying());
-        assertThat(node.machine.lines()).hasSize(5);
+        assertThat(node.machine.lines()).isEqualTo(written);
       }
     }
   }
