@@ -138,9 +138,9 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 
 | Entry | Ids |
 |---|---|
-| [After an abandoned restore, half-restored partitions were complete](bugs/abandoned-restore.md) | K17, VG3 |
+| [After an abandoned restore, half-restored partitions were complete](bugs/abandoned-restore.md) | K17, VG3, WO2, WO2b, WO4, WO8, WF3 |
 | [Beside an omitted replica, a batch was acknowledged before the catalog knew of it](bugs/acknowledged-before-the-mark.md) | TF3 |
-| [An erasure's advice brought its drops back](bugs/advice-after-a-lacking-removal.md) | VO8 |
+| [An erasure's advice brought its drops back](bugs/advice-after-a-lacking-removal.md) | VO8, WF1, WF2 |
 | [A first founding's member was set aside, and other stalls around a founding](bugs/after-a-second-founding.md) | KL24, in part |
 | [A plan with a load's alias failed verification](bugs/alias-failed-verification.md) | VF1 |
 | [The allowed area gave false answers about saved batches](bugs/allowed-area-answers.md) | ST11 |
@@ -156,6 +156,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A backup from a follower that was behind lacked a confirmed retraction](bugs/backup-from-a-stale-follower.md) | TB8 |
 | [One flipped bit in a backup's manifest lost drops](bugs/backup-manifest-unchecked.md) | ST1 |
 | [A backup was dated by one node's clock](bugs/backup-time-from-one-clock.md) | TB1 |
+| [A backup with a road map was refused as a directory of drops](bugs/backup-with-roads-refused-as-drops.md) | WD10 |
 | [A backup left out partitions that had been lost whole](bugs/backup-without-lost-partitions.md) | UF1 |
 | [A former member deleted the cluster's backups](bugs/backups-by-a-former-member.md) | UL16 |
 | [One wrong answer of the store deleted backups](bugs/backups-deleted-on-a-doubt.md) | BA1, K4, LE3 |
@@ -185,6 +186,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A node with a comma in its path never served (OP11)](bugs/comma-in-a-path.md) | OP11 |
 | [Two builds, or two calls of `up`, failed each other (OP6)](bugs/commands-at-once.md) | OP6 |
 | [`compare --url` left out added partitions](bugs/compare-without-added-partitions.md) | LE1 |
+| [`compare` did not say what its means left out](bugs/compared-means-left-drops-out.md) | VL9 |
 | [A node kept 4,096 connections, whatever its heap](bugs/connections-and-the-heap.md) | KL27 |
 | [A copy of a local cluster acted on the original (IN3)](bugs/copied-cluster-directory.md) | IN3 |
 | [`assign` and `sites.csv` changed what they copied (IN21)](bugs/copied-columns.md) | IN21 |
@@ -206,6 +208,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [After a restore, a date whose plan was deleted got another](bugs/deleted-night-after-a-restore.md) | SU4 |
 | [A deleted plan was made again (KL15)](bugs/deleted-plan-made-again.md) | KL15 |
 | [The density gave drops away, and left partitions out](bugs/density-gave-drops-away.md) | KN3, RQ13 |
+| [A depot on the rim of a cell lengthened the assignment](bugs/depot-on-the-rim-of-a-cell.md) | WL10 |
 | [Depots' ids, codes and capacities were misread](bugs/depots-columns-misread.md) | FI7, FI8, FI9 |
 | [Depots got their neighbours' ids](bugs/depots-ids-shifted.md) | VL5, VL6, VH1, VH3 |
 | [Replicas that differ in a committed entry (the aftermath of RA1 and RB2)](bugs/differing-replicas.md) | after RA1 and RB2 |
@@ -267,6 +270,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A foreign log file was believed (KL2)](bugs/foreign-log-file.md) | KL2 |
 | [A restore took any receipts, from the ingest token, for ever](bugs/forged-receipts.md) | SE2, ST6, KN2 |
 | [More ways in which a deleted replica revived an old list of members (no id)](bugs/forgetting-a-group.md) | no id |
+| [A map that the catalog has forgotten spreads to every node](bugs/forgotten-map.md) | JB3 |
 | [A forgotten change of members (RB1)](bugs/forgotten-members.md) | RB1 |
 | [Nobody asked a newcomer that the map had forgotten (no id)](bugs/forgotten-newcomer.md) | no id |
 | [A replica that forgot that it was outvoted (no id)](bugs/forgotten-verdict.md) | no id |
@@ -314,6 +318,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A node that woke purged the backups again](bugs/late-backup-jobs.md) | LE2 |
 | [A late closing hid an unfinished retraction](bugs/late-closing-hid-a-retraction.md) | UL11 |
 | [A plan whose entry commits late (KL15)](bugs/late-commit.md) | KL15 |
+| [On busy cores a cluster that had recovered stayed degraded, and a replica copied twice](bugs/late-copies-and-second-copies.md) | K65, WG3 |
 | [A node that woke carried out an old request](bugs/late-copies-of-changes.md) | CL2, RO2, LE4, CL9, LE8, L8, CL5 |
 | [A late follower closed a request that was asked again (IC6)](bugs/late-follower.md) | IC6 |
 | [Why plans are late under faults (KL17)](bugs/late-plans.md) | KL17 |
@@ -342,6 +347,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A loss stayed silent though the disk with the batches had returned](bugs/loss-stayed-silent-after-a-return.md) | KL1, KL1b |
 | [Losses beyond the fault model went unnoticed](bugs/losses-beyond-the-model.md) | KL1d |
 | [`admin lost` did not reach nodes at new addresses](bugs/lost-after-new-addresses.md) | TC2 |
+| [Retention did not make a lost expiry again](bugs/lost-expiry-not-made-again.md) | WO3 |
 | [A node that was declared lost ran again and voted](bugs/lost-node-votes.md) | KL4 |
 | [A lost ping made a healthy partition missing (KL17)](bugs/lost-ping.md) | KL17 |
 | [A lost version that no listed plan covered was exported with other drops](bugs/lost-version-without-a-plan.md) | TH6 |
@@ -367,6 +373,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [More sites moved than were allowed](bugs/moves-at-nanometres.md) | PL8 |
 | [Sound Parquet was called damaged (OP13)](bugs/native-codecs.md) | OP13 |
 | [One-round plans ended their planners](bugs/nets-beyond-a-slot.md) | KN4 |
+| [New scans at old places were refused as a repeat](bugs/new-scans-taken-for-a-repeat.md) | WL3, WL3b |
 | [A dead newcomer that blocked a busy group (RA2)](bugs/newcomer-dies.md) | RA2 |
 | [One planner's clock used up the next night (RQ7, RQ14)](bugs/nightly-clock.md) | RQ7, RQ14 |
 | [The catalog knew too little of the schedule's requests (PC2, KN9, SE11)](bugs/nightly-request-ends.md) | PC2, KN9, SE11 |
@@ -388,12 +395,15 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [One token could hold all of a node](bugs/one-token-held-a-node.md) | SE4, SE9 |
 | [A stranger filled the heap through the replication port](bugs/open-calls.md) | KL27 |
 | [What is still open in membership and repair](bugs/open-in-membership.md) | KL1, KL7, KL11, KL20, KL21, KL24 |
+| [The status left out an open load that a waiting replica had](bugs/open-load-behind-a-running-replica.md) | WC2, WG2 |
 | [After a power cut, the status said that no load was open](bugs/open-loads-unknown.md) | RE5 |
 | [Vans drove where OpenStreetMap says that they cannot](bugs/osm-tags-overlooked.md) | RO6 |
+| [A level crossing or a hydrant closed its road](bugs/other-features-closed-roads.md) | WL5 |
 | [An outage was remembered after its end](bugs/outage-remembered-after-its-end.md) | PC6 |
 | [Outputs destroyed inputs, and earlier plans stayed (IN8, IN9)](bugs/outputs-over-inputs.md) | IN8, IN9 |
 | [Overlapping and cut exports (KL5): open](bugs/overlapping-and-cut-exports.md) | KL5 |
 | [A backup that an erasure overtook could not be retracted from](bugs/overtaken-backup.md) | ST7 |
+| [A plan's own `sites.geojson` changed its ids](bugs/own-geojson-changed-ids.md) | WL9 |
 | [One far drop made a plan fetch nearly all the drops](bugs/packing-for-a-far-drop.md) | LR1 |
 | [A backup through a proxy had only each partition's first page](bugs/page-without-headers.md) |  |
 | [Python ignored a frame's index](bugs/pandas-index-ignored.md) | CL4, CL14 |
@@ -416,6 +426,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A planner that heard nobody blamed only the partitions](bugs/planner-that-hears-nobody.md) | K21 |
 | [Road maps, or one large question, ended planners](bugs/planners-out-of-heap.md) | LI2, LI5, LI6, RO1 |
 | [Plans show drops, and other disclosures that stay](bugs/plans-show-drops.md) | SE7, KL27, KL28 |
+| [Plans could fill a disk to its last byte](bugs/plans-took-the-reserve.md) | JB2, WG1 |
 | [A schedule no longer reached the guard that it tests (no id)](bugs/planted-bug-behind-the-catalog.md) | no id |
 | [The Java client saved points of another space (TC4)](bugs/points-of-another-space.md) | TC4 |
 | [A polygon's reference system was ignored](bugs/polygons-in-another-system.md) | TC5 |
@@ -438,8 +449,10 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Overlapping purges ended a partition for good](bugs/purges-out-of-order.md) | SR1 |
 | [The Python client gave a new site the id of a closed one](bugs/python-closed-site.md) | TC3 |
 | [The Python client swapped the axes of columns given as a dict](bugs/python-columns-in-no-order.md) | XF4 |
+| [Python failed on columns that it was not asked to read](bugs/python-failed-on-unread-columns.md) | WL7 |
 | [Python lost capacities, the names of axes and a zone](bugs/python-frames-and-named-rows.md) | UL8, UL9a, UL9b, UF5 |
 | [Python saved a frame in part, or twice](bugs/python-lacked-the-commands-checks.md) | CL1, CL3 |
+| [In Python a depot's capacity was lost on its way through a plan](bugs/python-plan-forgot-capacities.md) | WL8 |
 | [Python printed the token](bugs/python-printed-the-token.md) | TL5 |
 | [Python lost ids, and saved masked rows (IN18)](bugs/python-sites-and-rows.md) | IN18 |
 | [The Python client did not check that its load was complete](bugs/python-unfinished-load.md) |  |
@@ -474,6 +487,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Nothing limited the replies that a node awaited](bugs/replies-in-flight.md) |  |
 | [A fenced member's reply was counted after the fence (no id)](bugs/reply-after-a-fence.md) | no id |
 | [Twenty connections silenced a node](bugs/requests-on-platform-threads.md) | SE1 |
+| [A backup after a restart had only a checkpoint's drops](bugs/rescue-from-a-checkpoint.md) | GA1 |
 | [Lost changes in another order passed for the lost history](bugs/resent-in-another-order.md) | VO1 |
 | [A restart beside a dead member stops a group of four](bugs/restart-among-four.md) | KL20, fixed on five machines or more |
 | [In zones of N, 1 and 1, a restart beside a dead node stopped everything](bugs/restart-in-uneven-zones.md) | CO1, UG1 |
@@ -496,15 +510,18 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A road map was acknowledged while all its copies were in one zone](bugs/road-map-in-one-zone.md) | VC2 |
 | [A restore left out road maps, or moved their names, and said nothing](bugs/road-maps-in-restores.md) | BA4, RO7, RO7b, K26 |
 | [Tables of arcs and vertices were misread](bugs/road-tables-misread.md) | RO5 |
+| [A road that is closed at some times was open](bugs/roads-closed-at-times.md) | WL4 |
 | [Plans by road that ignored a gap](bugs/roads-that-were-not-there.md) |  |
-| [Plans were complete though the backup store showed a loss](bugs/rollback-not-compared.md) | VB1, VB2, VO5, VO6 |
+| [Plans were complete though the backup store showed a loss](bugs/rollback-not-compared.md) | VB1, VB2, VO5, VO6, WO1, WO6 |
 | [One flipped bit in the store's index cost every backup](bugs/rotten-index.md) | UB5, UG3 |
 | [One flipped bit spoiled every later backup](bugs/rotten-shared-file.md) | K10 |
 | [Rows that were rounded to ten decimals counted twice](bugs/rounded-rows-counted-twice.md) | TG3 |
 | [`assign` and `compare` read rows by other rules than the plan](bugs/rows-read-by-other-rules.md) | AN3, AN4, AN9, FI4, FI5, RV3, TH3 |
 | [A rule that changed nothing gave a worse plan](bugs/rule-that-changes-nothing.md) | K58, K59 |
 | [Quick requests pushed out the note of one that was still running (KL19)](bugs/running-request-forgotten.md) | KL19 |
+| [A new batch with the rows of a lost one ended the alarm](bugs/same-rows-hide-a-loss.md) | WC1 |
 | [The same rows counted twice under another hash](bugs/same-rows-under-another-hash.md) | FI1, CL13, K16 |
+| [An opening's sample missed the rows that had changed](bugs/sample-missed-the-changed-rows.md) | WL6 |
 | [A saved batch with weights or dates lost its answer](bugs/saved-batch-outside-a-later-area.md) | CL8 |
 | [A former member still ran its nightly schedule](bugs/schedule-of-a-former-member.md) | SU3 |
 | [Damage that the page cache hid (KL6)](bugs/scrub-reads-the-disk.md) | KL6 |
@@ -514,6 +531,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A stranger on a stopped node's port was sent the secret](bugs/secret-to-a-stranger.md) | KL27 |
 | [A merge took places that were out of order](bugs/segment-out-of-order.md) | KL9 |
 | [A series stopped while its last plan was only on dead nodes](bugs/series-on-dead-nodes.md) | K38, L2, VF3 |
+| [A partition's share of a file counted again as floats](bugs/share-as-floats.md) | WL11 |
 | [A file's share of a partition counted again to other digits](bugs/share-counted-twice.md) | UB1, UF4 |
 | [A stranger's bytes began another caller's request](bugs/shared-buffers.md) | no id |
 | [Shares of another assignment](bugs/shares-of-another-assignment.md) | A share's fingerprint covers every file from which a plan is read |
@@ -535,7 +553,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Strangers filled the heap with small headers](bugs/small-headers.md) | KL27 |
 | [A large question was lost with its node and its planner (KL19)](bugs/spare-question.md) | KL19 |
 | [A spiral held a planner's slot](bugs/spiral-polygons.md) | KL18 |
-| [A plan that split a drop could not be assigned](bugs/split-drops-taken-for-weighted.md) | VL3, VH5 |
+| [A plan that split a drop could not be assigned](bugs/split-drops-taken-for-weighted.md) | VL3, VH5, VL3b |
 | [Stale columns were not compared with the geometry](bugs/stale-columns-not-compared.md) | FI13, TL6 |
 | [A former leader announced commits that were not its own (no id)](bugs/stale-commit-index.md) | no id |
 | [A node never asked its seeds for a newer map](bugs/stale-map.md) | RA6 |
@@ -565,12 +583,13 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [What was suspected in the store](bugs/suspicions-store.md) | no ids |
 | [What was left of a plan counted as drops (IN6)](bugs/tables-left-of-a-plan.md) | IN6 |
 | [Tables that are directories were misnumbered, or read twice](bugs/tables-of-parts.md) | TC6, TC7 |
-| [A take-over misjudged an earlier restore](bugs/take-over-of-an-earlier-restore.md) | VO7, VO9 |
+| [A take-over misjudged an earlier restore](bugs/take-over-of-an-earlier-restore.md) | VO7, VO9, WO5 |
 | [A takeover under a cover or a capacity lost the search](bugs/takeover-under-a-rule.md) | MJ3 |
 | [A full disk emptied the stored term and vote (no id)](bugs/term-on-a-full-disk.md) | no id |
 | [A lost node's entries could pass for newer ones](bugs/terms-after-a-loss.md) | KL4, in part |
 | [Five integration tests failed on starved cores](bugs/tests-on-starved-cores.md) | KL25 |
 | [Tight, unequal capacities had no bound](bugs/tight-unequal-capacities.md) | K53, in part |
+| [A tiny file counted twice as floats, or under another partitioning](bugs/tiny-file-counted-twice.md) | WL1, WL2 |
 | [A tiny file within a float's rounding of another was refused](bugs/tiny-file-within-a-float.md) | TG8 |
 | [Begun loads made every plan too large (RQ15)](bugs/too-many-begun-loads.md) | RQ15, mended |
 | [Differences that were trimmed, and verdicts that were lost (no id)](bugs/trimmed-differences.md) | no id |
