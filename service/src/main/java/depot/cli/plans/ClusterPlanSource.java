@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -153,11 +154,21 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
       if (covered.contains(partition)
           || plan.missing().contains(partition)
           || !plan.question().scope().includes(partition)
-          || client.version(partition, 0).currentVersion() > 0) {
+          || hasDrops(client, partition)) {
         due.add(partition);
       }
     }
     return new ShareFile.Reading(SOURCE, due, 0, 0);
+  }
+
+  /// A version above 0 does not tell: an added partition opens with the cluster's removals.
+  private static boolean hasDrops(PartitionClient client, int partition) throws IOException {
+    long version = client.version(partition, 0).currentVersion();
+    var rows = new AtomicInteger();
+    if (version > 0) {
+      client.export(partition, version, 0, 1, first -> rows.addAndGet(first.size()));
+    }
+    return rows.get() > 0;
   }
 
   @Override
