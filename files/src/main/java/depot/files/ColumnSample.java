@@ -30,18 +30,30 @@ public final class ColumnSample {
       Pattern.compile(
           "(?i).*(date|datum|fecha|jour|giorno|day|time|epoch|([_ ]|ed)(at|on)$|(liefer|(^|_))tag$|(deliver|creat|shipp|order|dispatch|complet|receiv)ed$|delivery$|(^|_)(ts|dt|ds|data|dia|ymd)$).*");
 
+  private static final Pattern NAME_OF_PERIODS =
+      Pattern.compile("(?i)(year|yr|yyyy|jahr|ann[eé]e|a[nñ]o|anno|month|monat|mois|mes|mese)");
+  private static final Pattern YEAR_OR_MONTH = Pattern.compile("20\\d\\d([-/]?\\d\\d)?");
+
   private final Map<String, List<String>> valuesByName = new LinkedHashMap<>();
 
   private final Set<String> axes = new HashSet<>();
+  private final List<String> declaredPeriods = new ArrayList<>();
   private final DropFile file;
+  private final String coordinates;
+  private boolean hasHeader = true;
 
-  private ColumnSample(DropFile file) {
+  private ColumnSample(DropFile file, String coordinates) {
     this.file = file;
+    this.coordinates = coordinates;
   }
 
   /// It has no column unless the file, which must be no pipe, has these coordinates.
   public static ColumnSample of(DropFile file, String coordinates) {
-    var sample = new ColumnSample(file);
+    return of(file, coordinates, false);
+  }
+
+  private static ColumnSample of(DropFile file, String coordinates, boolean untilAllHaveValues) {
+    var sample = new ColumnSample(file, coordinates);
     var options =
         new ChunkReader.Options(
             ColumnMapping.parse(coordinates, Optional.empty()),
@@ -50,18 +62,36 @@ public final class ColumnSample {
             true);
     try (ChunkReader reader = ChunkReader.open(file, options)) {
       // GeoJSON has no header, and shows only in its features whether it has the coordinates.
-      Optional<ChunkReader.RawChunk> first = reader.next(new byte[CsvBlockReader.BLOCK_BYTES]);
+      var buffer = new byte[CsvBlockReader.BLOCK_BYTES];
+      Optional<ChunkReader.RawChunk> chunk = reader.next(buffer);
       reader.header().names().forEach(name -> sample.add(name, ""));
       sample.axes.addAll(reader.header().coordinateNames());
-      for (RowText row : first.map(chunk -> chunk.parse().get().texts()).orElse(List.of())) {
-        for (int column = 0; column < row.names().size(); column++) {
-          sample.add(row.names().get(column), row.values().get(column));
+      sample.hasHeader = !(reader instanceof GeoJsonChunkReader);
+      if (reader instanceof ParquetChunkReader parquet) {
+        sample.declaredPeriods.addAll(parquet.columnsOfPeriods());
+      }
+      while (chunk.isPresent()) {
+        for (RowText row : chunk.get().parse().get().texts()) {
+          for (int column = 0; column < row.names().size(); column++) {
+            sample.add(row.names().get(column), row.values().get(column));
+          }
         }
+        chunk =
+            untilAllHaveValues && sample.mayLackValues() ? reader.next(buffer) : Optional.empty();
       }
     } catch (BadInputException | IOException _) {
       // Only the coordinates were read, so reading the file will say what is wrong with it.
     }
     return sample;
+  }
+
+  /// The same, from as much of the file as it takes to find a value in each column.
+  public ColumnSample withLateValues() {
+    return mayLackValues() ? of(file, coordinates, true) : this;
+  }
+
+  private boolean mayLackValues() {
+    return !hasHeader || valuesByName.values().stream().anyMatch(List::isEmpty);
   }
 
   private void add(String name, String value) {
@@ -139,7 +169,21 @@ public final class ColumnSample {
                     || (!isRead(column.getKey(), read)
                         && evidence.showsDates(column.getKey(), column.getValue())))
             .map(Map.Entry::getKey);
-    return Stream.concat(columnsOfDates().stream(), formatted).findFirst();
+    return Stream.of(columnsOfDates().stream(), formatted, columnsOfPeriods())
+        .flatMap(names -> names)
+        .findFirst();
+  }
+
+  /// Such as the directory `year=2026`, which says that the rows have dates.
+  private Stream<String> columnsOfPeriods() {
+    Stream<String> named =
+        withDirectories().entrySet().stream()
+            .filter(column ->
+                NAME_OF_PERIODS.matcher(column.getKey()).matches()
+                    && column.getValue().stream().anyMatch(YEAR_OR_MONTH.asMatchPredicate()))
+            .map(Map.Entry::getKey);
+    return Stream.concat(declaredPeriods.stream(), named)
+        .filter(name -> !withDirectories().getOrDefault(name, List.of()).isEmpty());
   }
 
   /// Whether a column gives the rows' places, partitions, counts or weights.

@@ -27,6 +27,7 @@ public record DropFile(Path path, Path content) {
       "\\.(?i:(?:[ct]sv|geojson[ls]?)(?:\\.gz)?|(?:geo)?parquet)";
   private static final Pattern SUPPORTED_NAME = Pattern.compile("(.*)" + EXTENSION);
   private static final Pattern NUMBERED_NAME = Pattern.compile("(\\d{1,9})" + EXTENSION);
+  private static final Pattern ESCAPE = Pattern.compile("%([2-7]\\p{XDigit})");
 
   public static DropFile of(Path path) {
     return new DropFile(path, path);
@@ -76,10 +77,11 @@ public record DropFile(Path path, Path content) {
       if (parts.length == 2) {
         values.put(
             parts[0],
-            parts[1]
-                .replace("__HIVE_DEFAULT_PARTITION__", "")
-                .replace("%3A", ":")
-                .replace("%20", " "));
+            ESCAPE
+                .matcher(parts[1].replace("__HIVE_DEFAULT_PARTITION__", ""))
+                .replaceAll(escape ->
+                    Matcher.quoteReplacement(
+                        Character.toString(Integer.parseInt(escape.group(1), 16)))));
       }
     }
     return values;

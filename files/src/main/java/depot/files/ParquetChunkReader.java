@@ -137,6 +137,16 @@ final class ParquetChunkReader implements ChunkReader {
     return schema.header();
   }
 
+  /// pandas stores a `Period` as a bare number, and says so only in its metadata.
+  List<String> columnsOfPeriods() {
+    return GeoParquet.metadata(reader, "pandas")
+        .path("columns")
+        .valueStream()
+        .filter(column -> column.path("numpy_type").asString("").startsWith("period["))
+        .map(column -> column.path("field_name").asString(""))
+        .toList();
+  }
+
   @Override
   public synchronized Optional<RawChunk> next(byte[] unused) {
     if (finished) {

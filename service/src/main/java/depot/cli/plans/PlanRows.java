@@ -218,7 +218,8 @@ final class PlanRows {
     var evidence =
         new DateEvidence(
             Stream.of(issued, window.since(), window.until()).filter(Objects::nonNull).toList());
-    Optional<String> column = reading.sample(file).columnOfDates(reading.columns(), evidence);
+    Optional<String> column =
+        reading.sample(file).withLateValues().columnOfDates(reading.columns(), evidence);
     if (column.isPresent()) {
       throw new BadInputException(
           file.toString(),

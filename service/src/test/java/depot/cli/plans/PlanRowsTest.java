@@ -126,7 +126,56 @@ class PlanRowsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"day=2026-05-01", "dt=20260501", "ds=20260501", "at=2026-05-01%2010%3A00%3A00"})
+  @CsvSource({"date, csv", "c3, csv", "date, geojsonl"})
+  void soAreDatesThatFollowManyRowsWithoutOne(String column, String format) throws IOException {
+    score(ROWS, APRIL);
+    String feature = "{\"geometry\":{\"type\":\"Point\",\"coordinates\":[-100,40]}%s}\n";
+    boolean isTable = format.equals("csv");
+    String undated =
+        isTable
+            ? "lat,lon,note,"
+                + column
+                + ("\n40,-100," + "x".repeat(500) + ",").repeat(20_000)
+                + "\n"
+            : feature.formatted("").repeat(70_000);
+    String dated =
+        isTable
+            ? "40,-100,x,2026-05-01\n"
+            : feature.formatted(",\"properties\":{\"date\":\"2026-05-01\"}");
+    Path orders = write("orders." + format, undated + dated);
+
+    assign(orders).complains("'" + column + "'", "--date-column");
+    compare(orders).complains("'" + column + "'", "--date-column");
+    assign(write("orders." + format, undated)).exits(0);
+  }
+
+  @Test
+  void soAreThePeriodsOfPandas() throws IOException {
+    score(ROWS, APRIL);
+    Path root = Path.of(System.getProperty("depot.root"));
+
+    assign(root.resolve("service/src/test/resources/planner/orders-period.parquet"))
+        .complains("'slot'", "--date-column");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"year=2026/month=5/day=1, year", "month=2026-05, month", "date=2026%2F05%2F01, date"})
+  void soAreDatesInPartsOrWithEscapes(String folder, String column) throws IOException {
+    score(ROWS, APRIL.replace("--date-column=day", "--date=2026-04-02"));
+    Files.createDirectories(directory.resolve("table").resolve(folder));
+    write("table/" + folder + "/part-0.csv", "lat,lon\n40,-100\n");
+
+    assign(directory.resolve("table")).complains("'" + column + "'", "--date-column");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "day=2026-05-01",
+    "dt=20260501",
+    "ds=20260501",
+    "at=2026-05-01%2010%3A00%3A00",
+    "at=2026-05-01T10%3A00%3A00%2B01%3A00"
+  })
   void datesInDirectoriesThatAreNotReadAreRefused(String folder) throws IOException {
     score(ROWS, APRIL.replace("--date-column=day", "--date=2026-04-02"));
     String column = folder.substring(0, folder.indexOf('='));
