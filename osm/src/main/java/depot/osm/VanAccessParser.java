@@ -78,7 +78,7 @@ final class VanAccessParser extends CarAccessParser {
   public boolean isBarrier(ReaderNode mapped) {
     var node = new ReaderNode(0, 0, 0, new HashMap<>(mapped.getTags()));
     CLASSES.stream()
-        .filter(vehicles -> closesAtTimes(mapped, vehicles))
+        .filter(vehicles -> closesAtTimes(mapped, vehicles, ""))
         .forEach(vehicles -> node.setTag(vehicles, "no"));
     boolean opens =
         Stream.of(node.getTag("barrier", "").split("; *", -1))
@@ -105,10 +105,10 @@ final class VanAccessParser extends CarAccessParser {
       }
       if (way.hasTag(vehicles + direction)) {
         oneSide.setTag(vehicles, way.getTag(vehicles + direction));
-      } else if (closesAtTimes(way, vehicles)) {
+      } else if (closesAtTimes(way, vehicles, "")) {
         oneSide.setTag(vehicles, "no");
       }
-      if (closesAtTimes(way, vehicles + direction)) {
+      if (closesAtTimes(way, vehicles, direction)) {
         oneSide.setTag(vehicles, "no");
       }
     }
@@ -117,9 +117,26 @@ final class VanAccessParser extends CarAccessParser {
         && !isAgainstOneWay(way, direction, backwards);
   }
 
-  private boolean closesAtTimes(ReaderElement element, String key) {
-    return ConditionalTags.valuesAtTimes(element, key).stream()
-        .anyMatch(value -> Stream.of(value.split("; *", -1)).allMatch(restrictedValues::contains));
+  /// Whether a class is shut out at times, unless a later rule or a narrower class lets a van in.
+  private boolean closesAtTimes(ReaderElement element, String vehicles, String direction) {
+    List<ConditionalTags.Rule> own = ConditionalTags.rules(element, vehicles + direction);
+    for (int at = 0; at < own.size(); at++) {
+      ConditionalTags.Rule rule = own.get(at);
+      if (rule.recurs()
+          && shutsOut(rule)
+          && Stream.concat(
+                  own.stream().skip(at + 1L),
+                  CLASSES.subList(0, CLASSES.indexOf(vehicles)).stream()
+                      .flatMap(it -> ConditionalTags.rules(element, it + direction).stream()))
+              .noneMatch(exception -> !shutsOut(exception) && exception.covers(rule))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean shutsOut(ConditionalTags.Rule rule) {
+    return Stream.of(rule.value().split("; *", -1)).allMatch(restrictedValues::contains);
   }
 
   private boolean isAgainstOneWay(ReaderWay way, String direction, boolean backwards) {
