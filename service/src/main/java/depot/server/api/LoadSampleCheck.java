@@ -43,6 +43,9 @@ public record LoadSampleCheck(Supplier<DropSource> sources) {
   /// Places that differ only beyond these, by half a centimetre in degrees, are the same.
   private static final int FINEST_DECIMALS = 7;
 
+  /// How far a crowd reaches, in units of a float's tolerance.
+  private static final int CROWD_TOLERANCES = 3;
+
   /// One place in so many may be absent, since rows may have been set aside or erased.
   private static final int PLACES_PER_ABSENCE = 4;
 
@@ -78,10 +81,14 @@ public record LoadSampleCheck(Supplier<DropSource> sources) {
             place -> held.hasNear(places, place, _ -> parserError(magnitude(places, place))))) {
       return true;
     }
-    // Rounding moves most. So does the noise of new scans at an old place, but not onto roundings.
+    // Rounding moves most. In a crowd of old scans a new one has a neighbour by chance, so only
+    // there must a known rounding explain them.
     int most = places.size() / 2 + 1;
     if (moved.size() < most) {
       return false;
+    } else if (2 * moved.stream().filter(place -> held.isCrowded(places, place)).count()
+        <= moved.size()) {
+      return true;
     }
     Points near = places.select(moved.stream().mapToInt(it -> it).toArray());
     DoubleUnaryOperator error = roundingError(places);
@@ -167,9 +174,21 @@ public record LoadSampleCheck(Supplier<DropSource> sources) {
                 IntStream.range(0, at.length)
                     .allMatch(axis -> Math.abs(found.drop()[axis] - at[axis]) <= margins[axis]));
       }
+      return countWithin(places, place, margins) > 0;
+    }
+
+    /// Whether there are also drops just beyond a float's rounding of a place on a surface.
+    boolean isCrowded(Points places, int place) {
+      double near = FLOAT_TOLERANCE * magnitude(places, place);
+      double far = CROWD_TOLERANCES * near;
+      return places.space().axes() == 2
+          && countWithin(places, place, far, far) > countWithin(places, place, near, near);
+    }
+
+    private long countWithin(Points places, int place, double... margins) {
       int xAxis = places.space() == Space.GEO ? 1 : 0;
-      double x = at[xAxis];
-      double y = at[1 - xAxis];
+      double x = places.coordinate(place, xAxis);
+      double y = places.coordinate(place, 1 - xAxis);
       double dx = margins[xAxis];
       double dy = margins[1 - xAxis];
       var box =
@@ -178,7 +197,7 @@ public record LoadSampleCheck(Supplier<DropSource> sources) {
               List.of(Polygon.rectangle(x - dx, y - dy, x + dx, y + dy)),
               List.of());
       var count = new FilteredQuery<>(new AreaFilter(box), new CountQuery(places.space()));
-      return resultOf(drops.ask(pinned, count, deadline)).drops() > 0;
+      return resultOf(drops.ask(pinned, count, deadline)).drops();
     }
 
     private <R> R resultOf(CoveredResult<R> reply) {

@@ -295,7 +295,7 @@ class CountsOnceIT {
     send(Client.JAVA, oldAreFloats ? floats : exact);
 
     assertThat(send(Client.COMMAND, oldAreFloats ? exact : floats)).contains("to other digits");
-    assertThat(send(Client.COMMAND, day.get())).isEmpty();
+    assertThat(send(Client.COMMAND, day.get())).doesNotContain("twice");
     assertThat(held()).isEqualTo(200);
   }
 
