@@ -378,6 +378,16 @@ class PlanRowsTest {
     assign(write("orders.csv", "x,y,g\n46143,20574,46100\n")).exits(0);
   }
 
+  /// It is 2019-05-01 to a spreadsheet, and could as well be a postcode.
+  @Test
+  void bareNumbersThatLookLikeCodesAreNotTakenForNoDates() throws IOException {
+    score(ROWS, APRIL);
+
+    CommandRun run = assign(ordersWith("dostawa", "43586"));
+
+    KnownBug.expectFailure("VH2", "Assigned 1 row", () -> assertThat(run.out()).isEmpty());
+  }
+
   private Path ordersWith(String column, String values) throws IOException {
     return write(
         "orders.csv",
