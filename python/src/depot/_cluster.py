@@ -197,7 +197,7 @@ class Cluster:
                 raise DepotError(detail, 409, {"detail": detail})
         if not matched:
             return {}
-        return {"sample": {"rows": sorted(matched), "coordinates": _readings.longest_places(array, _SAMPLED_ROWS).ravel().tolist()}}
+        return {"sample": {"rows": sorted(matched), "coordinates": _readings.sampled_places(array, _SAMPLED_ROWS).ravel().tolist()}}
 
     def _require_in_area(self, partition: int, load: str, array: np.ndarray, area: "dict[str, Any]") -> None:
         """Otherwise the batches inside the area would be saved, and the load never finish."""

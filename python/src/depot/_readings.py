@@ -52,14 +52,15 @@ def repeats(frame: Any, rows: int, periods: "set[Optional[str]]", sizes: "set[in
                 yield kept
 
 
-def longest_places(array: np.ndarray, limit: int) -> np.ndarray:
-    """Those with the most decimals, since parsers and roundings change only such. Equals come from all over the rows."""
+def sampled_places(array: np.ndarray, limit: int) -> np.ndarray:
+    """The places with the most decimals, which parsers and roundings change most, and then as many of any, since those may have been erased."""
     decimals = np.zeros(len(array), np.int8)
     for kept in range(_MAX_DECIMALS):
         decimals += (array.round(kept) != array).any(axis=1)
     shuffled = np.random.default_rng(0).permutation(len(array))
-    longest = array[shuffled[np.argsort(-decimals[shuffled], kind="stable")][: limit * limit]]
-    return longest[np.sort(np.unique(longest, axis=0, return_index=True)[1])[:limit]]
+    orders = (shuffled[np.argsort(-decimals[shuffled], kind="stable")], shuffled[::-1])
+    firsts = (array[order[: limit * limit]] for order in orders)
+    return np.concatenate([it[np.sort(np.unique(it, axis=0, return_index=True)[1])[: limit // 2]] for it in firsts])
 
 
 def _columns(frame: Any) -> Iterator[np.ndarray]:

@@ -43,7 +43,7 @@ final class FileScan {
   private final Map<Integer, Long> thousandthsByPartition = new HashMap<>();
 
   private final Map<Integer, Integer> firstDayByPartition = new HashMap<>();
-  private final Map<Integer, LongestPlaces> samples = new HashMap<>();
+  private final Map<Integer, List<LongestPlaces>> samples = new HashMap<>();
   private final Fingerprints fingerprinter = new Fingerprints();
   private Map<Integer, List<String>> fingerprints = Map.of();
   private String defaultId = "";
@@ -63,7 +63,11 @@ final class FileScan {
                 .formatted(partition, Weights.MAX / Weights.UNIT));
       }
       hashers.computeIfAbsent(partition, _ -> new RowHasher()).add(rows);
-      samples.computeIfAbsent(partition, _ -> new LongestPlaces()).add(rows.places());
+      samples
+          .computeIfAbsent(
+              partition,
+              _ -> List.of(new LongestPlaces(LongestPlaces.MAX_DECIMALS), new LongestPlaces(0)))
+          .forEach(half -> half.add(rows.places()));
       if (rows.isDated()) {
         IntStream.range(0, rows.size())
             .map(rows::day)
@@ -74,9 +78,11 @@ final class FileScan {
     });
   }
 
-  /// A few of its places in a partition.
+  /// A few of its places in a partition: the longest, which parsers and roundings change most, and
+  /// then any, since those may all have been erased.
   Points sample(int partition) {
-    return Objects.requireNonNull(samples.get(partition)).places();
+    List<LongestPlaces> halves = Objects.requireNonNull(samples.get(partition));
+    return halves.getFirst().places().concat(halves.getLast().places());
   }
 
   /// The earliest date of its rows in a partition.

@@ -5,12 +5,13 @@ import depot.load.LoadSample;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
-/// The places of a [LoadSample]: those with the most decimals, since parsers and roundings change
-/// only such. Among equals a hash chooses, so they come from all over a sorted file.
+/// Half of a [LoadSample]: the places with the most decimals, up to some number. Among equals a
+/// hash chooses, so they come from all over a sorted file.
 final class LongestPlaces {
   /// For a coordinate that has so many or more.
-  private static final int MAX_DECIMALS = 14;
+  static final int MAX_DECIMALS = 14;
 
+  private static final int SIZE = LoadSample.MAX_PLACES / 2;
   private static final double[] POWERS_OF_TEN =
       IntStream.range(0, MAX_DECIMALS).mapToDouble(it -> Math.pow(10, it)).toArray();
   private static final int HASH_BITS = 56;
@@ -21,6 +22,13 @@ final class LongestPlaces {
 
   /// The least rank of a full sample.
   private long rankToBeat = -1;
+
+  private final int maxDecimals;
+
+  /// @param maxDecimals more count as so many; with 0, the hash alone chooses
+  LongestPlaces(int maxDecimals) {
+    this.maxDecimals = maxDecimals;
+  }
 
   void add(Points places) {
     for (int place = 0; place < places.size(); place++) {
@@ -43,15 +51,15 @@ final class LongestPlaces {
 
   private void keep(long rank, Points place) {
     byRank.put(rank, place);
-    if (byRank.size() > LoadSample.MAX_PLACES) {
+    if (byRank.size() > SIZE) {
       byRank.pollFirstEntry();
     }
-    rankToBeat = byRank.size() == LoadSample.MAX_PLACES ? byRank.firstKey() : -1;
+    rankToBeat = byRank.size() == SIZE ? byRank.firstKey() : -1;
   }
 
   /// Whether some coordinate has at least so many.
-  private static boolean hasDecimals(Points places, int place, int decimals) {
-    if (decimals == 0 || decimals > MAX_DECIMALS) {
+  private boolean hasDecimals(Points places, int place, int decimals) {
+    if (decimals == 0 || decimals > maxDecimals) {
       return decimals == 0;
     }
     double scale = POWERS_OF_TEN[decimals - 1];
@@ -64,8 +72,8 @@ final class LongestPlaces {
     return false;
   }
 
-  private static long hash(Points places, int place) {
-    long hash = 0;
+  private long hash(Points places, int place) {
+    long hash = maxDecimals;
     for (int axis = 0; axis < places.space().axes(); axis++) {
       hash = (hash + Double.doubleToLongBits(places.coordinate(place, axis))) * ODD_MULTIPLIER;
       hash ^= hash >>> Integer.SIZE;

@@ -55,7 +55,20 @@ public record LoadSampleCheck(Supplier<DropSource> sources) {
     return Optional.of(
             "load '%s' of partition %s has as many rows as these, and the partition has their places to other digits, so they may count twice. If they are new deliveries, give a new id with --load"
                 .formatted(earlier.id(), earlier.partition()))
-        .filter(_ -> isHeldToOtherDigits(sample.places(), earlier.partition()));
+        .filter(_ ->
+            withHalves(sample.places())
+                .anyMatch(it -> isHeldToOtherDigits(it, earlier.partition())));
+  }
+
+  /// Clients choose the halves of a full sample in two ways, and one may have been erased.
+  private static Stream<Points> withHalves(Points places) {
+    int size = places.size();
+    return size < LoadSample.MAX_PLACES
+        ? Stream.of(places)
+        : Stream.of(
+            places,
+            places.select(IntStream.range(0, size / 2).toArray()),
+            places.select(IntStream.range(size / 2, size).toArray()));
   }
 
   /// Places that are all held exactly are those of returning customers: the same rows would have

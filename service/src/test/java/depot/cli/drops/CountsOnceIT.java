@@ -82,7 +82,7 @@ class CountsOnceIT {
     Path area = Files.writeString(root.resolve("area.geojson"), box(-180, 0, 180, 80));
     cluster =
         TestCluster.up(
-            root.resolve("cluster"), 1, 84, "--single-copy", "--", "--allowed-area=" + area);
+            root.resolve("cluster"), 1, 86, "--single-copy", "--", "--allowed-area=" + area);
     connection = cluster.connect();
   }
 
@@ -342,6 +342,21 @@ class CountsOnceIT {
 
     assertThat(send(client, mapped(saved, Math::nextUp))).contains("to other digits");
     assertThat(held()).isEqualTo(980);
+  }
+
+  /// WH7.
+  @ParameterizedTest
+  @EnumSource(names = {"COMMAND", "PYTHON"})
+  void andItsShorterRowsIfItsLongestHaveBeenErased(Client client) throws Exception {
+    double[] exact = new Random(13).doubles(2_000, 35, 60).toArray();
+    IntStream.range(0, 40).forEach(row -> exact[2 * row + 1] += 100);
+    Arrays.setAll(exact, i -> Decimals.round(exact[i], i < 80 ? 7 : 6));
+    var again = new Points(Space.GEO, exact);
+    send(Client.JAVA, mapped(again, it -> (float) it));
+    put("erasures/e", box(100, 0, 170, 70));
+
+    assertThat(send(client, again)).contains("to other digits");
+    assertThat(held()).isEqualTo(960);
   }
 
   /// Nothing in the second file shows which of its rows had more digits.
