@@ -6,6 +6,7 @@ import depot.lab.faults.rig.FaultyMachine;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /// Schedules in which replicas move between machines.
 final class ReplicaMoveSchedules {
@@ -66,7 +67,9 @@ final class ReplicaMoveSchedules {
     List<FaultyMachine> all = context.rig().machines();
     FaultyMachine drained = context.any(all);
     try {
-      sendAdminCommand(context, drained, "drain");
+      // A trap can freeze the nodes before their reply, and only `meanwhile` releases them.
+      sendAdminCommand(
+          context, drained, "drain", () -> all.stream().anyMatch(it -> it.controls().triggered()));
     } catch (ClusterException refused) {
       context.faultLog().note("  %s is not drained: %s".formatted(drained, refused.getMessage()));
       return;
@@ -85,6 +88,16 @@ final class ReplicaMoveSchedules {
   /// Retries an admin command, as an operator would, until it is accepted or refused.
   static void sendAdminCommand(FaultContext context, FaultyMachine machine, String command)
       throws IOException, InterruptedException {
+    sendAdminCommand(context, machine, command, () -> false);
+  }
+
+  /// @param mayStayUnanswered ends the retries, as if the command had been accepted
+  private static void sendAdminCommand(
+      FaultContext context,
+      FaultyMachine machine,
+      String command,
+      BooleanSupplier mayStayUnanswered)
+      throws IOException, InterruptedException {
     String path = "/v1/admin/nodes/%s/%s".formatted(machine.id(), command);
     for (int attempt = 1; ; attempt++) {
       try {
@@ -94,6 +107,9 @@ final class ReplicaMoveSchedules {
         if (attempt == MAX_ATTEMPTS
             || (failure instanceof ClusterException problem && !problem.isTransient())) {
           throw failure;
+        } else if (mayStayUnanswered.getAsBoolean()) {
+          context.faultLog().note("  no reply to %s: %s".formatted(path, failure.getMessage()));
+          return;
         }
         Thread.sleep(Duration.ofSeconds(1));
       }
