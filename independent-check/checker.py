@@ -1,6 +1,7 @@
 """Holds a record against the promises in README.md."""
 import multiprocessing
 import os
+import signal
 from collections import Counter, defaultdict
 
 import batch_rules
@@ -120,8 +121,8 @@ def summarise(label, complaints):
 
 
 def in_parallel(function, items):
-    """The children inherit the record."""
-    with multiprocessing.get_context("fork").Pool(min(12, len(os.sched_getaffinity(0)))) as pool:
+    """The children inherit the record, but not our handler of SIGTERM: with it, one can miss the signal that ends the pool."""
+    with multiprocessing.get_context("fork").Pool(min(12, len(os.sched_getaffinity(0))), signal.signal, (signal.SIGTERM, signal.SIG_DFL)) as pool:
         return pool.map(function, items, chunksize=1)
 
 

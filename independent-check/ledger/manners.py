@@ -15,6 +15,7 @@ import judge
 from exchanges import COUNTER, PLANS, call, command, expect, insist, note, now
 from hard_rounds import DAY, until
 from judge import QUIET_AREA, rows_of
+from nights import restart_planners
 from nodes import ARGS, NODES, SETUP
 from planners import keep_plan
 from writers import batch, by_command, new_load, polygon, send, spec, together
@@ -151,6 +152,7 @@ def try_nights(rng):
     fault = note("fault", way="clock", nodes=[node.id for node in NODES], offset=DAY)
     for node in NODES:
         node.offset_clock(DAY)
+    restart_planners(rng, nights, 1)
     until(lambda: nights() > 1, 90), time.sleep(5)
     for node in NODES:
         node.offset_clock(0)
