@@ -4,6 +4,7 @@ import depot.cluster.rpc.Timeouts;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
+import depot.load.Decimals;
 import depot.load.Load;
 import depot.load.LoadSample;
 import depot.plan.Coverage;
@@ -13,17 +14,21 @@ import depot.query.CoveredResult;
 import depot.query.DropLookupQuery;
 import depot.query.DropSource;
 import depot.query.FilteredQuery;
+import depot.query.NearestDropsQuery;
 import depot.runtime.Timing;
 import depot.search.Deadline;
 import depot.server.http.ProblemException;
 import depot.spatial.Area;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
-import java.util.function.BiPredicate;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /// Looks a new load's [LoadSample] up among the drops of its partition.
 public record LoadSampleCheck(Supplier<DropSource> sources) {
@@ -31,6 +36,12 @@ public record LoadSampleCheck(Supplier<DropSource> sources) {
   private static final double FLOAT_TOLERANCE = 0x1p-23;
 
   private static final double PARSER_TOLERANCE = 1e-12;
+
+  /// Of a coordinate above 1: rounding to nine decimals, which is as little as a parser does.
+  private static final double LAST_DIGITS_ERROR = Decimals.maxError(9);
+
+  /// Places that differ only beyond these, by half a centimetre in degrees, are the same.
+  private static final int FINEST_DECIMALS = 7;
 
   /// One place in so many may be absent, since rows may have been set aside or erased.
   private static final int PLACES_PER_ABSENCE = 4;
@@ -46,50 +57,136 @@ public record LoadSampleCheck(Supplier<DropSource> sources) {
 
   /// Places that are all held exactly are those of returning customers: the same rows would have
   /// had the same hash.
-  private boolean isHeldToOtherDigits(Points places, int partition) {
-    DropSource drops = sources.get();
-    Deadline deadline = Timeouts.after(Timing.CLIENT_COMMIT);
-    Coverage pinned = drops.pin(new TreeSet<>(List.of(partition)), deadline);
-    BitSet exact = answer(drops.ask(pinned, new DropLookupQuery(places), deadline), partition);
-    BiPredicate<Integer, Double> isHeldWithin =
-        (place, tolerance) -> {
-          var near =
-              new FilteredQuery<>(
-                  new AreaFilter(around(places, place, tolerance)), new CountQuery(places.space()));
-          return answer(drops.ask(pinned, near, deadline), partition).drops() > 0;
-        };
+  boolean isHeldToOtherDigits(Points places, int partition) {
+    var held = new HeldPlaces(sources.get(), partition);
+    BitSet exact = held.lookUp(places);
     var moved = new ArrayList<Integer>();
     int absent = 0;
     for (int place = exact.nextClearBit(0);
         place < places.size();
         place = exact.nextClearBit(place + 1)) {
-      if (isHeldWithin.test(place, FLOAT_TOLERANCE)) {
+      double margin = FLOAT_TOLERANCE * magnitude(places, place);
+      if (held.hasNear(places, place, _ -> margin)) {
         moved.add(place);
       } else if (++absent > places.size() / PLACES_PER_ABSENCE) {
         return false;
       }
     }
-    // Rounding moves most places, and a parser a few, by far less than any neighbour is away.
-    return 2 * moved.size() > places.size()
-        || moved.stream().anyMatch(place -> isHeldWithin.test(place, PARSER_TOLERANCE));
-  }
-
-  private static Area around(Points places, int place, double tolerance) {
-    int xAxis = places.space() == Space.GEO ? 1 : 0;
-    double x = places.coordinate(place, xAxis);
-    double y = places.coordinate(place, 1 - xAxis);
-    double margin = tolerance * Math.max(Math.max(Math.abs(x), Math.abs(y)), tolerance);
-    return new Area(
-        places.space(),
-        List.of(Polygon.rectangle(x - margin, y - margin, x + margin, y + margin)),
-        List.of());
-  }
-
-  private static <R> R answer(CoveredResult<R> reply, int partition) {
-    if (reply.coverage().entryOf(partition).isEmpty()) {
-      throw new ProblemException(
-          503, "partition %s is unavailable. It is safe to ask again".formatted(partition));
+    // A parser moves a few places, by far less than any neighbour is away.
+    if (moved.stream()
+        .anyMatch(
+            place -> held.hasNear(places, place, _ -> parserError(magnitude(places, place))))) {
+      return true;
     }
-    return reply.result();
+    // Rounding moves most. So does the noise of new scans at an old place, but not onto roundings.
+    int most = places.size() / 2 + 1;
+    if (moved.size() < most) {
+      return false;
+    }
+    Points near = places.select(moved.stream().mapToInt(it -> it).toArray());
+    DoubleUnaryOperator error = roundingError(places);
+    return IntStream.range(0, near.size()).filter(it -> held.hasNear(near, it, error)).count()
+            >= most
+        || roundings().anyMatch(rounding -> held.countRounded(near, rounding) >= most);
+  }
+
+  /// How far a coordinate may be from what it was, if these places are the rounded ones.
+  private static DoubleUnaryOperator roundingError(Points places) {
+    double[] all = places.coordinates();
+    double ofDecimals =
+        Decimals.maxError(
+            Math.min(
+                FINEST_DECIMALS, Arrays.stream(all).mapToInt(Decimals::of).reduce(0, Math::max)));
+    boolean areFloats = Arrays.stream(all).allMatch(Decimals::isPrintedFloat);
+    return value ->
+        areFloats
+            ? Math.max(ofDecimals, Math.abs(value - (float) value) + Math.ulp((float) value) / 2.0)
+            : ofDecimals;
+  }
+
+  /// The ways in which the partition's may be the rounded ones: to a float, to decimals, or both.
+  private static Stream<DoubleUnaryOperator> roundings() {
+    DoubleUnaryOperator toFloat = value -> (float) value;
+    return Stream.concat(
+        Stream.of(toFloat, value -> Double.parseDouble(Float.toString((float) value))),
+        IntStream.rangeClosed(0, FINEST_DECIMALS)
+            .<DoubleUnaryOperator>mapToObj(decimals -> value -> Decimals.round(value, decimals))
+            .flatMap(toDecimals -> Stream.of(toDecimals, toFloat.andThen(toDecimals))));
+  }
+
+  private static double parserError(double magnitude) {
+    return Math.max(PARSER_TOLERANCE * magnitude, LAST_DIGITS_ERROR * Math.min(1, magnitude));
+  }
+
+  private static double magnitude(Points places, int place) {
+    return Arrays.stream(places.at(place)).map(Math::abs).reduce(FLOAT_TOLERANCE, Math::max);
+  }
+
+  /// One version of a partition.
+  private static final class HeldPlaces {
+    private final Deadline deadline = Timeouts.after(Timing.CLIENT_COMMIT);
+    private final DropSource drops;
+    private final int partition;
+    private final Coverage pinned;
+
+    HeldPlaces(DropSource drops, int partition) {
+      this.drops = drops;
+      this.partition = partition;
+      pinned = drops.pin(new TreeSet<>(List.of(partition)), deadline);
+    }
+
+    BitSet lookUp(Points places) {
+      return resultOf(drops.ask(pinned, new DropLookupQuery(places), deadline));
+    }
+
+    /// Of the places that a rounding moves no farther than a float's.
+    int countRounded(Points places, DoubleUnaryOperator rounding) {
+      var rounded =
+          new Points(places.space(), Arrays.stream(places.coordinates()).map(rounding).toArray());
+      int[] near =
+          IntStream.range(0, places.size())
+              .filter(place ->
+                  IntStream.range(0, places.space().axes())
+                      .allMatch(axis ->
+                          Math.abs(rounded.coordinate(place, axis) - places.coordinate(place, axis))
+                              <= FLOAT_TOLERANCE * magnitude(places, place)))
+              .toArray();
+      return near.length == 0 ? 0 : lookUp(rounded.select(near)).cardinality();
+    }
+
+    /// @param margin about a coordinate of each value
+    boolean hasNear(Points places, int place, DoubleUnaryOperator margin) {
+      double limit = FLOAT_TOLERANCE * magnitude(places, place);
+      double[] at = places.at(place);
+      double[] margins = Arrays.stream(at).map(margin).map(it -> Math.min(limit, it)).toArray();
+      if (at.length > 2) {
+        // An area has only two axes. This ball holds the whole box.
+        var nearest = new NearestDropsQuery(places.select(place), 3 * limit);
+        return resultOf(drops.ask(pinned, nearest, deadline)).findings().stream()
+            .anyMatch(found ->
+                IntStream.range(0, at.length)
+                    .allMatch(axis -> Math.abs(found.drop()[axis] - at[axis]) <= margins[axis]));
+      }
+      int xAxis = places.space() == Space.GEO ? 1 : 0;
+      double x = at[xAxis];
+      double y = at[1 - xAxis];
+      double dx = margins[xAxis];
+      double dy = margins[1 - xAxis];
+      var box =
+          new Area(
+              places.space(),
+              List.of(Polygon.rectangle(x - dx, y - dy, x + dx, y + dy)),
+              List.of());
+      var count = new FilteredQuery<>(new AreaFilter(box), new CountQuery(places.space()));
+      return resultOf(drops.ask(pinned, count, deadline)).drops() > 0;
+    }
+
+    private <R> R resultOf(CoveredResult<R> reply) {
+      if (reply.coverage().entryOf(partition).isEmpty()) {
+        throw new ProblemException(
+            503, "partition %s is unavailable. It is safe to ask again".formatted(partition));
+      }
+      return reply.result();
+    }
   }
 }
