@@ -26,6 +26,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Comparing plans, and assigning rows](decisions/comparing-plans.md) | Both plans meet each drop in one pass; `assign` writes while it reads |
 | [Comparing replicas by their versions](decisions/comparing-versions.md) | A partition's replicas are compared by the digests of their versions, however long ago they parted |
 | [Constraint generation: from the net's radius to the true one](decisions/constraint-generation.md) | Audit and repair periodically, and keep the target radius until time runs short |
+| [What the fixes of 0.3.0 cost the main job](decisions/cost-of-the-fixes.md) |  |
 | [Counting real copies](decisions/counting-copies.md) | `healthy`, `ready` and removal ask the disks, of plans too |
 | [Dated drops, windows and expiry](decisions/dates.md) |  |
 | [A declared loss covers only replicas that have not run since](decisions/declared-losses.md) | It covers only replicas that have not run since, and never comes from a disk |
@@ -200,6 +201,8 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Replicas that were cut off counted as ready and healthy](bugs/cut-off-replicas.md) | TR5, KL11 in part |
 | [A damaged AOT cache ran unchecked (OP8)](bugs/damaged-aot-cache.md) | OP8 |
 | [Part of a month, or small retractions, ended data nodes](bugs/data-nodes-out-of-heap.md) | K42, LE6, LE11 |
+| [`assign` and `compare` overlooked dates that followed undated rows](bugs/dates-after-undated-rows.md) | WL12 |
+| [Row numbers were taken for dates, and some dates for codes](bugs/dates-and-codes-confused.md) | WH4, WH5 |
 | [One wrong clock decided dates](bugs/dates-by-one-clock.md) | TB2, TB2b, TB5, TB6, TB7, TG7 |
 | [Misread dates, and parts that counted twice](bugs/dates-misread-and-parts.md) |  |
 | [A death just after the first placement stopped its partitions](bugs/death-before-founding.md) | KL24, in part |
@@ -373,7 +376,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [More sites moved than were allowed](bugs/moves-at-nanometres.md) | PL8 |
 | [Sound Parquet was called damaged (OP13)](bugs/native-codecs.md) | OP13 |
 | [One-round plans ended their planners](bugs/nets-beyond-a-slot.md) | KN4 |
-| [New scans at old places were refused as a repeat](bugs/new-scans-taken-for-a-repeat.md) | WL3, WL3b |
+| [New scans at old places were refused as a repeat](bugs/new-scans-taken-for-a-repeat.md) | WL3, WL3b, WH1 |
 | [A dead newcomer that blocked a busy group (RA2)](bugs/newcomer-dies.md) | RA2 |
 | [One planner's clock used up the next night (RQ7, RQ14)](bugs/nightly-clock.md) | RQ7, RQ14 |
 | [The catalog knew too little of the schedule's requests (PC2, KN9, SE11)](bugs/nightly-request-ends.md) | PC2, KN9, SE11 |
@@ -398,7 +401,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The status left out an open load that a waiting replica had](bugs/open-load-behind-a-running-replica.md) | WC2, WG2 |
 | [After a power cut, the status said that no load was open](bugs/open-loads-unknown.md) | RE5 |
 | [Vans drove where OpenStreetMap says that they cannot](bugs/osm-tags-overlooked.md) | RO6 |
-| [A level crossing or a hydrant closed its road](bugs/other-features-closed-roads.md) | WL5 |
+| [A level crossing or a hydrant closed its road](bugs/other-features-closed-roads.md) | WL5, WH3 |
 | [An outage was remembered after its end](bugs/outage-remembered-after-its-end.md) | PC6 |
 | [Outputs destroyed inputs, and earlier plans stayed (IN8, IN9)](bugs/outputs-over-inputs.md) | IN8, IN9 |
 | [Overlapping and cut exports (KL5): open](bugs/overlapping-and-cut-exports.md) | KL5 |
@@ -492,7 +495,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A restart beside a dead member stops a group of four](bugs/restart-among-four.md) | KL20, fixed on five machines or more |
 | [In zones of N, 1 and 1, a restart beside a dead node stopped everything](bugs/restart-in-uneven-zones.md) | CO1, UG1 |
 | [After a restore into more partitions, the others took expired drops](bugs/restore-into-more-partitions.md) | BA2, RE2 |
-| [`verify` rejected a restored plan from before an added partition](bugs/restored-plan-and-added-partition.md) | VO10 |
+| [`verify` rejected a restored plan from before an added partition](bugs/restored-plan-and-added-partition.md) | VO10, WO7, WO7b, WO7c, WD12 |
 | [`restore --resume` began a restore beside other drops (TL3)](bugs/resume-beside-other-drops.md) | TL3 |
 | [The retention counted a partition that had lost changes](bugs/retention-beside-a-loss.md) | UB6 |
 | [One wrong clock deleted named plans (RQ1)](bugs/retention-clock.md) | RQ1 |
@@ -510,7 +513,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A road map was acknowledged while all its copies were in one zone](bugs/road-map-in-one-zone.md) | VC2 |
 | [A restore left out road maps, or moved their names, and said nothing](bugs/road-maps-in-restores.md) | BA4, RO7, RO7b, K26 |
 | [Tables of arcs and vertices were misread](bugs/road-tables-misread.md) | RO5 |
-| [A road that is closed at some times was open](bugs/roads-closed-at-times.md) | WL4 |
+| [A road that is closed at some times was open](bugs/roads-closed-at-times.md) | WL4, WH2 |
 | [Plans by road that ignored a gap](bugs/roads-that-were-not-there.md) |  |
 | [Plans were complete though the backup store showed a loss](bugs/rollback-not-compared.md) | VB1, VB2, VO5, VO6, WO1, WO6 |
 | [One flipped bit in the store's index cost every backup](bugs/rotten-index.md) | UB5, UG3 |
@@ -519,9 +522,9 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [`assign` and `compare` read rows by other rules than the plan](bugs/rows-read-by-other-rules.md) | AN3, AN4, AN9, FI4, FI5, RV3, TH3 |
 | [A rule that changed nothing gave a worse plan](bugs/rule-that-changes-nothing.md) | K58, K59 |
 | [Quick requests pushed out the note of one that was still running (KL19)](bugs/running-request-forgotten.md) | KL19 |
-| [A new batch with the rows of a lost one ended the alarm](bugs/same-rows-hide-a-loss.md) | WC1 |
+| [A new batch with the rows of a lost one ended the alarm](bugs/same-rows-hide-a-loss.md) | WC1, WF5 |
 | [The same rows counted twice under another hash](bugs/same-rows-under-another-hash.md) | FI1, CL13, K16 |
-| [An opening's sample missed the rows that had changed](bugs/sample-missed-the-changed-rows.md) | WL6 |
+| [An opening's sample missed the rows that had changed](bugs/sample-missed-the-changed-rows.md) | WL6, WH7 |
 | [A saved batch with weights or dates lost its answer](bugs/saved-batch-outside-a-later-area.md) | CL8 |
 | [A former member still ran its nightly schedule](bugs/schedule-of-a-former-member.md) | SU3 |
 | [Damage that the page cache hid (KL6)](bugs/scrub-reads-the-disk.md) | KL6 |
@@ -590,8 +593,9 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Five integration tests failed on starved cores](bugs/tests-on-starved-cores.md) | KL25 |
 | [Tight, unequal capacities had no bound](bugs/tight-unequal-capacities.md) | K53, in part |
 | [A tiny file counted twice as floats, or under another partitioning](bugs/tiny-file-counted-twice.md) | WL1, WL2 |
-| [A tiny file within a float's rounding of another was refused](bugs/tiny-file-within-a-float.md) | TG8 |
+| [A tiny file within a float's rounding of another was refused](bugs/tiny-file-within-a-float.md) | TG8, WH6 |
 | [Begun loads made every plan too large (RQ15)](bugs/too-many-begun-loads.md) | RQ15, mended |
+| [The fault suite waited for nodes that its own trap had frozen](bugs/trap-before-the-drains-reply.md) | K65 |
 | [Differences that were trimmed, and verdicts that were lost (no id)](bugs/trimmed-differences.md) | no id |
 | [Three sentences about a plan were false](bugs/true-sentences.md) | IN4, IN22 |
 | [An entry that was in no file was acknowledged after a failed write (no id)](bugs/truncation-after-a-failed-write.md) | no id |

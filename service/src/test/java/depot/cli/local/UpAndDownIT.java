@@ -2,6 +2,7 @@ package depot.cli.local;
 
 import static depot.cluster.TestCluster.depot;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import depot.cli.Shell;
 import depot.cluster.TestCluster;
@@ -75,7 +76,11 @@ class UpAndDownIT {
               .redirectOutput(directory.resolve("log").toFile())
               .start();
       try (var connection = cluster.connect()) {
-        var _ = connection.getJson("/v1/status");
+        // A client gives up within seconds on a node that has never listened.
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .ignoreExceptionsInstanceOf(IOException.class)
+            .until(() -> connection.getJson("/v1/status").has("state"));
         String before = Files.readString(ClusterFile.file(live()));
         for (String name : List.of("down", "up")) {
           TestCluster.Run run = depot(name, "--dir", live().toString());
