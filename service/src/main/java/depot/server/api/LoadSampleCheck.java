@@ -14,6 +14,7 @@ import depot.query.CoveredResult;
 import depot.query.DropLookupQuery;
 import depot.query.DropSource;
 import depot.query.FilteredQuery;
+import depot.query.NearestDropsQuery;
 import depot.runtime.Timing;
 import depot.search.Deadline;
 import depot.server.http.ProblemException;
@@ -36,8 +37,14 @@ public record LoadSampleCheck(Supplier<DropSource> sources) {
 
   private static final double PARSER_TOLERANCE = 1e-12;
 
+  /// Of a coordinate above 1: rounding to nine decimals, which is as little as a parser does.
+  private static final double LAST_DIGITS_ERROR = Decimals.maxError(9);
+
   /// Places that differ only beyond these, by half a centimetre in degrees, are the same.
   private static final int FINEST_DECIMALS = 7;
+
+  /// How far a crowd reaches, in units of a float's tolerance.
+  private static final int CROWD_TOLERANCES = 3;
 
   /// One place in so many may be absent, since rows may have been set aside or erased.
   private static final int PLACES_PER_ABSENCE = 4;
@@ -48,12 +55,25 @@ public record LoadSampleCheck(Supplier<DropSource> sources) {
     return Optional.of(
             "load '%s' of partition %s has as many rows as these, and the partition has their places to other digits, so they may count twice. If they are new deliveries, give a new id with --load"
                 .formatted(earlier.id(), earlier.partition()))
-        .filter(_ -> isHeldToOtherDigits(sample.places(), earlier.partition()));
+        .filter(_ ->
+            withHalves(sample.places())
+                .anyMatch(it -> isHeldToOtherDigits(it, earlier.partition())));
+  }
+
+  /// Clients choose the halves of a full sample in two ways, and one may have been erased.
+  private static Stream<Points> withHalves(Points places) {
+    int size = places.size();
+    return size < LoadSample.MAX_PLACES
+        ? Stream.of(places)
+        : Stream.of(
+            places,
+            places.select(IntStream.range(0, size / 2).toArray()),
+            places.select(IntStream.range(size / 2, size).toArray()));
   }
 
   /// Places that are all held exactly are those of returning customers: the same rows would have
   /// had the same hash.
-  private boolean isHeldToOtherDigits(Points places, int partition) {
+  boolean isHeldToOtherDigits(Points places, int partition) {
     var held = new HeldPlaces(sources.get(), partition);
     BitSet exact = held.lookUp(places);
     var moved = new ArrayList<Integer>();
@@ -70,14 +90,18 @@ public record LoadSampleCheck(Supplier<DropSource> sources) {
     }
     // A parser moves a few places, by far less than any neighbour is away.
     if (moved.stream()
-        .anyMatch(place ->
-            held.hasNear(places, place, _ -> PARSER_TOLERANCE * magnitude(places, place)))) {
+        .anyMatch(
+            place -> held.hasNear(places, place, _ -> parserError(magnitude(places, place))))) {
       return true;
     }
-    // Rounding moves most. So does the noise of new scans at an old place, but not onto roundings.
+    // Rounding moves most. In a crowd of old scans a new one has a neighbour by chance, so only
+    // there must a known rounding explain them.
     int most = places.size() / 2 + 1;
     if (moved.size() < most) {
       return false;
+    } else if (2 * moved.stream().filter(place -> held.isCrowded(places, place)).count()
+        <= moved.size()) {
+      return true;
     }
     Points near = places.select(moved.stream().mapToInt(it -> it).toArray());
     DoubleUnaryOperator error = roundingError(places);
@@ -110,10 +134,12 @@ public record LoadSampleCheck(Supplier<DropSource> sources) {
             .flatMap(toDecimals -> Stream.of(toDecimals, toFloat.andThen(toDecimals))));
   }
 
+  private static double parserError(double magnitude) {
+    return Math.max(PARSER_TOLERANCE * magnitude, LAST_DIGITS_ERROR * Math.min(1, magnitude));
+  }
+
   private static double magnitude(Points places, int place) {
-    return Math.max(
-        Math.max(Math.abs(places.coordinate(place, 0)), Math.abs(places.coordinate(place, 1))),
-        FLOAT_TOLERANCE);
+    return Arrays.stream(places.at(place)).map(Math::abs).reduce(FLOAT_TOLERANCE, Math::max);
   }
 
   /// One version of a partition.
@@ -150,19 +176,41 @@ public record LoadSampleCheck(Supplier<DropSource> sources) {
 
     /// @param margin about a coordinate of each value
     boolean hasNear(Points places, int place, DoubleUnaryOperator margin) {
+      double limit = FLOAT_TOLERANCE * magnitude(places, place);
+      double[] at = places.at(place);
+      double[] margins = Arrays.stream(at).map(margin).map(it -> Math.min(limit, it)).toArray();
+      if (at.length > 2) {
+        // An area has only two axes. This ball holds the whole box.
+        var nearest = new NearestDropsQuery(places.select(place), 3 * limit);
+        return resultOf(drops.ask(pinned, nearest, deadline)).findings().stream()
+            .anyMatch(found ->
+                IntStream.range(0, at.length)
+                    .allMatch(axis -> Math.abs(found.drop()[axis] - at[axis]) <= margins[axis]));
+      }
+      return countWithin(places, place, margins) > 0;
+    }
+
+    /// Whether there are also drops just beyond a float's rounding of a place on a surface.
+    boolean isCrowded(Points places, int place) {
+      double near = FLOAT_TOLERANCE * magnitude(places, place);
+      double far = CROWD_TOLERANCES * near;
+      return places.space().axes() == 2
+          && countWithin(places, place, far, far) > countWithin(places, place, near, near);
+    }
+
+    private long countWithin(Points places, int place, double... margins) {
       int xAxis = places.space() == Space.GEO ? 1 : 0;
       double x = places.coordinate(place, xAxis);
       double y = places.coordinate(place, 1 - xAxis);
-      double limit = FLOAT_TOLERANCE * magnitude(places, place);
-      double dx = Math.min(limit, margin.applyAsDouble(x));
-      double dy = Math.min(limit, margin.applyAsDouble(y));
+      double dx = margins[xAxis];
+      double dy = margins[1 - xAxis];
       var box =
           new Area(
               places.space(),
               List.of(Polygon.rectangle(x - dx, y - dy, x + dx, y + dy)),
               List.of());
       var count = new FilteredQuery<>(new AreaFilter(box), new CountQuery(places.space()));
-      return resultOf(drops.ask(pinned, count, deadline)).drops() > 0;
+      return resultOf(drops.ask(pinned, count, deadline)).drops();
     }
 
     private <R> R resultOf(CoveredResult<R> reply) {
