@@ -352,7 +352,7 @@ class CountsOnceIT {
     IntStream.range(0, 40).forEach(row -> exact[2 * row + 1] += 100);
     Arrays.setAll(exact, i -> Decimals.round(exact[i], i < 80 ? 7 : 6));
     var again = new Points(Space.GEO, exact);
-    send(Client.JAVA, mapped(again, it -> (float) it));
+    send(Client.JAVA, mapped(again, it -> Double.parseDouble(Float.toString((float) it))));
     put("erasures/e", box(100, 0, 170, 70));
 
     assertThat(send(client, again)).contains("to other digits");
