@@ -108,7 +108,8 @@ class CoverCase:
             return heaviest(candidates, bound) <= most
         by_place = dict(zip(map(tuple, places), weights))
         vectors_suffice = self.geometry.chord(bound) > 1e9 * self.geometry.chord_noise
-        return heaviest(places, 2 * bound) <= most or vectors_suffice and judge(self.space, by_place, sites, bound) == HOLDS
+        whole = bound * (1 - 1e-14) / (1 - 1e-9)  # `judge` takes a billionth off, and `--radius` needs closed balls.
+        return heaviest(places, 2 * bound) <= most or vectors_suffice and judge(self.space, by_place, sites, whole) == HOLDS
 
     def surroundings(self, lows: np.ndarray, highs: np.ndarray, bound: float) -> tuple[np.ndarray, np.ndarray]:
         """Each box's middle, and the chord from it within which a centre's ball touches the box."""

@@ -34,6 +34,7 @@ class Drills(Faults):
         while not saved and time.time() < began + TIMEOUT_SECONDS:
             saved = self.writers.send(*batch, self.random, 1, timeouts=[3])
         self.record.expect(promise, f"a batch is saved {when}", wanted, saved, f"after {time.time() - began:.1f} s")
+        return batch
 
     def rolling_restart(self):
         done = threading.Event()
@@ -56,8 +57,12 @@ class Drills(Faults):
         victims = self.others(*self.random.sample(self.members(group), 2))
         kill(*victims)
         print("F5 is expected to fail for a partition that also lost a replica (K46)", flush=True)
-        self.expect_saved("F5", "with most of the catalog and a replica dead", group["partition"], wanted=False)
+        batch = self.expect_saved("F5", "with most of the catalog and a replica dead", group["partition"], wanted=False)
+        for node in self.others(*victims):
+            self.record.expect("F5", f"{node.id} outlives the stall", 200, exchange(node.url, "GET", "/healthz")["status"])
         start(*victims)
+        self.settle("the stall")
+        self.record.expect("F5", "the stalled batch is saved afterwards", True, self.writers.send(*batch, self.random, 5, timeouts=[10]))
 
     def catalog_majority_down_beside_a_whole_group(self):
         group = self.group_with_a_node_outside_the_catalog()

@@ -7,6 +7,7 @@ import time
 
 import network
 from cluster import REPAIR_AFTER, kill, start
+from record import exchange
 
 GIVE_UP_AFTER = 150
 PROCESS_FAULTS = ["kill_leader", "pause_leader", "pause_planner", "kill_all", "kill_all_and_empty", "empty_disk",
@@ -209,13 +210,21 @@ class Faults:
         self.outage([node], 0, 0)
 
     def two_replicas_down(self):
-        """The third may be read. It takes batches only once it has rebuilt the group, after a tenth of --repair-after."""
+        """The third may be read. It takes batches only once it has rebuilt the group: after a tenth of --repair-after, and with new members."""
         group = self.busy_group()
         victims = self.random.choice([self.members(group)[1:], self.members(group)[:2]])
+        [survivor] = set(self.members(group)) - set(victims)
         rebuild = time.time() + self.cluster.repair_after / 10
         kill(*victims)
-        began = time.time()
-        self.wait(24, 27)
+        began, is_alone = time.time(), True
+        end = began + self.random.uniform(24, 27)
+        while time.time() < end:
+            reply = exchange(survivor.url, "GET", "/v1/status", timeout=max(0.1, end - time.time()))
+            if is_alone and reply["status"] == 200:
+                listed = reply["body"]["partitions"][group["partition"]]["replicas"]
+                is_alone = {replica["node"] for replica in listed} == {node.id for node in (survivor, *victims)}
+                rebuild = max(rebuild, reply["start"]) if is_alone else rebuild
+            time.sleep(0.2)
         self.record.note("unwritable", partition=group["partition"], start=began, end=min(rebuild, time.time()))
         start(*victims)
 

@@ -545,7 +545,36 @@ In `zone-away` the catalog dropped and added live members until 49 s after the f
 
 **K1 and S1 are strict again.** They excuse a silent catalog only if a reader of `latest` met that silence too. Five backups of these and earlier runs that exited with 1 were held against that, and pass.
 
+## Before 0.3.0
+
+All had seed 1, and shared their cores with other clusters: the load average of the 32-core machine was 110 to 490. A thread of a restarted node waited ten times as long as it ran. So these runs say nothing good of any promised time.
+
+| Commit | Scenario | Result |
+|---|---|---|
+| 8f9cdc3c | `blackouts`, `stalls` | Held |
+| 8f9cdc3c | `secured`, with the earlier rules | C1, which was wrong (below). **Promise 71:** 84 s. Its forgeries were stopped |
+| 8f9cdc3c | `majorities` | F5 and all else held, but for **promise 71:** 81 to 87 s, three times |
+| 8f9cdc3c | `seeds` | **Promises 23 and 24:** [a backup of a checkpoint](../bugs/rescue-from-a-checkpoint.md), since mended, whose restore exited with 1. **Promises 56, 58 and 71:** two refusals named a partition that took batches, four reads were slow, and a recovery took 112 s |
+| 90f04d13 | `seeds` | **The open bug K6, and with it most promises.** An emptied seed took 35 s to listen. By then the round had killed all four other nodes, so nobody greeted the seeds, and they founded a second cluster. One forgery was missed in that record |
+| 90f04d13 | `secured` | All held, but for **promise 71:** 80 and 119 s |
+| 90f04d13 | `procedures --cuts` | Four drills and four of 25 faults. F5 stalled as K46 predicts. All else held, but for **promise 71:** seven times, up to 105 s. Its forgeries were stopped |
+| 90f04d13 | `noise` | **Promise 58:** two slow reads |
+| 90f04d13 | `manners`, twice | First promise 67, by a wrong rule (below), and 58. Then **promise 58,** and **promise 61:** while the catalog was slow, the node that had taken a request called it `working` 2.5 s after its cancellation. It got no plan. Not mended |
+| 90f04d13 | `claims` | **Promise 58:** two slow reads |
+| 90f04d13 | `procedures`, with only `catalog_majority_down` and `two_replicas_down` | F5 stalled, and its batch was saved afterwards. The check then failed at a mistake of its own. `two_replicas_down` alone had no breach; its forgeries were stopped |
+
+`hostile`, `clocks`, `moves`, `disks`, `repairs`, `mixed`, `zones`, `removals`, `crowded`, `guards`, `upgrade` and `large` did not run to a verdict.
+
+In the late recoveries that we traced, only the restarted node's replica of the catalog was behind. Its one applying thread was at ordinary work, with 6% of a core.
+
 ## The check's own mistakes
+
+- C1, B1, P2 and K1 took a partition with two dead replicas for unavailable, after the witness had let the third serve and rebuild. F5's drill had become the open bug K46. `majorities` now has the cases in which those rules bite.
+- S1 blamed a starting node that said which seeds it awaited. It says so only to a valid token, and on `/readyz`, which is open. The excuse now needs a start of ours.
+- `manners` and `claims` wanted a night at once when all clocks jumped by a day, which the schedule now waits out. They restart the planners.
+- The judge could hang at the end of its pool: a child had inherited the handler of SIGTERM, and missed the signal.
+- `cover.py` lacked the proof by single places, and passed any bound on the sphere under a few nanometres. Its first mend took a billionth off the bound, which a second reader showed to pass false proofs for a radius.
+  It still takes longitudes 180 and -180, or two spellings of a pole, for places under a nanometre apart.
 
 - The rounds that damage a plan's file took any file in `plans/`, and so could demand the repair of one that no plan lists ([IC12](#ic12-was-no-bug)).
 - S1 let a starting node answer a wrong token with 503 only if it said "starting". In seed 908 an emptied node, 0.9 s after it began to listen, said instead which peers it was waiting for. That text is now allowed too, from a node that was just emptied.

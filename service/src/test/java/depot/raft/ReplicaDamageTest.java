@@ -14,7 +14,9 @@ import depot.raft.storage.StoredReplica;
 import depot.store.DurableFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
@@ -151,8 +153,11 @@ class ReplicaDamageTest {
             case WHOLE_DIRECTORY -> replicaDir.directory();
           };
       if (deleted) {
-        // In one step: the repair would write into a directory that is half deleted.
-        DurableFiles.deleteTree(Files.move(file, root.resolve("deleted")));
+        try {
+          DurableFiles.deleteTree(file);
+        } catch (DirectoryNotEmptyException | NoSuchFileException _) {
+          // The repair has begun in the half-deleted directory, and must succeed all the same.
+        }
       } else {
         TestGroup.flipBit(file, target == Target.OPEN_LOG_FILE ? 20 : 2);
       }
