@@ -515,7 +515,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Tables of arcs and vertices were misread](bugs/road-tables-misread.md) | RO5 |
 | [A road that is closed at some times was open](bugs/roads-closed-at-times.md) | WL4, WH2 |
 | [Plans by road that ignored a gap](bugs/roads-that-were-not-there.md) |  |
-| [Plans were complete though the backup store showed a loss](bugs/rollback-not-compared.md) | VB1, VB2, VO5, VO6, WO1, WO6 |
+| [Plans were complete though the backup store showed a loss](bugs/rollback-not-compared.md) | VB1, VB2, VO5, VO6, WO1, WO6, WF4 |
 | [One flipped bit in the store's index cost every backup](bugs/rotten-index.md) | UB5, UG3 |
 | [One flipped bit spoiled every later backup](bugs/rotten-shared-file.md) | K10 |
 | [Rows that were rounded to ten decimals counted twice](bugs/rounded-rows-counted-twice.md) | TG3 |
