@@ -14,6 +14,6 @@ A tester of the fix found that it passed over an erasure which the backup has to
 
 **If no stored backup has the batch, no fix exists.** Nothing of it is left, so the cluster is in the same state as one to which that batch is new, and there its drops must stay.
 
-**Cost.** A dry run for each such polygon. If the erasure is new since the loss, and only truly later drops are in its area, the refusal is needless, and lasts until the backup expires.
+**Cost.** A dry run for each such polygon. If the erasure is new since the loss, and only truly later drops are in its area, the refusal is needless, and lasts until the backup expires. To tell those apart, the job would have to read the stored drops, which was not tried.
 
-**Tests.** `ResentChangesTest.noErasureIsConfirmedThatALostBatchHasEscaped`; `aLostBatchThatNoBackupHasEscapesNoErasure` is expected to fail.
+**Tests.** `ResentChangesTest.noErasureIsConfirmedThatALostBatchHasEscaped`; `aLostBatchThatNoBackupHasEscapesNoErasure` and `norDoThoseInTheAreaOfAnErasureThatIsNewSinceTheLoss` are expected to fail.

@@ -5,7 +5,7 @@ import threading
 import time
 
 from cases import open_bug
-from cluster import Node, alike, batch, formed, places, spawn, square
+from cluster import WORK, Node, alike, batch, formed, places, spawn, square
 
 RUNNING_SECONDS, STOPPED_SECONDS = 0.01, 0.3
 
@@ -24,7 +24,7 @@ def traffic(node: Node, over: threading.Event) -> None:
         node.plan(k=3, seconds=2)
 
 
-@open_bug("IC16", r"a starved purge exits with 1, and the next with 0")
+@open_bug("IC16", r"a starved purge exits with 1, says what is not purged, and the next exits with 0")
 def purge_on_starved_cores() -> str:
     nodes, over = formed(alike(3, 2)), threading.Event()
     nodes[0].save(0, "first", [[10.5, 10.5], [40, -100]])
@@ -33,9 +33,10 @@ def purge_on_starved_cores() -> str:
     for thread in threads:
         thread.start()
     try:
-        starved = spawn("purge", "--wait", 40, "--url", nodes[0].url).wait()
+        starved = spawn("purge", "--wait", 40, "--url", nodes[0].url, log="starved").wait()
     finally:
         over.set()
     for thread in threads:
         thread.join()
-    return f"a starved purge exits with {starved}, and the next with {spawn('purge', '--url', nodes[0].url).wait()}"
+    said = "what is not purged" if "depot: not purged: " in (WORK / "starved.log").read_text() else "something else"
+    return f"a starved purge exits with {starved}, says {said}, and the next exits with {spawn('purge', '--url', nodes[0].url).wait()}"

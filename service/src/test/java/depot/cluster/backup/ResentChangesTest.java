@@ -117,6 +117,18 @@ class ResentChangesTest {
   }
 
   @Test
+  void norDoThoseInTheAreaOfAnErasureThatIsNewSinceTheLoss() throws IOException {
+    save("far", 3);
+    cluster.take(4);
+    loseEverything();
+    erase();
+    save("far", 3);
+    save("later", 1);
+
+    KnownBug.expectFailure("WF2", "got again only after an erasure", cluster::storeRemovals);
+  }
+
+  @Test
   void butOneIsThatCameBeforeTheBatchTheFirstTimeToo() throws IOException {
     save("a", 3);
     erase();
