@@ -12,5 +12,6 @@
 All escapes of printable ASCII are decoded. A `year` or `month` with such a value counts as dates, and so does a column that pandas declares a period.
 
 **Cost.** One more reading, on one thread, of GeoJSON and of a table with an empty column, under a window. `--date-column` or `--undated` avoids it.
+A column `year` is refused even if it is a van's: 2019 may as well be that of an old delivery. One such as `eta_year` counts only beside an `eta_month`.
 
 **Tests.** In `PlanRowsTest`: `soAreDatesThatFollowManyRowsWithoutOne`, `soAreThePeriodsOfPandas`, `soAreDatesInPartsOrWithEscapes`, `datesInDirectoriesThatAreNotReadAreRefused`.

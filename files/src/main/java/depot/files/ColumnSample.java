@@ -32,7 +32,7 @@ public final class ColumnSample {
 
   private static final Pattern NAME_OF_PERIODS =
       Pattern.compile("(?i)(year|yr|yyyy|jahr|ann[eé]e|a[nñ]o|anno|month|monat|mois|mes|mese)");
-  private static final Pattern YEAR_OR_MONTH = Pattern.compile("20\\d\\d([-/]?\\d\\d)?");
+  private static final Pattern YEAR_OR_MONTH = Pattern.compile("20\\d\\d([-/]?\\d\\d)?(\\.0)?");
 
   private final Map<String, List<String>> valuesByName = new LinkedHashMap<>();
 
@@ -179,11 +179,18 @@ public final class ColumnSample {
     Stream<String> named =
         withDirectories().entrySet().stream()
             .filter(column ->
-                NAME_OF_PERIODS.matcher(column.getKey()).matches()
+                (NAME_OF_PERIODS.matcher(column.getKey()).matches()
+                        || isYearBesideItsMonth(column.getKey()))
                     && column.getValue().stream().anyMatch(YEAR_OR_MONTH.asMatchPredicate()))
             .map(Map.Entry::getKey);
     return Stream.concat(declaredPeriods.stream(), named)
         .filter(name -> !withDirectories().getOrDefault(name, List.of()).isEmpty());
+  }
+
+  private boolean isYearBesideItsMonth(String name) {
+    String month = name.replaceFirst("(?i)year$", "month");
+    return !month.equals(name)
+        && withDirectories().keySet().stream().anyMatch(month::equalsIgnoreCase);
   }
 
   /// Whether a column gives the rows' places, partitions, counts or weights.

@@ -9,7 +9,7 @@ import tools.jackson.databind.JsonNode;
 record PandasRangeIndex(String name, long start, long step) {
   /// Empty if the range has another length than the file, as in one part of a frame.
   static Optional<PandasRangeIndex> of(ParquetFileReader file) {
-    JsonNode index = GeoParquet.metadata(file, "pandas").path("index_columns").path(0);
+    JsonNode index = PandasMetadata.of(file).path("index_columns").path(0);
     long start = index.path("start").asLong(0);
     long step = index.path("step").asLong(0);
     return index.path("name").isString()

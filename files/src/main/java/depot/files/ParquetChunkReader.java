@@ -139,7 +139,7 @@ final class ParquetChunkReader implements ChunkReader {
 
   /// pandas stores a `Period` as a bare number, and says so only in its metadata.
   List<String> columnsOfPeriods() {
-    return GeoParquet.metadata(reader, "pandas")
+    return PandasMetadata.of(reader)
         .path("columns")
         .valueStream()
         .filter(column -> column.path("numpy_type").asString("").startsWith("period["))

@@ -150,6 +150,25 @@ class PlanRowsTest {
   }
 
   @Test
+  void aNanInTheMetadataOfPandasHidesNothing() throws IOException {
+    score(ROWS, APRIL);
+    Path root = Path.of(System.getProperty("depot.root"));
+    Path orders = root.resolve("service/src/test/resources/planner/orders-nan-in-attrs.parquet");
+
+    compare(orders).complains("'date'", "--date-column");
+    assertThat(assign(orders, "--date-column=date").exits(0).out()).contains("left out 1");
+  }
+
+  @Test
+  void aYearOfSomethingIsADateOnlyBesideItsMonth() throws IOException {
+    score(ROWS, APRIL);
+
+    assign(write("orders.csv", "lat,lon,eta_year,eta_month\n40,-100,2026.0,5\n"))
+        .complains("'eta_year'", "--date-column");
+    assign(write("orders.csv", "lat,lon,model_year\n40,-100,2019\n")).exits(0);
+  }
+
+  @Test
   void soAreThePeriodsOfPandas() throws IOException {
     score(ROWS, APRIL);
     Path root = Path.of(System.getProperty("depot.root"));
