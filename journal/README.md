@@ -374,6 +374,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A kept replica that blocked a move back (no id)](bugs/move-back-to-a-differing-replica.md) | no id |
 | [A partition that moved before its founding was recorded could run twice (no id)](bugs/move-before-founding.md) | no id |
 | [More sites moved than were allowed](bugs/moves-at-nanometres.md) | PL8 |
+| [A NaN in the metadata of pandas made a Parquet file "damaged"](bugs/nan-in-the-metadata-of-pandas.md) | WH8 |
 | [Sound Parquet was called damaged (OP13)](bugs/native-codecs.md) | OP13 |
 | [One-round plans ended their planners](bugs/nets-beyond-a-slot.md) | KN4 |
 | [New scans at old places were refused as a repeat](bugs/new-scans-taken-for-a-repeat.md) | WL3, WL3b, WH1 |
