@@ -1,6 +1,6 @@
 # An erasure missed an added partition, or took its later drops
 
-> VO2, VO4, VG1, VG4
+> VO2, VO4, VG1, VG4, VG4b
 
 **Found by.** An independent tester of the operator's tools.
 

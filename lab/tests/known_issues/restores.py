@@ -3,7 +3,7 @@ import json
 import os
 import shutil
 
-from cases import mended
+from cases import mended, open_bug
 from cluster import DEPOT, WORK, Node, depot, kill, places, spawn, square, start, until
 from rollbacks import verdict_on_plans, with_store
 
@@ -33,8 +33,8 @@ def erased(node: Node, partition: int) -> int:
     return node.call(*request)[1]["removed"]
 
 
-def add_partition_with_a_drop(node: Node) -> None:
-    depot("admin", "add-partitions", 1, "--url", node.url)
+def add_partition_with_a_drop(node: Node, launcher: str = DEPOT) -> None:
+    depot("admin", "add-partitions", 1, "--url", node.url, launcher=launcher)
     node.save(1, "later", HOME)
 
 
@@ -50,23 +50,27 @@ def erasure_that_was_first_refused() -> str:
 
 
 @mended("VO4", r"it took 0 from the added partition")
-def erasure_after_a_restore_without_partition_0(restored_before: bool = False) -> str:
-    node = alone(1)
+def erasure_after_a_restore_without_partition_0(restored_before: bool = False, launcher: str = DEPOT) -> str:
+    node = alone(1, launcher=launcher)
     node.save(0, "first", places(1000))
     erased(node, 0)
     if restored_before:
-        depot("backup", "--out", WORK / "files", "--url", node.url)
+        depot("backup", "--out", WORK / "files", "--url", node.url, launcher=launcher)
         destroy([node])
-        node = alone(1)
-        depot("restore", WORK / "files", "--url", node.url)
-    add_partition_with_a_drop(node)
-    depot("backups", "take", "--url", node.url)
+        node = alone(1, launcher=launcher)
+        depot("restore", WORK / "files", "--url", node.url, launcher=launcher)
+    add_partition_with_a_drop(node, launcher)
+    depot("backups", "take", "--url", node.url, launcher=launcher)
     destroy([node])
     largest = max((WORK / "store/data").iterdir(), key=lambda file: file.stat().st_size)
     largest.write_bytes(bytes(largest.stat().st_size))
-    node = alone(2)
-    assert spawn("backups", "restore", "--url", node.url).wait() == 1
-    depot("admin", "abandon-restore", "--accept-risk", "--url", node.url)
+    node = alone(2, launcher=launcher)
+    assert spawn("backups", "restore", "--url", node.url, launcher=launcher).wait() == 1
+    depot("admin", "abandon-restore", "--accept-risk", "--url", node.url, launcher=launcher)
+    if launcher != DEPOT:
+        kill([node])
+        node = alone(2)
+        assert until(lambda: node.status().get("formatLevel") == 6)
     assert until(lambda: node.status().get("drops") == 1, 30), "partition 1 was not restored"
     erased(node, 0)
     code, body = node.call("PUT", "/v1/partitions/1/erasures/ticket", square(*HOME[0]))
@@ -82,6 +86,11 @@ def erasure_after_a_restore_without_partition_0(restored_before: bool = False) -
 @mended("VG4", r"it is refused and leaves 1; a new one leaves 0")
 def the_same_for_an_erasure_from_before_another_restore() -> str:
     return erasure_after_a_restore_without_partition_0(restored_before=True)
+
+
+@open_bug("VG4b", r"it took 1 from the added partition")
+def the_same_if_an_old_release_abandoned_the_restore() -> str:
+    return erasure_after_a_restore_without_partition_0(launcher=os.environ["OLD"])
 
 
 @mended("VO5", r"plans are refused for the loss, a partial one lacks \[1\], and a backup exits with 1")

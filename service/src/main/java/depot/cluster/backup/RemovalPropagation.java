@@ -86,7 +86,7 @@ final class RemovalPropagation {
   }
 
   /// Whether an erasure may have missed drops of the backup that came again only after it. One that
-  /// the backup has too has missed none if it has taken as many as it did there.
+  /// the backup has too has missed none if it has met no others, and taken as many as it did there.
   private boolean hasEscapedDrops(StoredPartition stored, StoredHistory past) throws IOException {
     Map<Polygon, Long> erased = manifest.lastErased();
     if (erased.isEmpty()) {

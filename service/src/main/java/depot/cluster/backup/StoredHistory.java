@@ -57,17 +57,20 @@ final class StoredHistory {
   /// Those of some erasures, by their versions here, that have overtaken a change of another
   /// history: it was first made before them, and came here after them.
   ///
-  /// @return for each, its version in the other; [Long#MAX_VALUE] if that lacks it
+  /// @return for each, its version in the other; [Long#MAX_VALUE] if that lacks it, or if it has
+  ///   met a change here that it did not meet there
   Map<Long, Long> overtaking(StoredHistory other, Set<Long> erasures) throws IOException {
     long common = lastCommonVersion(other);
     var firstVersions = new HashMap<BatchKey, Long>();
     other.forEachChangeAfter(common, change -> firstVersions.put(change.key(), change.version()));
     var erased = new HashMap<Long, Long>();
     var resent = new TreeMap<Long, Long>();
+    var all = new TreeMap<Long, Long>();
     forEachChangeAfter(
         common,
         change -> {
           long first = firstVersions.getOrDefault(change.key(), Long.MAX_VALUE);
+          all.put(change.version(), first);
           if (erasures.contains(change.version())) {
             erased.put(change.version(), first);
           } else if (first < Long.MAX_VALUE) {
@@ -79,6 +82,10 @@ final class StoredHistory {
         .removeIf(erasure ->
             resent.tailMap(erasure.getKey()).values().stream()
                 .allMatch(first -> first > erasure.getValue()));
+    erased.replaceAll((here, there) ->
+        all.headMap(here).values().stream().allMatch(first -> first < there)
+            ? there
+            : Long.MAX_VALUE);
     return erased;
   }
 

@@ -95,6 +95,23 @@ class ResentChangesTest {
   }
 
   @Test
+  void norIfItHasTakenAsManyOtherDropsInstead() throws IOException {
+    save("a", 1);
+    erase();
+    cluster.take(4);
+    loseEverything();
+    partition()
+        .save(
+            LocalPartitions.part("new"),
+            Optional.empty(),
+            Drops.of(Points.of(Space.EUCLIDEAN_2, 1, 1.5)));
+    erase();
+    save("a", 1);
+
+    assertThatThrownBy(cluster::storeRemovals).hasMessageContaining("under a new --id");
+  }
+
+  @Test
   void laterDropsInItsAreaKeepNoRemovalFromABackup() throws IOException {
     save("far", 3);
     erase();
