@@ -1,6 +1,6 @@
 # An opening's sample missed the rows that had changed
 
-> WL6, WH7
+> WL6, WH7, WJ2
 
 **Found by.** An independent tester of the fixes.
 
@@ -8,7 +8,7 @@
 
 **Cause.** [The sample](old-load-with-counts.md) had the first 32 rows with over nine decimals, and a single place counted only if it had moved by a parser's last bits.
 
-**Fix.** Half of it has the distinct places with the most decimals, and half has any, from all over the file. Each half is also judged by itself. Our first version had only the longest, and a tester erased the one district that had those (WH7). A single place counts if it has moved as little as rounding to nine decimals does.
+**Fix.** Half of it has the distinct places with the most decimals, and half has any, from all over the file. The second half is also judged by itself. To judge the first so too refused new files for a few long rows (WJ2). Our first version had only the longest, and a tester erased the one district that had those (WH7). A single place counts if it has moved as little as rounding to nine decimals does.
 
 That is only a mitigation. A file still counts again if the few rows that changed are now no longer than the rest, as when 40.71280000000001 becomes 40.7128; if floats changed only a few; or if over a quarter of it has been erased.
 No sample can close the first: the new file does not show which rows changed, and the others are held exactly, as those of returning customers are. It would take the old load's rows, which no message between nodes carries.

@@ -23,10 +23,9 @@ final class ConditionalTags {
   record Rule(String value, String condition) {
     /// Whether it holds for every van at times that come again.
     boolean recurs() {
-      return Stream.of(condition.split("(?i)\\bAND\\b", -1))
-          .allMatch(part ->
-              Stream.of(part.split(";", -1))
-                  .anyMatch(it -> RECURRING.matcher(it).find() && !EXCEPTIONAL.matcher(it).find()));
+      return !EXCEPTIONAL.matcher(condition.split(";", -1)[0]).find()
+          && Stream.of(condition.split("(?i)\\bAND\\b", -1))
+              .allMatch(part -> RECURRING.matcher(part).find());
     }
 
     /// Whether it holds for a van whenever another rule does.

@@ -79,6 +79,8 @@ class OsmTagsTest {
     "highway=primary access:conditional=no@(Su)AND(trailer), '', 2",
     "highway=primary access:conditional=no@(Su)AND(10:00-12:00), '', 0",
     "highway=primary access:conditional=no@(Nov-May;2026-06-01), '', 0",
+    "highway=primary access:conditional=no@(2019-06-03-2019-08-30;Sa), '', 2",
+    "highway=primary access:conditional=no@(Su)AND(weight>7.5), '', 2",
     "highway=primary, mountain_pass=yes access:conditional=no@(Nov-May), 4",
     "highway=primary, motor_vehicle=no emergency=yes name=Gate maxwidth=2, 4",
     "highway=primary, motor_vehicle=no traffic_calming=bus_trap, 4",

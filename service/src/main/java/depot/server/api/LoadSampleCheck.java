@@ -40,12 +40,6 @@ public record LoadSampleCheck(Supplier<DropSource> sources) {
   /// Of a coordinate above 1: rounding to nine decimals, which is as little as a parser does.
   private static final double LAST_DIGITS_ERROR = Decimals.maxError(9);
 
-  /// Places that differ only beyond these, by half a centimetre in degrees, are the same.
-  private static final int FINEST_DECIMALS = 7;
-
-  /// How far a crowd reaches, in units of a float's tolerance.
-  private static final int CROWD_TOLERANCES = 3;
-
   /// One place in so many may be absent, since rows may have been set aside or erased.
   private static final int PLACES_PER_ABSENCE = 4;
 
@@ -60,15 +54,12 @@ public record LoadSampleCheck(Supplier<DropSource> sources) {
                 .anyMatch(it -> isHeldToOtherDigits(it, earlier.partition())));
   }
 
-  /// Clients choose the halves of a full sample in two ways, and one may have been erased.
+  /// The first half of a full sample has the longest places, which may all have been erased.
   private static Stream<Points> withHalves(Points places) {
     int size = places.size();
     return size < LoadSample.MAX_PLACES
         ? Stream.of(places)
-        : Stream.of(
-            places,
-            places.select(IntStream.range(0, size / 2).toArray()),
-            places.select(IntStream.range(size / 2, size).toArray()));
+        : Stream.of(places, places.select(IntStream.range(size / 2, size).toArray()));
   }
 
   /// Places that are all held exactly are those of returning customers: the same rows would have
@@ -94,44 +85,9 @@ public record LoadSampleCheck(Supplier<DropSource> sources) {
             place -> held.hasNear(places, place, _ -> parserError(magnitude(places, place))))) {
       return true;
     }
-    // Rounding moves most. In a crowd of old scans a new one has a neighbour by chance, so only
-    // there must a known rounding explain them.
-    int most = places.size() / 2 + 1;
-    if (moved.size() < most) {
-      return false;
-    } else if (2 * moved.stream().filter(place -> held.isCrowded(places, place)).count()
-        <= moved.size()) {
-      return true;
-    }
-    Points near = places.select(moved.stream().mapToInt(it -> it).toArray());
-    DoubleUnaryOperator error = roundingError(places);
-    return IntStream.range(0, near.size()).filter(it -> held.hasNear(near, it, error)).count()
-            >= most
-        || roundings().anyMatch(rounding -> held.countRounded(near, rounding) >= most);
-  }
-
-  /// How far a coordinate may be from what it was, if these places are the rounded ones.
-  private static DoubleUnaryOperator roundingError(Points places) {
-    double[] all = places.coordinates();
-    double ofDecimals =
-        Decimals.maxError(
-            Math.min(
-                FINEST_DECIMALS, Arrays.stream(all).mapToInt(Decimals::of).reduce(0, Math::max)));
-    boolean areFloats = Arrays.stream(all).allMatch(Decimals::isPrintedFloat);
-    return value ->
-        areFloats
-            ? Math.max(ofDecimals, Math.abs(value - (float) value) + Math.ulp((float) value) / 2.0)
-            : ofDecimals;
-  }
-
-  /// The ways in which the partition's may be the rounded ones: to a float, to decimals, or both.
-  private static Stream<DoubleUnaryOperator> roundings() {
-    DoubleUnaryOperator toFloat = value -> (float) value;
-    return Stream.concat(
-        Stream.of(toFloat, value -> Double.parseDouble(Float.toString((float) value))),
-        IntStream.rangeClosed(0, FINEST_DECIMALS)
-            .<DoubleUnaryOperator>mapToObj(decimals -> value -> Decimals.round(value, decimals))
-            .flatMap(toDecimals -> Stream.of(toDecimals, toFloat.andThen(toDecimals))));
+    // Rounding moves most. So may the noise of new scans at an old place, but no list of roundings
+    // is complete, and a refusal loses nothing.
+    return 2 * moved.size() > places.size();
   }
 
   private static double parserError(double magnitude) {
@@ -159,21 +115,6 @@ public record LoadSampleCheck(Supplier<DropSource> sources) {
       return resultOf(drops.ask(pinned, new DropLookupQuery(places), deadline));
     }
 
-    /// Of the places that a rounding moves no farther than a float's.
-    int countRounded(Points places, DoubleUnaryOperator rounding) {
-      var rounded =
-          new Points(places.space(), Arrays.stream(places.coordinates()).map(rounding).toArray());
-      int[] near =
-          IntStream.range(0, places.size())
-              .filter(place ->
-                  IntStream.range(0, places.space().axes())
-                      .allMatch(axis ->
-                          Math.abs(rounded.coordinate(place, axis) - places.coordinate(place, axis))
-                              <= FLOAT_TOLERANCE * magnitude(places, place)))
-              .toArray();
-      return near.length == 0 ? 0 : lookUp(rounded.select(near)).cardinality();
-    }
-
     /// @param margin about a coordinate of each value
     boolean hasNear(Points places, int place, DoubleUnaryOperator margin) {
       double limit = FLOAT_TOLERANCE * magnitude(places, place);
@@ -188,14 +129,6 @@ public record LoadSampleCheck(Supplier<DropSource> sources) {
                     .allMatch(axis -> Math.abs(found.drop()[axis] - at[axis]) <= margins[axis]));
       }
       return countWithin(places, place, margins) > 0;
-    }
-
-    /// Whether there are also drops just beyond a float's rounding of a place on a surface.
-    boolean isCrowded(Points places, int place) {
-      double near = FLOAT_TOLERANCE * magnitude(places, place);
-      double far = CROWD_TOLERANCES * near;
-      return places.space().axes() == 2
-          && countWithin(places, place, far, far) > countWithin(places, place, near, near);
     }
 
     private long countWithin(Points places, int place, double... margins) {

@@ -295,8 +295,12 @@ class CountsOnceIT {
     send(Client.JAVA, oldAreFloats ? floats : exact);
 
     assertThat(send(Client.COMMAND, oldAreFloats ? exact : floats)).contains("to other digits");
-    assertThat(send(Client.COMMAND, day.get())).doesNotContain("twice");
-    assertThat(held()).isEqualTo(200);
+    assertThat(held()).isEqualTo(100);
+
+    String said = send(Client.COMMAND, day.get());
+
+    KnownBug.expectFailure(
+        "WL3", "to other digits", () -> assertThat(said).doesNotContain("twice"));
   }
 
   @ParameterizedTest
