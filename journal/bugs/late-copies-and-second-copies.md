@@ -22,3 +22,18 @@ At first that had no limit of time, and an independent tester of the fix tried i
 **Cost.** A status takes up to 2 s longer, and up to five more commits, while a new plan has too few holders. Old checkpoints can stay 30 s longer.
 
 **Tests.** `PlanRepairTest.aCountAwaitsTheLastCopyOfANewPlanAndLeavesOutLaterPlans`, `SlowCopyTest.theLeaderKeepsItsLogWhileAMemberIsSlowToStartUnlessAskedToTrim`, `SlowCopyTest.butNotForLongAfterACopy` and `FaultsIT`.
+
+## Every run since
+
+Each had eight cores, which builds and other tests shared, on a machine of 32 with a load average of 100 to 400. The suite logged its polls, and the later runs had a few more log lines in the nodes.
+
+| Code | What ran | Result |
+|---|---|---|
+| Before both fixes | The main trial | Passed; the worst recovery took 35.6 s |
+| With the status's fix | The main trial, twice | **Failed** at 71 s, with the replica that copied twice; then passed |
+| With both, the second without its limit of time | All of `FaultsIT`, and the main trial twice | Passed twice; then **failed** |
+| With both as they are | The main trial, five times | Passed; the replicas had caught up after 27.6 s at worst |
+
+In the second failure two builds, two loops of tests and other clusters had the same cores. One round took 66 s: its writes took 26 s, and an emptied node then fetched about four plans a second. The run ended on [a race in the suite](trap-before-the-drains-reply.md).
+
+**Still open.** Recovery needs processor time, and the 60 s do not stretch with the lack of it. The lab's case `K65` starts three nodes on one core beside 30 busy processes, and is expected to fail.
