@@ -141,7 +141,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 |---|---|
 | [After an abandoned restore, half-restored partitions were complete](bugs/abandoned-restore.md) | K17, VG3, WO2, WO2b, WO4, WO8, WF3 |
 | [Beside an omitted replica, a batch was acknowledged before the catalog knew of it](bugs/acknowledged-before-the-mark.md) | TF3 |
-| [An erasure's advice brought its drops back](bugs/advice-after-a-lacking-removal.md) | VO8, WF1, WF2 |
+| [An erasure's advice brought its drops back](bugs/advice-after-a-lacking-removal.md) | VO8, WF1, WF2, WI1 |
 | [A first founding's member was set aside, and other stalls around a founding](bugs/after-a-second-founding.md) | KL24, in part |
 | [A plan with a load's alias failed verification](bugs/alias-failed-verification.md) | VF1 |
 | [The allowed area gave false answers about saved batches](bugs/allowed-area-answers.md) | ST11 |
@@ -202,7 +202,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A damaged AOT cache ran unchecked (OP8)](bugs/damaged-aot-cache.md) | OP8 |
 | [Part of a month, or small retractions, ended data nodes](bugs/data-nodes-out-of-heap.md) | K42, LE6, LE11 |
 | [`assign` and `compare` overlooked dates that followed undated rows](bugs/dates-after-undated-rows.md) | WL12 |
-| [Row numbers were taken for dates, and some dates for codes](bugs/dates-and-codes-confused.md) | WH4, WH5 |
+| [Row numbers were taken for dates, and some dates for codes](bugs/dates-and-codes-confused.md) | WH4, WH5, WJ6 |
 | [One wrong clock decided dates](bugs/dates-by-one-clock.md) | TB2, TB2b, TB5, TB6, TB7, TG7 |
 | [Misread dates, and parts that counted twice](bugs/dates-misread-and-parts.md) |  |
 | [A death just after the first placement stopped its partitions](bugs/death-before-founding.md) | KL24, in part |
@@ -219,6 +219,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A true disc was rejected far from the origin](bugs/discs-far-from-the-origin.md) | KL10 |
 | [The verifier kept the drops of a disc without limit](bugs/discs-in-several-passes.md) | KL26 |
 | [A loss just after a cluster grew to five machines was silent](bugs/disks-from-before-the-witness.md) | UC2 |
+| [Statements of the documents that the product did not bear out](bugs/documents-against-the-product.md) | WD1, WD2, WD3, WD4, WD5, WD6, WD7, WD8, WD9, WD11, WD13, WD14, WD15, WO9 |
 | [`down` exited 0 and left nodes running (OP3)](bugs/down-missed-nodes.md) | OP3 |
 | [A terminated command left its drafts (OP18)](bugs/drafts-left-behind.md) | OP18 |
 | [A small cluster of single copies could not drain its plans](bugs/drain-of-single-copies.md) | TO3 |
@@ -240,7 +241,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [After a loss in partition 0, an erasure that was sent again took later drops](bugs/erasure-after-a-loss.md) | UC1 |
 | [An erasure that was sent again took later drops from added partitions](bugs/erasure-after-added-partitions.md) | AD1, RE1, TF1, TF2 |
 | [An erasure that was run again took later drops](bugs/erasure-run-again.md) | UL1 |
-| [An erasure missed an added partition, or took its later drops](bugs/erasure-scope-gaps.md) | VO2, VO4, VG1, VG4 |
+| [An erasure missed an added partition, or took its later drops](bugs/erasure-scope-gaps.md) | VO2, VO4, VG1, VG4, VG4b |
 | [No restored load could be retracted after an erasure](bugs/erasures-in-backups.md) | ST7 |
 | [Nodes that came back with each other's addresses never recovered](bugs/exchanged-addresses.md) | TO7 |
 | [A purge left an expired drop's place in a plan](bugs/expired-place-in-a-plan.md) | RV2 |
@@ -311,7 +312,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [An interrupted demo left its nodes running (OP12)](bugs/interrupted-demo.md) | OP12 |
 | [A call of the library could not be stopped](bugs/interrupting-the-library.md) | KL26 |
 | [A short jump of all clocks left a wrong nightly plan](bugs/jump-of-all-clocks.md) | TB10, UF6 |
-| [The map kept candidates without their names](bugs/kept-candidates-lost-names.md) | TH5 |
+| [The map kept candidates without their names](bugs/kept-candidates-lost-names.md) | TH5, WJ4 |
 | [A later plan kept a site on a removed drop](bugs/kept-sites.md) | ST3 |
 | [Kept summaries outlived their drops](bugs/kept-summaries.md) | A bitmap's page could keep removed drops, and a planner could keep lost ones past a purge |
 | [TLS key updates silenced a node](bugs/key-updates.md) | KL27 |
@@ -377,7 +378,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A NaN in the metadata of pandas made a Parquet file "damaged"](bugs/nan-in-the-metadata-of-pandas.md) | WH8 |
 | [Sound Parquet was called damaged (OP13)](bugs/native-codecs.md) | OP13 |
 | [One-round plans ended their planners](bugs/nets-beyond-a-slot.md) | KN4 |
-| [New scans at old places were refused as a repeat](bugs/new-scans-taken-for-a-repeat.md) | WL3, WL3b, WH1 |
+| [New scans at old places were refused as a repeat](bugs/new-scans-taken-for-a-repeat.md) | WL3, WL3b, WH1, WJ1 |
 | [A dead newcomer that blocked a busy group (RA2)](bugs/newcomer-dies.md) | RA2 |
 | [One planner's clock used up the next night (RQ7, RQ14)](bugs/nightly-clock.md) | RQ7, RQ14 |
 | [The catalog knew too little of the schedule's requests (PC2, KN9, SE11)](bugs/nightly-request-ends.md) | PC2, KN9, SE11 |
@@ -514,7 +515,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A road map was acknowledged while all its copies were in one zone](bugs/road-map-in-one-zone.md) | VC2 |
 | [A restore left out road maps, or moved their names, and said nothing](bugs/road-maps-in-restores.md) | BA4, RO7, RO7b, K26 |
 | [Tables of arcs and vertices were misread](bugs/road-tables-misread.md) | RO5 |
-| [A road that is closed at some times was open](bugs/roads-closed-at-times.md) | WL4, WH2 |
+| [A road that is closed at some times was open](bugs/roads-closed-at-times.md) | WL4, WH2, WJ3 |
 | [Plans by road that ignored a gap](bugs/roads-that-were-not-there.md) |  |
 | [Plans were complete though the backup store showed a loss](bugs/rollback-not-compared.md) | VB1, VB2, VO5, VO6, WO1, WO6, WF4 |
 | [One flipped bit in the store's index cost every backup](bugs/rotten-index.md) | UB5, UG3 |
@@ -525,7 +526,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Quick requests pushed out the note of one that was still running (KL19)](bugs/running-request-forgotten.md) | KL19 |
 | [A new batch with the rows of a lost one ended the alarm](bugs/same-rows-hide-a-loss.md) | WC1, WF5 |
 | [The same rows counted twice under another hash](bugs/same-rows-under-another-hash.md) | FI1, CL13, K16 |
-| [An opening's sample missed the rows that had changed](bugs/sample-missed-the-changed-rows.md) | WL6, WH7 |
+| [An opening's sample missed the rows that had changed](bugs/sample-missed-the-changed-rows.md) | WL6, WH7, WJ2, WJ5 |
 | [A saved batch with weights or dates lost its answer](bugs/saved-batch-outside-a-later-area.md) | CL8 |
 | [A former member still ran its nightly schedule](bugs/schedule-of-a-former-member.md) | SU3 |
 | [Damage that the page cache hid (KL6)](bugs/scrub-reads-the-disk.md) | KL6 |

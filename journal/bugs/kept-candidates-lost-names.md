@@ -1,6 +1,6 @@
 # The map kept candidates without their names
 
-> TH5
+> TH5, WJ4
 
 **Found by.** An independent tester of the fixes.
 
@@ -9,11 +9,10 @@
 **Cause.** The map took the candidates from `candidate-sites.csv`, which has only coordinates.
 
 **Fix.** The candidates that the shown plan chose get their columns from it. A plan does not store those of the others, so a newly chosen one still has none.
-A tab now remembers the last table that was uploaded in it, also over a reload, and uses it if it has just the plan's candidates and agrees about the chosen ones.
+That is open. A fix is possible, but not built: the plan's body would have to store up to a million rows of columns, within its one message, and `candidate-sites.csv` to serve them.
 
-It stays open for a plan that was asked elsewhere. The page cannot mend that: two questions that differ only in the name of a candidate that is not chosen leave the same plan and the same files in the cluster.
-The plan's body would have to store up to a million rows of columns, which changes its stored form.
+We tried to let a tab remember its last upload, and to use it for a plan with the same candidates. A tester of that fix opened another person's plan, made from a newer file, and the what-if silently gave a site its old code (WJ4). A wrong code is worse than none, so it was undone.
 
-**Cost.** Up to a million characters of the tab's storage, until it closes or signs out. A larger table is not remembered.
+**Cost.** None.
 
-**Tests.** `MapRulesIT.soDoThoseThatTheTabUploadedBeforeAReloadButNotAnotherPlans`. `MapRulesIT.keptCandidatesKeepTheirNamesAndCodes` shows what is left.
+**Tests.** `MapRulesIT.keptCandidatesKeepTheirNamesAndCodes`.

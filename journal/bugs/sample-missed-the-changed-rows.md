@@ -1,6 +1,6 @@
 # An opening's sample missed the rows that had changed
 
-> WL6, WH7, WJ2
+> WL6, WH7, WJ2, WJ5
 
 **Found by.** An independent tester of the fixes.
 
@@ -12,6 +12,8 @@
 
 That is only a mitigation. A file still counts again if the few rows that changed are now no longer than the rest, as when 40.71280000000001 becomes 40.7128; if floats changed only a few; or if over a quarter of it has been erased.
 No sample can close the first: the new file does not show which rows changed, and the others are held exactly, as those of returning customers are. It would take the old load's rows, which no message between nodes carries.
+
+The sample has distinct places, so one busy place is a single one of them. If only that is rounded, to eight decimals, the file counts again (WJ5); the earlier sample of first rows caught it. The documents promise nine or more. That is open.
 
 **Cost.** Two hashes and a rounding of each place when a file is scanned, and up to twice the queries for a sample.
 

@@ -28,7 +28,6 @@ const rangesIn = (text, kind) => text.replace(/\s*[-–]\s*/g, '-').match(/[^,\s
 async function questionIn(form, space, shown, pinned, corners) {
   const field = form.elements;
   const [depots, candidates] = await Promise.all([field.fixed, field.candidates].map(({files: [file]}) => file && tableIn(file, space)));
-  if (candidates) rememberCandidates(candidates);
   const {fixed: given = [], direction, candidateCapacities, ...rules} = await keptRules(shown, Boolean(candidates) || field.sites.value === 'drops');
   const polygons = (input) => (input.files[0] ? jsonIn(input.files[0]) : rules[input.name]);
   const scope = {

@@ -65,40 +65,16 @@ async function keptRules(plan, hasCandidates) {
   const {sites, ...rules} = Object.fromEntries([...$('kept').querySelectorAll(':checked')].map(({value, rule}) => [value, rule]));
   if (!sites || hasCandidates) return rules;
   const {points} = await tableIn(await call(`/v1/plans/${plan.id}/candidate-sites.csv`), plan.space);
-  return {...rules, sites: points, columns: {sites: columnsOfCandidates(plan, points)}, candidateCapacities: plan.question.candidateCapacities};
-}
-
-/** A tab may store about five times as much, and needs some of that for other things. */
-const MAX_REMEMBERED_CHARS = 1_000_000;
-
-/** Keeps an uploaded table of candidates until the tab closes, since a reload empties the form. @param {{points: number[][], columns: object}} table */
-function rememberCandidates({points, columns}) {
-  const text = JSON.stringify({points, columns});
-  sessionStorage.setItem('candidates', text.length <= MAX_REMEMBERED_CHARS ? text : 'null');
-}
-
-/**
- * The remembered table's rows by their places, if it has just these candidates, and says the same of the chosen ones.
- * @param {number[][]} points @param {object[]} chosen @returns {Map<string, object>}
- */
-function rememberedRows(points, chosen) {
-  const table = JSON.parse(sessionStorage.getItem('candidates')) ?? {points: [], columns: {}};
-  const rows = new Map(table.points.map((at, index) =>
-    [String(at), Object.fromEntries(Object.entries(table.columns).map(([name, values]) => [name, values[index]]))]));
-  const agrees = ({at, id, name, columns}) => Object.entries(rows.get(String(at)) ?? {})
-    .every(([column, value]) => column === 'capacity' || value === ({id: String(id), name, ...columns}[column] ?? ''));
-  return rows.size === points.length && points.every((at) => rows.has(String(at))) && chosen.every(agrees) ? rows : new Map();
+  return {...rules, sites: points, columns: {sites: columnsOfChosen(plan, points)}, candidateCapacities: plan.question.candidateCapacities};
 }
 
 /**
  * The candidates' names and other columns. A plan has only those of the candidates that it chose.
  * @param {object} plan @param {number[][]} points @returns {Object<string, string[]>}
  */
-function columnsOfCandidates(plan, points) {
-  const chosen = plan.sites.filter((site) => !isGiven(plan, site));
-  const rows = rememberedRows(points, chosen);
-  for (const {at, id, name, columns = {}} of chosen) rows.set(String(at), {...columns, id: columns.id ?? String(id), ...(name && {name})});
+function columnsOfChosen(plan, points) {
+  const rows = new Map(plan.sites.filter((site) => !isGiven(plan, site)).map(({at, id, name, columns = {}}) =>
+    [String(at), {...without(columns, plan.question.candidateCapacities ? ['capacity'] : []), id: columns.id ?? String(id), ...(name && {name})}]));
   const names = new Set([...rows.values()].flatMap(Object.keys));
-  if (plan.question.candidateCapacities) names.delete('capacity');
   return Object.fromEntries([...names].map((name) => [name, points.map((at) => rows.get(String(at))?.[name] ?? '')]));
 }

@@ -138,38 +138,6 @@ class MapRulesIT {
         });
   }
 
-  @Test
-  void soDoThoseThatTheTabUploadedBeforeAReloadButNotAnotherPlans(@TempDir Path directory)
-      throws IOException {
-    Path file =
-        Files.writeString(
-            directory.resolve("candidates.csv"),
-            "id,lat,lon,name,code\n71,42.5,1.525,South,DEP-1\n72,42.55,1.525,North,DEP-2\n");
-    JsonNode other =
-        plan(
-            "'k': 1, 'seconds': 0, 'sites': [[42.5, 1.525], [42.55, 1.525]], 'columns': {'sites': {'name': ['A', 'B']}}");
-    visit(
-        other,
-        "",
-        page -> {
-          page.locator("[name=candidates]").setInputFiles(file);
-          JsonNode first = answerTo(page, other, () -> ask(page, 1, 0));
-          page.reload();
-          assertThat(page.locator("#kept")).containsText("candidate sites");
-
-          JsonNode sites = answerTo(page, first, () -> ask(page, 2, 0)).path("sites");
-          assertThat(sites.findValuesAsString("name")).containsExactlyInAnyOrder("South", "North");
-          assertThat(sites.findValuesAsString("code")).containsExactlyInAnyOrder("DEP-1", "DEP-2");
-          assertThat(sites.findValuesAsString("id")).containsExactlyInAnyOrder("71", "72");
-
-          page.evaluate("id => location.hash = 'plan=' + id", other.path("id").asString());
-          page.reload();
-          assertThat(page.locator("#kept")).containsText("candidate sites");
-          assertThat(answerTo(page, other, () -> ask(page, 2, 0)).findValuesAsString("name"))
-              .doesNotContain("South", "North");
-        });
-  }
-
   /// MP3, MP4, MP5, MP7, MP8, MP11 and MP12.
   @Test
   void underACapacityAndACoverItSpeaksOfWeightAndOfWhoIsServed() throws IOException {
