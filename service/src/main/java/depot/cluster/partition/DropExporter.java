@@ -187,9 +187,11 @@ public final class DropExporter {
     byte[] command = new PartitionCommand.ListLoads(partition, query).encode();
     List<PartitionReply> replies =
         ask(replicas, READ_UNCONFIRMED, command, _ -> false).stream()
-            .filter(it -> it.kind() == PartitionReply.Kind.DONE)
+            .filter(it ->
+                it.kind() == PartitionReply.Kind.DONE || it.kind() == PartitionReply.Kind.BUSY)
             .toList();
     return replies.stream()
+        .filter(it -> it.kind() == PartitionReply.Kind.DONE)
         .max(Comparator.comparingLong(PartitionReply::version))
         .filter(_ -> 2 * replies.size() > replicas.size());
   }

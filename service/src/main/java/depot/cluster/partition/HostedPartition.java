@@ -176,13 +176,15 @@ record HostedPartition(
     return left;
   }
 
-  /// This replica's own version, which may be behind, and then its loads. Empty while it has only
-  /// its checkpoint's, which may be far behind its own disk.
+  /// This replica's own version, which may be behind, and then its loads. It is busy while it has
+  /// only its checkpoint's, which may be far behind its own disk.
   Optional<PartitionReply> readUnconfirmed(LoadQuery query) {
     return machine
         .store()
-        .filter(_ -> !replica.isReplaying())
         .flatMap(store -> {
+          if (replica.isReplaying()) {
+            return Optional.of(PartitionReply.of(Kind.BUSY, "it has yet to apply its log"));
+          }
           PartitionStore.Statistics now = store.statistics();
           return digestAt(now.version())
               .map(digest ->

@@ -345,6 +345,15 @@ class PartitionHostTest {
   }
 
   @Test
+  void butOneOfThemKeepsNoOtherFromBeingRescued() throws Exception {
+    save("a", 5);
+    group.replaying.add("n0");
+    network.dead.add("n2");
+
+    assertThat(exporters.get(3).unconfirmedCut(0).map(cut -> cut.versionOf(0))).contains(1L);
+  }
+
+  @Test
   void aVersionIsGoneOnlyIfEveryReplicaSaysSo() throws Exception {
     save("a", 10_000);
     save("b", 10_000);
