@@ -563,7 +563,16 @@ All had seed 1, and shared their cores with other clusters: the load average of 
 | 90f04d13 | `claims` | **Promise 58:** two slow reads |
 | 90f04d13 | `procedures`, with only `catalog_majority_down` and `two_replicas_down` | F5 stalled, and its batch was saved afterwards. The check then failed at a mistake of its own. `two_replicas_down` alone had no breach; its forgeries were stopped |
 
-`hostile`, `clocks`, `moves`, `disks`, `repairs`, `mixed`, `zones`, `removals`, `crowded`, `guards`, `upgrade` and `large` did not run to a verdict.
+Then with seed 2 on cdf5366b, each on six cores, at a load average of 90 to 160:
+
+| Scenario | Result |
+|---|---|
+| `upgrade` from 0.2.0, `moves`, `disks`, `repairs`, `removals` | Held |
+| `mixed` | **Promise 58:** two reads of 3.1 and 3.4 s |
+| `zones` | **Promise 58:** three reads of up to 3.8 s. **Promise 71:** 84 s after a power cut, while the catalog's applying threads had 5% of a core |
+| `guards` | **Promise 58:** a read of 3.9 s. **Promise 24:** a restore exited with 1, once all was restored, since its backup was taken without the catalog. That is documented, and the rule does not know it yet |
+
+`hostile`, `clocks`, `crowded` and `large` did not run to a verdict.
 
 In the late recoveries that we traced, only the restarted node's replica of the catalog was behind. Its one applying thread was at ordinary work, with 6% of a core.
 
