@@ -436,6 +436,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The Java client saved points of another space (TC4)](bugs/points-of-another-space.md) | TC4 |
 | [A polygon's reference system was ignored](bugs/polygons-in-another-system.md) | TC5 |
 | [The library took any polygon](bugs/polygons-in-the-library.md) | PL6, KL9 |
+| [`depot up` failed if a port was taken while a stopped cluster started](bugs/port-taken-during-a-restart.md) | WP1 |
 | [`depot up` chose a port that browsers refuse](bugs/port-that-browsers-refuse.md) |  |
 | [An erased address stayed in a refusal](bugs/position-in-a-refusal.md) | LI1, RO3 |
 | [Some positions were converted far from their place](bugs/positions-converted-wrongly.md) | FI10, FI26 |

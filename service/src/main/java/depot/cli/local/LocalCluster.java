@@ -75,10 +75,7 @@ public final class LocalCluster {
         return start(home, clusterFile, Map.of(), started, progress);
       } catch (IOException | InterruptedException | IllegalArgumentException failure) {
         NodeProcesses.kill(started.values());
-        // Another program may take a port between the search and the node's start.
-        if (attempt == MAX_PORT_ATTEMPTS
-            || !(failure instanceof EarlyExit)
-            || !String.valueOf(failure.getMessage()).matches("(?s).*(already in use|bind).*")) {
+        if (attempt == MAX_PORT_ATTEMPTS || !hasLostAPort(failure)) {
           // No node got as far as its directory, as after a mistaken option, which must not be
           // kept.
           if (clusterFile.nodes().stream().noneMatch(node -> Files.exists(Path.of(node.dir())))) {
@@ -91,7 +88,14 @@ public final class LocalCluster {
     }
   }
 
-  /// A failure stops no node, since the others may serve.
+  /// Another program may take a port between the search and the node's start.
+  private static boolean hasLostAPort(Exception failure) {
+    return failure instanceof EarlyExit
+        && String.valueOf(failure.getMessage()).matches("(?s).*(already in use|bind).*");
+  }
+
+  /// A failure stops no node, since the others may serve. But a cluster that was wholly stopped
+  /// starts again if it loses a port.
   private static ClusterFile resume(Path home, LocalClusterSpec shape, Consumer<String> progress)
       throws IOException, InterruptedException {
     var random = new Random();
@@ -111,14 +115,20 @@ public final class LocalCluster {
       }
     }
     ClusterFile current = grown.withNodes(nodes);
-    if (running.isEmpty()) {
-      current = LocalClusterSpec.onFreePorts(current, random);
-    }
-    try {
-      return start(home, current, running, new HashMap<>(), progress);
-    } catch (IOException failure) {
-      progress.accept("The nodes that run are left running. 'depot down' stops them.");
-      throw failure;
+    for (int attempt = 1; ; attempt++) {
+      if (running.isEmpty()) {
+        current = LocalClusterSpec.onFreePorts(current, random);
+      }
+      var started = new HashMap<ClusterFile.Entry, ProcessHandle>();
+      try {
+        return start(home, current, running, started, progress);
+      } catch (IOException failure) {
+        if (!running.isEmpty() || attempt == MAX_PORT_ATTEMPTS || !hasLostAPort(failure)) {
+          progress.accept("The nodes that run are left running. 'depot down' stops them.");
+          throw failure;
+        }
+        NodeProcesses.kill(started.values());
+      }
     }
   }
 

@@ -2,12 +2,17 @@ package depot.cli.local;
 
 import static depot.cluster.TestCluster.depot;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import depot.cli.Shell;
 import depot.cluster.TestCluster;
+import depot.geometry.Space;
 import depot.store.DurableFiles;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -91,6 +96,34 @@ class UpAndDownIT {
       } finally {
         node.destroyForcibly().waitFor();
       }
+    }
+  }
+
+  @Test
+  void aStoppedClusterStartsThoughAPortIsTakenAfterItWasChecked() throws Exception {
+    try (var cluster = oneNode();
+        var intruder = new ServerSocket()) {
+      cluster.down();
+      var port =
+          new InetSocketAddress(
+              InetAddress.getLoopbackAddress(), cluster.node("node-00").raftPort());
+      var shape =
+          new LocalClusterSpec(
+              1, 1, ClusterFile.read(live()).zoneCount(), Space.GEO, true, 0, List.of());
+
+      // The first progress comes as the node's process is launched, long before it listens.
+      ClusterFile moved =
+          LocalCluster.up(
+              live(),
+              shape,
+              _ -> {
+                if (!intruder.isBound()) {
+                  assertThatCode(() -> intruder.bind(port)).doesNotThrowAnyException();
+                }
+              });
+
+      assertThat(moved.nodes().getFirst().raftPort()).isNotEqualTo(port.getPort());
+      assertThat(NodeProcesses.running(moved)).hasSize(1);
     }
   }
 
