@@ -2,7 +2,7 @@
 #   openssl rand -hex 32 >deploy/secret && docker compose -f deploy/compose.yml up
 # The API is at http://127.0.0.1:7400, with the secret as its token. They share one disk, so this is no safe home for drops.
 x-node: &node
-  image: depot:0.3.0
+  image: depot:0.4.0
   restart: unless-stopped
   mem_limit: 3g
   secrets: [secret]

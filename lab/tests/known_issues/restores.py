@@ -70,7 +70,7 @@ def erasure_after_a_restore_without_partition_0(restored_before: bool = False, l
     if launcher != DEPOT:
         kill([node])
         node = alone(2)
-        assert until(lambda: node.status().get("formatLevel") == 6)
+        assert until(lambda: node.status().get("formatLevel") == 7)
     assert until(lambda: node.status().get("drops") == 1, 30), "partition 1 was not restored"
     erased(node, 0)
     code, body = node.call("PUT", "/v1/partitions/1/erasures/ticket", square(*HOME[0]))

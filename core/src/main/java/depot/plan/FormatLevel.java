@@ -9,5 +9,8 @@ public final class FormatLevel {
   /// It was added in release 0.2.0.
   public static final int RELEASE_0_2 = 5;
 
+  /// It was added in release 0.4.0.
+  public static final int RELEASE_0_4 = 7;
+
   private FormatLevel() {}
 }
