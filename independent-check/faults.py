@@ -243,10 +243,14 @@ class Faults:
         return next(group for group in self.status["partitions"][:-2] if set(self.members(group)) - set(self.members(self.status["catalog"])))
 
     def administer(self, node, action):
-        path = f"/v1/admin/nodes/{node.id}/{action}"
+        path, revision = f"/v1/admin/nodes/{node.id}/{action}", 0
         for _ in range(60):
-            if self.record.call("admin", self.cluster.any_url(), "POST", path, b"")["status"] == 200:
+            reply = self.record.call("admin", self.cluster.any_url(), "POST", path, b"", {"Depot-If-Revision": str(revision)})
+            if reply["status"] == 200:
                 return
+            if reply["status"] == 412:
+                revision = reply["body"]["revision"]
+                continue
             time.sleep(0.5)
         self.record.expect("F2", f"{path} is accepted", True, False)
 

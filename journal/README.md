@@ -323,7 +323,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A late closing hid an unfinished retraction](bugs/late-closing-hid-a-retraction.md) | UL11 |
 | [A plan whose entry commits late (KL15)](bugs/late-commit.md) | KL15 |
 | [On busy cores a cluster that had recovered stayed degraded, and a replica copied twice](bugs/late-copies-and-second-copies.md) | K65, WG3 |
-| [A node that woke carried out an old request](bugs/late-copies-of-changes.md) | CL2, RO2, LE4, CL9, LE8, L8, CL5 |
+| [A node that woke carried out an old request](bugs/late-copies-of-changes.md) | CL2, RO2, LE4, CL9, LE8, L8, CL5, LE8b, LO1, SS1 |
 | [A late follower closed a request that was asked again (IC6)](bugs/late-follower.md) | IC6 |
 | [Why plans are late under faults (KL17)](bugs/late-plans.md) | KL17 |
 | [A late reply hid part of a plan's age](bugs/late-poll-hid-age.md) | UL4 |

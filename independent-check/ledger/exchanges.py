@@ -40,7 +40,10 @@ def require(holds, what):
 
 
 def call(kind, method, path, body=None, node=None, headers=None, timeout=30, keep=lambda body: body, **about):
-    """One exchange, recorded unless `kind` is None. Status 0 is no reply. Returns the event and the whole body."""
+    """One exchange, recorded unless `kind` is None. Status 0 is no reply. Returns the event and the whole body.
+
+    A node that asks for a revision gets it, within the same exchange.
+    """
     node, headers = node or random.choice(NODES), dict(headers or {})
     if "DEPOT_TOKEN" in os.environ:
         headers.setdefault("Authorization", f"Bearer {os.environ['DEPOT_TOKEN']}")
@@ -54,6 +57,10 @@ def call(kind, method, path, body=None, node=None, headers=None, timeout=30, kee
     try:
         connection.request(method, path, body, headers)
         reply = connection.getresponse()
+        asked = reply.status == 428
+        while asked and reply.status in (412, 428):
+            connection.request(method, path, body, {**headers, "Depot-If-Revision": str(json.loads(reply.read())["revision"])})
+            reply = connection.getresponse()
         answer, end = reply.read().decode(), now()
         event.update(status=reply.status, end=end, headers={k: v for k, v in reply.getheaders() if k not in ("Date", "Content-Length")})
         answer = json.loads(answer) if answer and "json" in reply.getheader("Content-Type", "") else answer

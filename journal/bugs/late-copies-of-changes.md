@@ -1,6 +1,6 @@
 # A node that woke carried out an old request
 
-> CL2, RO2, LE4, CL9, LE8, L8, CL5
+> CL2, RO2, LE4, CL9, LE8, L8, CL5, LE8b, LO1, SS1
 
 **Found by** independent testers of the clients, of road maps and of earlier leads.
 

@@ -18,6 +18,22 @@ So no listing has to carry revisions, and each client has one loop for all route
 | Abandoning a restore | The serial of the catalog's records, which each run of a restore raises | The node that is asked |
 | A question | None is needed: any value makes its key's refusal final | The catalog's note |
 
+## The header is required
+
+In 0.3.0 it was optional, so that older programs kept working.
+
+Two independent testers then paused one node under plain HTTP. An erasure that had hung, and been repeated under a new id, took 50 of 60 later drops, and within 30 s their backup lost them too.
+A late purge job deleted four later backups. Eight of ten kinds of request did harm; with the header, none. The README had listed only the mildest, a reopened load.
+
+A request without the header now has a revision that nothing has (`ExpectedRevision.NONE`), and takes the same path as any stale one, with 428 in place of 412.
+So what changes nothing, or only creates a load, still needs no header, and every `isGiven` branch went.
+
+- **Taking no header for 0** was the first patch. But a backup job's revision *is* 0 while the store is empty, so such a job would have run, and a script would have met its first 428 on its second night.
+- **Refusing every request without the header at the door** would be simpler to state, but a load's first opening and its reopening are one route.
+- Logs of 0.3.0 hold -1 for "any revision", and replay as they did.
+
+`LateRequestsIT` takes the routes from `/openapi.json`. Each must have been seen to answer 428 with the right revision, unless the test lists it as needing none.
+
 ## Rejected, without building them
 
 - **Ids that the catalog remembers.** An operator whose command timed out runs it again under a new id, and the first copy is then still unknown. The table would also need a limit, and a place in backups.

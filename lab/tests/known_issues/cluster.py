@@ -71,9 +71,15 @@ class Node:
         return (WORK / f"{self.id}.log").read_text(errors="replace")
 
     def call(self, method, path, body=None, timeout=60):
-        """The status, which is 0 if there was no reply, and the body."""
+        """The status, which is 0 if there was no reply, and the body. A node that asks for a revision gets it."""
+        status, content = reply = self.call_once(method, path, body, timeout)
+        return self.call_once(method, path, body, timeout, content["revision"]) if status == 428 else reply
+
+    def call_once(self, method, path, body=None, timeout=60, revision=None):
         binary = isinstance(body, bytes)
         headers = {"Content-Type": "application/vnd.depot.drops" if binary else "application/json"}
+        if revision is not None:
+            headers["Depot-If-Revision"] = str(revision)
         if self.token:
             headers["Authorization"] = f"Bearer {self.token}"
         try:

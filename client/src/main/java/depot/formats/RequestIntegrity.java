@@ -27,7 +27,8 @@ public final class RequestIntegrity {
 
   public static final String ANY_IDENTITY = "*";
 
-  /// The revision that the subject of a change must have. A node answers another with 412.
+  /// The revision that the subject of a change must have. A node answers another with 412, and none
+  /// with 428.
   public static final String REVISION_HEADER = "Depot-If-Revision";
 
   private static final Pattern SHA_256 = Pattern.compile("(?i)(?:^|[,\\s])sha-256=(:[^:]*:)?");

@@ -8,6 +8,7 @@ import depot.cli.local.LocalCluster;
 import depot.cli.local.NodeProcesses;
 import depot.client.ClusterConnection;
 import depot.cluster.membership.ClusterStatus;
+import depot.formats.RequestIntegrity;
 import depot.store.DurableFiles;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -28,6 +29,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import tools.jackson.databind.json.JsonMapper;
 
 /// Real processes, started by the packaged `depot up`. Nodes are named by their ids, `node-00` on.
 public final class TestCluster implements AutoCloseable {
@@ -133,10 +135,24 @@ public final class TestCluster implements AutoCloseable {
     }
   }
 
-  /// One request to one node, without retries.
+  /// One request to one node, without retries. If the node asks for a revision, it gets the one
+  /// that it names.
   ///
   /// @param headers names and values in turn
   public HttpResponse<String> send(
+      String id, String method, String path, String body, String... headers) throws IOException {
+    HttpResponse<String> reply = sendOnce(id, method, path, body, headers);
+    if (reply.statusCode() != 428) {
+      return reply;
+    }
+    String revision = JsonMapper.shared().readTree(reply.body()).get("revision").asString();
+    String[] withRevision =
+        Stream.concat(Stream.of(headers), Stream.of(RequestIntegrity.REVISION_HEADER, revision))
+            .toArray(String[]::new);
+    return sendOnce(id, method, path, body, withRevision);
+  }
+
+  private HttpResponse<String> sendOnce(
       String id, String method, String path, String body, String... headers) throws IOException {
     var request =
         HttpRequest.newBuilder(url(id).resolve(path))

@@ -1,5 +1,6 @@
 package depot.server;
 
+import static depot.formats.RequestIntegrity.REVISION_HEADER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -50,7 +51,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /// Our clients make every change that `/openapi.json` has, and then later ones, through a proxy
-/// that keeps their requests. After a restart, each is delivered again, and must change nothing.
+/// that keeps their requests. After a restart, each is delivered again, and must change nothing,
+/// with its revision or without.
 class LateRequestsIT {
   private static final String NODE = "node-00";
   private static final String SPARE = "node-01";
@@ -58,12 +60,34 @@ class LateRequestsIT {
       "{\"type\": \"Polygon\", \"coordinates\": [[[0, -80], [9, -80], [9, -60], [0, -60], [0, -80]]]}";
   private static final Points SOUTHERN = Points.of(Space.GEO, -70, 5);
   private static final Points NORTHERN = Points.of(Space.GEO, 40, -100);
+
+  /// The operations whose id is remembered, or that nothing can undo.
+  private static final Set<String> NEED_NO_REVISION =
+      Set.of(
+          "saveBatch",
+          "saveLoadBatch",
+          "retractBatch",
+          "retractLoadBatch",
+          "expire",
+          "putRoadBlock",
+          "restoreReceipts",
+          "restoreLoads",
+          "askForPlan",
+          "deletePlan",
+          "withdrawRequest",
+          "beginPurge",
+          "addPartitions",
+          "beginRestore");
+
   private static final Set<String> HOP_HEADERS =
       Set.of("host", "content-length", "connection", "transfer-encoding");
 
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final List<HttpRequest> changes = new CopyOnWriteArrayList<>();
+
+  /// The requests that got a 412, and then a 428 with the same revision when sent without one.
+  private final List<HttpRequest> refusedWithoutRevision = new CopyOnWriteArrayList<>();
 
   /// Each takes the next request that names a revision, in the node's place.
   private final Queue<Interceptor> interceptors = new ConcurrentLinkedQueue<>();
@@ -117,11 +141,16 @@ class LateRequestsIT {
 
     cluster.kill(NODE);
     cluster.start(NODE);
-    cluster.awaitStatus(status -> assertThat(status.partitions()).hasSize(3));
+    cluster.awaitStatus(status -> assertThat(status.partitions()).hasSize(4));
     List<String> before = state();
     for (HttpRequest copy : changes) {
       var _ = deliver(copy);
       assertThat(state()).as("after a copy of %s %s", copy, copy.headers()).isEqualTo(before);
+      if (copy.headers().firstValue(REVISION_HEADER).isPresent()
+          && !copy.uri().getPath().equals("/v1/plans")) {
+        var _ = deliver(withoutRevision(copy));
+        assertThat(state()).as("after %s without its revision", copy).isEqualTo(before);
+      }
     }
     assertThat(new PlanClient(connection).plan(Question.of(1, 0)).id()).isEqualTo(newestPlan + 1);
   }
@@ -143,6 +172,7 @@ class LateRequestsIT {
     saveEverywhere("later", SOUTHERN);
     List<String> before = state();
     assertThat(firstRun).map(copy -> deliver(copy).statusCode()).containsOnly(412);
+    assertThat(firstRun).map(copy -> deliver(withoutRevision(copy)).statusCode()).containsOnly(428);
     cluster.down();
     cluster.upAgain();
     assertThat(firstRun).map(copy -> deliver(copy).statusCode()).containsOnly(412);
@@ -237,6 +267,10 @@ class LateRequestsIT {
       assertThat(loads.open(0, manifest).isOpen()).isTrue();
     }
     depot("loads", "--close=closed");
+    var closed = new LoadManifest("closed-early", 2, 1, RoadMapBlocks.idOf(new byte[2]), false);
+    loads.open(0, closed);
+    loads.close(0, closed.id());
+    loads.openToRetract(0, closed);
     var halfRetracted = new LoadManifest("half", 3, 1, RoadMapBlocks.idOf(new byte[1]), false);
     Load half = loads.openToRetract(0, halfRetracted);
     loads.save(0, "half", 0, NORTHERN);
@@ -267,8 +301,10 @@ class LateRequestsIT {
 
   /// A second loss takes several faults; `RecordedCutsTest` has one.
   private void administer() throws IOException {
-    send("POST", "/v1/admin/losses/accept?acceptRisk=true", "{\"partitions\": [0]}");
+    depot("admin", "add-partitions", 1);
+    send("POST", "/v1/admin/restore/begin", "{\"partitions\": [3]}");
     send("POST", "/v1/admin/restore/abandon?acceptRisk=true", "");
+    send("POST", "/v1/admin/losses/accept?acceptRisk=true", "{\"partitions\": [3]}");
     depot("purge");
     depot("backups", "take");
   }
@@ -309,13 +345,22 @@ class LateRequestsIT {
     depot("admin", "activate", SPARE);
   }
 
+  /// Each either refuses a request without a revision, or is known to need none.
   private void assertEveryRouteWasUsed() {
     for (var path : json(get("/openapi.json")).get("paths").properties()) {
       String pattern = path.getKey().replaceAll("\\{\\w+}", "[^/]+");
       for (String method : path.getValue().propertyNames()) {
         if (!method.equals("get")) {
-          assertThat(changes)
-              .as("this test must send %s %s", method, path.getKey())
+          JsonNode operation = path.getValue().get(method);
+          boolean needsRevision =
+              !NEED_NO_REVISION.contains(operation.get("operationId").asString());
+          assertThat(operation.get("responses").has("428"))
+              .as("whether %s %s describes a 428", method, path.getKey())
+              .isEqualTo(needsRevision);
+          assertThat(needsRevision ? refusedWithoutRevision : changes)
+              .as(
+                  "this test must send %s %s%s",
+                  method, path.getKey(), needsRevision ? ", and get 428" : "")
               .anyMatch(it ->
                   it.method().equalsIgnoreCase(method) && it.uri().getPath().matches(pattern));
         }
@@ -397,6 +442,13 @@ class LateRequestsIT {
         return;
       }
       HttpResponse<byte[]> reply = exchange(request.build());
+      if (reply.statusCode() == 412) {
+        HttpResponse<byte[]> bare = exchange(withoutRevision(request.build()));
+        if (bare.statusCode() == 428
+            && json(bare).get("revision").equals(json(reply).get("revision"))) {
+          refusedWithoutRevision.add(request.build());
+        }
+      }
       call.getResponseHeaders().putAll(reply.headers().map());
       call.getResponseHeaders().keySet().removeIf(name -> !isRelayed(name));
       call.sendResponseHeaders(
@@ -405,6 +457,11 @@ class LateRequestsIT {
         call.getResponseBody().write(reply.body());
       }
     }
+  }
+
+  private static HttpRequest withoutRevision(HttpRequest request) {
+    return HttpRequest.newBuilder(request, (name, _) -> !name.equalsIgnoreCase(REVISION_HEADER))
+        .build();
   }
 
   private static boolean isRelayed(String header) {

@@ -82,12 +82,20 @@ final class NodeWithTokens implements AutoCloseable {
 
   /// Repeats a request for as long as the node says to, as every client must.
   HttpResponse<String> send(String holder, String method, String path, String body) {
-    HttpRequest request =
+    HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(url + path))
             .method(method, HttpRequest.BodyPublishers.ofString(body))
             .header("Content-Type", "application/json")
-            .header("Authorization", "Bearer " + token(holder))
-            .build();
+            .header("Authorization", "Bearer " + token(holder));
+    HttpResponse<String> reply = untilAnswered(request.build());
+    if (reply.statusCode() != 428) {
+      return reply;
+    }
+    String revision = JsonMapper.shared().readTree(reply.body()).get("revision").asString();
+    return untilAnswered(request.header("Depot-If-Revision", revision).build());
+  }
+
+  private static HttpResponse<String> untilAnswered(HttpRequest request) {
     try (var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       return await()
           .atMost(TestCluster.TIMEOUT)

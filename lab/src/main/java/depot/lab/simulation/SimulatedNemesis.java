@@ -249,7 +249,7 @@ final class SimulatedNemesis {
   private void administer(SimulatedMachine node, String command) {
     String path = "/v1/admin/nodes/%s/%s".formatted(node, command);
     try {
-      operator.send(ApiRequest.of("POST", path, "application/json", new byte[0]));
+      operator.send(ApiRequest.of("POST", path, "application/json", new byte[0]).conditional());
     } catch (IOException refused) {
       log.info("{} failed: {}", path, refused.toString());
     }

@@ -106,7 +106,7 @@ record BackupSources(
                   ErasureScope.newId(identity),
                   List.of(area),
                   true,
-                  ExpectedRevision.ANY,
+                  ExpectedRevision.NONE,
                   Timing.CLIENT_COMMIT);
       return dryRun.kind() != PartitionReply.Kind.DONE || dryRun.drops() > 0;
     } catch (InterruptedException _) {

@@ -251,13 +251,7 @@ public final class Backups implements AutoCloseable {
       }
     }
     var withoutStore = new HashSet<String>();
-    var request =
-        new Request(
-            id,
-            job,
-            Optional.of(expected)
-                .filter(ExpectedRevision::isGiven)
-                .map(ExpectedRevision::revision));
+    var request = new Request(id, job, Optional.of(expected.revision()));
     TaskState state = askCoordinator(JOB, request, withoutStore::add).orElse(null);
     if (state == null && !keepsNoBackups(withoutStore)) {
       throw new IOException(noCoordinator());

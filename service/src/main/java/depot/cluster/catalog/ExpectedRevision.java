@@ -4,9 +4,9 @@ package depot.cluster.catalog;
 /// revision that its client was told. A copy that waited in a paused node then does nothing. See
 /// journal/decisions/late-requests.md.
 public record ExpectedRevision(long revision) {
-  /// That of a request without a condition. One with 0 only asks for the revision, since nothing
-  /// that exists has that.
-  public static final ExpectedRevision ANY = new ExpectedRevision(-1);
+  /// That of a request that names none. It is no subject's revision, so such a request does only
+  /// what nothing could undo. In logs of release 0.3.0, -1 stands for any revision.
+  public static final ExpectedRevision NONE = new ExpectedRevision(-2);
 
   /// The condition does not hold.
   public static final class StaleException extends RuntimeException {
@@ -35,15 +35,7 @@ public record ExpectedRevision(long revision) {
     }
   }
 
-  public boolean isGiven() {
-    return !equals(ANY);
-  }
-
-  public boolean allows(long current) {
-    return !isGiven() || revision == current;
-  }
-
-  /// @throws StaleException unless it [#allows] this revision
+  /// @throws StaleException unless it is this revision
   public void require(long current) {
     require(current, true);
   }
@@ -52,7 +44,7 @@ public record ExpectedRevision(long revision) {
   ///
   /// @param inEffect whether its subject is now as the change would leave it
   public void require(long current, boolean inEffect) {
-    if (!allows(current)) {
+    if (revision != current) {
       throw new StaleException(current, !inEffect && revision > 0);
     }
   }

@@ -17,9 +17,6 @@ import java.util.stream.Collectors;
 
 /// The operator's commands on nodes: drain, activate, remove and declare lost.
 public final class NodeAdministration {
-
-  private static final int MAX_ATTEMPTS = 4;
-
   private final MapCache cache;
   private final CatalogClient catalog;
   private final NodeReporter reports;
@@ -127,14 +124,12 @@ public final class NodeAdministration {
   /// Refuses a command, and raises its subject's revision. Otherwise an earlier copy that waits in
   /// a paused node could be carried out once the obstacle is gone.
   public Outcome refuse(List<Member> nodes, ExpectedRevision expected, String reason) {
-    if (expected.isGiven()) {
-      CatalogMap map = freshMap(nodes);
-      String node = nodes.getFirst().id();
-      var same = MapChange.SetNodeState.on(map, node, map.requireNode(node).standing());
-      Outcome raised = catalog.change(same, Timing.Membership.NODE_STATE_COMMIT);
-      if (raised instanceof Outcome.Unknown && revisionOf(nodes, map) <= expected.revision()) {
-        return raised;
-      }
+    CatalogMap map = freshMap(nodes);
+    String node = nodes.getFirst().id();
+    var same = MapChange.SetNodeState.on(map, node, map.requireNode(node).standing());
+    Outcome raised = catalog.change(same, Timing.Membership.NODE_STATE_COMMIT);
+    if (raised instanceof Outcome.Unknown && revisionOf(nodes, map) <= expected.revision()) {
+      return raised;
     }
     return new Outcome.Refused(reason);
   }
@@ -171,10 +166,7 @@ public final class NodeAdministration {
       List<Member> nodes, NodeState state, CatalogMap seen, ExpectedRevision expected) {
     for (Member node : nodes) {
       var change = MapChange.SetNodeState.on(seen, node.id(), state);
-      Outcome outcome =
-          expected.isGiven()
-              ? catalog.change(change, Timing.Membership.NODE_STATE_COMMIT)
-              : recordAtAnyRevision(node, state);
+      Outcome outcome = catalog.change(change, Timing.Membership.NODE_STATE_COMMIT);
       if (outcome instanceof Outcome.Refused(String reason)) {
         require(nodes, state, cache.map(), expected);
         return refuse(nodes, expected, reason);
@@ -183,18 +175,5 @@ public final class NodeAdministration {
       }
     }
     return new Outcome.Accepted();
-  }
-
-  private Outcome recordAtAnyRevision(Member node, NodeState state) {
-    // A refusal brings the map up to date. If the record was newer there, the command is made anew.
-    for (int attempt = 1; ; attempt++) {
-      var change = MapChange.SetNodeState.on(cache.map(), node.id(), state);
-      Outcome outcome = catalog.change(change, Timing.Membership.NODE_STATE_COMMIT);
-      if (!(outcome instanceof Outcome.Refused)
-          || attempt == MAX_ATTEMPTS
-          || change.seenEpoch() == cache.map().requireNode(node.id()).epoch()) {
-        return outcome;
-      }
-    }
   }
 }

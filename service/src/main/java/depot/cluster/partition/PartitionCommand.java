@@ -226,6 +226,13 @@ sealed interface PartitionCommand {
   /// exists, and then its [Load#revision]. Otherwise the answer is a conflict, whose `version` is
   /// the revision. Around an erasure it is for the [ErasureFence], and enters no log.
   record AtRevision(ExpectedRevision expected, PartitionCommand entry) implements PartitionCommand {
+    /// Release 0.3.0 logged this for a request that named no revision, and carried it out.
+    static final ExpectedRevision UNCONDITIONAL = new ExpectedRevision(-1);
+
+    boolean allows(long revision) {
+      return expected.revision() == revision || expected.equals(UNCONDITIONAL);
+    }
+
     String loadId() {
       return loadOf(entry);
     }

@@ -246,10 +246,10 @@ public final class PartitionLeaders {
         : answer;
   }
 
-  /// Has the partition's leader begin or resume a load, from any node. The answer holds the load.
+  /// Has the partition's leader begin a load, from any node. The answer holds the load.
   public PartitionReply openLoad(int partition, LoadManifest manifest, Duration timeout)
       throws InterruptedException {
-    return openLoad(partition, manifest, ExpectedRevision.ANY, timeout);
+    return openLoad(partition, manifest, ExpectedRevision.NONE, timeout);
   }
 
   /// @throws ExpectedRevision.StaleException if it would resume a closed load of another revision

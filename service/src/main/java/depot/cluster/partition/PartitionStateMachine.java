@@ -383,7 +383,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
                       ? load.state() == Load.State.COMPLETE && !load.hasAllRows()
                       : load.isUnfinished())
               .isPresent();
-      if (changesState && !change.expected().allows(revision)) {
+      if (changesState && !change.allows(revision)) {
         return Optional.of(new PartitionReply(Kind.CONFLICT, revision, 0, 0, ""));
       }
       Optional<PartitionReply> reply = step.run(current);

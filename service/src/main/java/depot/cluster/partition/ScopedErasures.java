@@ -61,10 +61,7 @@ record ScopedErasures(
     var entry = new Ordered(erase);
     PartitionReply reply =
         forwarder.submit(
-            expected.isGiven() && !erase.dryRun()
-                ? new PartitionCommand.AtRevision(expected, entry)
-                : entry,
-            deadline);
+            erase.dryRun() ? entry : new PartitionCommand.AtRevision(expected, entry), deadline);
     if (reply.kind() == Kind.CONFLICT && reply.text().equals(ErasureFence.STALE)) {
       throw new ExpectedRevision.StaleException(reply.version());
     }

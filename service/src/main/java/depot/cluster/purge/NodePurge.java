@@ -147,18 +147,16 @@ public final class NodePurge {
   /// Has any node take its next step.
   public Report ask(String node, Request request, ExpectedRevision expected) {
     var silent = new Report(List.of("it does not answer"), List.of(), 0, List.of());
-    if (expected.isGiven()) {
-      Optional<Long> current = revisionOf(node);
-      if (current.isEmpty()) {
-        return silent;
-      }
-      // A node that was paused has missed the later purges, but the catalog's members have not.
-      List<String> others = peers.detector().unsuspected(catalog.members());
-      expected.require(
-          BoundedFanOut.map(others, this::revisionOf).stream()
-              .flatMap(Optional::stream)
-              .reduce(current.get(), Long::sum));
+    Optional<Long> current = revisionOf(node);
+    if (current.isEmpty()) {
+      return silent;
     }
+    // A node that was paused has missed the later purges, but the catalog's members have not.
+    List<String> others = peers.detector().unsuspected(catalog.members());
+    expected.require(
+        BoundedFanOut.map(others, this::revisionOf).stream()
+            .flatMap(Optional::stream)
+            .reduce(current.get(), Long::sum));
     return peers.tryCall(node, STEP, request, Timeouts.SLOW_CALL).orElse(silent);
   }
 

@@ -154,10 +154,15 @@ public final class ClusterRoads implements AutoCloseable {
   /// Uploads and adds a file, however long that takes.
   public RoadMapListing add(String name, InputStream file) throws IOException {
     List<String> ids = RoadMapBlocks.split(file, (_, block) -> upload(block));
-    Optional<RoadMapListing> added;
-    do {
-      added = add(name, ids, ExpectedRevision.ANY);
-    } while (added.isEmpty());
+    ExpectedRevision expected = ExpectedRevision.NONE;
+    Optional<RoadMapListing> added = Optional.empty();
+    while (added.isEmpty()) {
+      try {
+        added = add(name, ids, expected);
+      } catch (ExpectedRevision.StaleException stale) {
+        expected = new ExpectedRevision(stale.current());
+      }
+    }
     return added.get();
   }
 

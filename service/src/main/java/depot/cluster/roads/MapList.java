@@ -36,10 +36,8 @@ final class MapList {
   /// The list's revision is one more than the number of its changes.
   void require(ExpectedRevision expected, Predicate<List<RoadMapListing>> isMade)
       throws IOException {
-    if (expected.isGiven()) {
-      RoadMapTable.State now = submit(RoadMapTable.Command.READ);
-      expected.require(now.changes() + 1, isMade.test(now.maps()));
-    }
+    RoadMapTable.State now = submit(RoadMapTable.Command.READ);
+    expected.require(now.changes() + 1, isMade.test(now.maps()));
   }
 
   /// Below format level 6 the catalog cannot check the revision, so call [#require] first.
@@ -52,7 +50,7 @@ final class MapList {
       throws IOException {
     RoadMapTable.State after =
         submit(
-            expected.isGiven() && topology.map().formatLevel() >= FormatLevels.RELEASE_0_3
+            topology.map().formatLevel() >= FormatLevels.RELEASE_0_3
                 ? new RoadMapTable.Command(command.add(), command.remove(), expected.revision() - 1)
                 : command);
     if (!isMade.test(after.maps())) {

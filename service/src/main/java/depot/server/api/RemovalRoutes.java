@@ -155,11 +155,7 @@ public final class RemovalRoutes {
     if (request == null) {
       throw new ProblemException(400, "the body is null");
     }
-    ExpectedRevision expected =
-        topology.map().formatLevel() >= FormatLevels.RELEASE_0_3
-            ? Revisions.expectedBy(call)
-            : ExpectedRevision.ANY;
-    return HttpReply.json(200, purge.ask(node, request, expected));
+    return HttpReply.json(200, purge.ask(node, request, Revisions.expectedBy(call)));
   }
 
   private List<Polygon> polygons(byte[] body) {

@@ -206,7 +206,7 @@ public record RequestRoutes(
         withDates(question),
         callerOf(call),
         received.secondsElapsed(),
-        repeatable && Revisions.expectedBy(call).isGiven());
+        repeatable && Revisions.isNamedBy(call));
   }
 
   /// The calendar may wait or refuse, so only a question that counts back from today reads it.

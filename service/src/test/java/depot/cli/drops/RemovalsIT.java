@@ -443,7 +443,9 @@ class RemovalsIT {
                   .getBytes(ISO_8859_1);
           String path = "/v1/admin/nodes/%s/purge".formatted(node.id());
           byte[] reply =
-              connection.send(ApiRequest.of("POST", path, "application/json", step)).body();
+              connection
+                  .send(ApiRequest.of("POST", path, "application/json", step).conditional())
+                  .body();
           reports.add(new String(reply, ISO_8859_1));
         }
       }

@@ -67,7 +67,7 @@ class BegunLoadsTest {
   void norIsAClosedOneResumed() throws Exception {
     open(ROOM, 2);
     save(ROOM, 0);
-    host.leaders().closeLoad(0, id(ROOM), ExpectedRevision.ANY, TIMEOUT);
+    host.leaders().closeLoad(0, id(ROOM), new ExpectedRevision(1), TIMEOUT);
     fill();
 
     assertThat(open(ROOM, 2)).isEqualTo(Kind.REFUSED);

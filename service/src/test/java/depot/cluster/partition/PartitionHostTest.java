@@ -372,7 +372,7 @@ class PartitionHostTest {
     assertThat(
             outsider()
                 .leaders()
-                .erase(0, "e", List.of(all), true, ExpectedRevision.ANY, TIMEOUT)
+                .erase(0, "e", List.of(all), true, ExpectedRevision.NONE, TIMEOUT)
                 .drops())
         .isEqualTo(5);
     assertThat(
@@ -419,13 +419,13 @@ class PartitionHostTest {
   @Test
   void theEntriesOfLoadsAreStrict() throws Exception {
 
-    outsider().leaders().closeLoad(0, "a", ExpectedRevision.ANY, TIMEOUT);
+    outsider().leaders().closeLoad(0, "a", ExpectedRevision.NONE, TIMEOUT);
 
     var close = new PartitionCommand.CloseLoad(0, "a");
     assertThat(group.applied)
         .containsExactly(
             new PartitionCommand.AtRevision(
-                ExpectedRevision.ANY, new PartitionCommand.Strict(close)));
+                ExpectedRevision.NONE, new PartitionCommand.Strict(close)));
   }
 
   /// The first body is no CSV, so a route that had taken it into memory would answer 400.

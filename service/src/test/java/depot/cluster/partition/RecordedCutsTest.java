@@ -1,5 +1,6 @@
 package depot.cluster.partition;
 
+import static depot.cluster.catalog.CurrentRevision.atCurrentRevision;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -164,8 +165,7 @@ class RecordedCutsTest {
     assertThat(records().objectionTo(pin(0), () -> {})).get().asString().contains("accept-loss");
     assertThat(records().objectionTo(pin(1), () -> {})).isEmpty();
 
-    assertThat(administration().acceptLosses(Set.of(0, 1), ExpectedRevision.ANY))
-        .containsExactly(0);
+    assertThat(acceptLosses(0, 1)).containsExactly(0);
     assertThat(missing()).isEmpty();
     assertThat(plan(question).coverage().drops()).isEqualTo(1 + 2 + 5 + 6 + 7);
   }
@@ -180,7 +180,7 @@ class RecordedCutsTest {
     groups.getFirst().putBack(old);
     assertRefused(UNSEARCHED, "version 3 of partition 0 is gone", 0);
 
-    administration().acceptLosses(Set.of(0), ExpectedRevision.ANY);
+    acceptLosses(0);
     assertThat(plan(UNSEARCHED).coverage().entryOf(0).orElseThrow())
         .returns(4L, Coverage.Entry::version)
         .returns(1L, Coverage.Entry::drops);
@@ -225,8 +225,7 @@ class RecordedCutsTest {
       records().recordAll();
       assertRefused(UNSEARCHED, "partition 0 went on from a replica that was behind", 0);
 
-      assertThat(administration().acceptLosses(Set.of(0, 1), ExpectedRevision.ANY))
-          .containsExactly(0);
+      assertThat(acceptLosses(0, 1)).containsExactly(0);
       assertThat(plan(UNSEARCHED).missing()).isEmpty();
     }
   }
@@ -248,16 +247,15 @@ class RecordedCutsTest {
   void anErasureThatPartition0HasLostTakesNothingFromAYoungerOne() throws Exception {
     var everywhere = List.of(Polygon.rectangle(-180, -90, 180, 90));
     Path old = saveFirstBatches();
-    hosts.getFirst().leaders().erase(0, "once", everywhere, false, ExpectedRevision.ANY, TIMEOUT);
+    atCurrentRevision(
+        it -> hosts.getFirst().leaders().erase(0, "once", everywhere, false, it, TIMEOUT));
     // As if partition 1 had been added since.
     network.erasures.replaceAll(it -> new PartitionGrowth.ErasureCount(it.erasure(), 1));
     groups.getFirst().putBack(old);
 
     for (int partition : List.of(1, 0, 1)) {
-      hosts
-          .getFirst()
-          .leaders()
-          .erase(partition, "once", everywhere, false, ExpectedRevision.ANY, TIMEOUT);
+      atCurrentRevision(it ->
+          hosts.getFirst().leaders().erase(partition, "once", everywhere, false, it, TIMEOUT));
     }
 
     assertThat(pin(0).drops()).isZero();
@@ -270,7 +268,8 @@ class RecordedCutsTest {
     var everywhere = List.of(Polygon.rectangle(-180, -90, 180, 90));
     PartitionHost host = hosts.getFirst();
     long made =
-        host.leaders().erase(1, "made", everywhere, false, ExpectedRevision.ANY, TIMEOUT).version();
+        atCurrentRevision(it -> host.leaders().erase(1, "made", everywhere, false, it, TIMEOUT))
+            .version();
     for (String id : List.of("made", "missed")) {
       var first =
           new PartitionCommand.Erase(
@@ -285,13 +284,12 @@ class RecordedCutsTest {
     save(1, 3);
 
     assertThat(
-            host.leaders()
-                .erase(1, "made", everywhere, false, ExpectedRevision.ANY, TIMEOUT)
+            atCurrentRevision(it -> host.leaders().erase(1, "made", everywhere, false, it, TIMEOUT))
                 .version())
         .isEqualTo(made);
     assertThat(
-            host.leaders()
-                .erase(1, "missed", everywhere, false, ExpectedRevision.ANY, TIMEOUT)
+            atCurrentRevision(
+                    it -> host.leaders().erase(1, "missed", everywhere, false, it, TIMEOUT))
                 .text())
         .contains("use a new id");
     assertThat(pin(1).drops()).isEqualTo(3);
@@ -317,7 +315,7 @@ class RecordedCutsTest {
     // Version 2 is used again, and 3 is skipped.
     save(0, 5);
 
-    administration().acceptLosses(Set.of(0), ExpectedRevision.ANY);
+    acceptLosses(0);
 
     assertThat(List.of(1L, 2L, 3L, plan(UNSEARCHED).coverage().versionOf(0)))
         .map(version ->
@@ -341,7 +339,7 @@ class RecordedCutsTest {
     leaders().save(0, batch(3).in(new LoadBatch("another day", 0, 3, "")), TIMEOUT);
 
     assertRefused(UNSEARCHED, "saved changes were lost", 0);
-    administration().acceptLosses(Set.of(0), ExpectedRevision.ANY);
+    acceptLosses(0);
     assertThat(plan(UNSEARCHED).complete()).isTrue();
   }
 
@@ -387,7 +385,7 @@ class RecordedCutsTest {
         });
     await().untilTrue(held);
 
-    administration().acceptLosses(Set.of(0), ExpectedRevision.ANY);
+    acceptLosses(0);
 
     assertThat(missing()).isEmpty();
   }
@@ -415,7 +413,7 @@ class RecordedCutsTest {
 
     assertRefused(UNSEARCHED, "version 2 of partition 0 is gone", 0);
 
-    administration().acceptLosses(Set.of(0), ExpectedRevision.ANY);
+    acceptLosses(0);
     assertThat(records().recordLossesAmong(records().neverGivenUp(backedUp))).isTrue();
     assertThat(missing()).isEmpty();
   }
@@ -439,7 +437,8 @@ class RecordedCutsTest {
           .submitDespiteBusy(new PartitionCommand.Recorded(first), Timeouts.after(TIMEOUT));
 
       assertThat(
-              host.leaders().erase(1, id, everywhere, false, ExpectedRevision.ANY, TIMEOUT).text())
+              atCurrentRevision(it -> host.leaders().erase(1, id, everywhere, false, it, TIMEOUT))
+                  .text())
           .contains("use a new id");
       assertThat(pin(1).drops()).isEqualTo(3);
     }
@@ -480,10 +479,8 @@ class RecordedCutsTest {
     var west =
         new Polygon(List.of(Points.of(Space.EUCLIDEAN_2, -1, -1, 0.5, -1, 0.5, 2, -1, 2, -1, -1)));
     assertThat(
-            hosts
-                .getFirst()
-                .leaders()
-                .erase(0, "e", List.of(west), false, ExpectedRevision.ANY, TIMEOUT)
+            atCurrentRevision(it ->
+                    hosts.getFirst().leaders().erase(0, "e", List.of(west), false, it, TIMEOUT))
                 .drops())
         .isPositive();
     PurgePoint point = hosts.getFirst().leaders().beginPurge(0, TIMEOUT).orElseThrow();
@@ -589,13 +586,12 @@ class RecordedCutsTest {
         .singleElement()
         .returns(MissingPartitions.Cause.RESTORE, MissingPartitions::cause);
 
-    assertThat(administration().abandonRestore(ExpectedRevision.ANY, RestoredDrops.UNDECIDED))
-        .containsExactly(0);
+    assertThat(abandonRestore(RestoredDrops.UNDECIDED)).containsExactly(0);
     save(0, 1);
     records().recordAll();
     assertRefused(UNSEARCHED, "the restore of partition 0 was abandoned", 0);
 
-    administration().acceptLosses(Set.of(0), ExpectedRevision.ANY);
+    acceptLosses(0);
     assertThat(plan(UNSEARCHED).coverage().drops()).isEqualTo(3);
     assertThat(administration().beginRestore(List.of(0, 1))).isFalse();
     assertThat(administration().finishRestore(0)).isFalse();
@@ -607,7 +603,7 @@ class RecordedCutsTest {
     leaders().openLoad(0, RESTORE, TIMEOUT);
     restoreFirstBatchAsItIsAbandoned();
 
-    administration().abandonRestore(ExpectedRevision.ANY, RestoredDrops.UNDECIDED);
+    abandonRestore(RestoredDrops.UNDECIDED);
     save(0, 5);
 
     assertThat(pin(0).drops()).isEqualTo(5);
@@ -627,7 +623,7 @@ class RecordedCutsTest {
     assertThat(eraseAll(1, "known").drops()).isZero();
     save(1, 2);
     leaders().openLoad(0, RESTORE, TIMEOUT);
-    administration().abandonRestore(ExpectedRevision.ANY, RestoredDrops.UNDECIDED);
+    abandonRestore(RestoredDrops.UNDECIDED);
     save(0, 1);
 
     assertThat(eraseAll(0, "old").drops()).isOne();
@@ -666,7 +662,7 @@ class RecordedCutsTest {
   private void keepFirstBatch() throws Exception {
     leaders().openLoad(0, RESTORE, TIMEOUT);
     saveInLoad(RESTORE, 0, 5);
-    administration().abandonRestore(ExpectedRevision.ANY, RestoredDrops.KEEP);
+    abandonRestore(RestoredDrops.KEEP);
   }
 
   @ParameterizedTest
@@ -690,10 +686,9 @@ class RecordedCutsTest {
     save(1, 2);
 
     if (drops == RestoredDrops.DISCARD) {
-      assertThatThrownBy(() -> administration().abandonRestore(ExpectedRevision.ANY, drops))
-          .hasMessageContaining("cannot be discarded");
+      assertThatThrownBy(() -> abandonRestore(drops)).hasMessageContaining("cannot be discarded");
     }
-    administration().abandonRestore(ExpectedRevision.ANY, RestoredDrops.KEEP);
+    abandonRestore(RestoredDrops.KEEP);
     leaders().openLoad(0, file, TIMEOUT);
     saveInLoad(file, 0, 5);
     saveInLoad(file, 0, 5);
@@ -711,9 +706,17 @@ class RecordedCutsTest {
         .isEqualTo(PartitionReply.Kind.DONE);
   }
 
-  private PartitionReply eraseAll(int partition, String id) throws InterruptedException {
+  private Set<Integer> acceptLosses(Integer... partitions) throws Exception {
+    return atCurrentRevision(it -> administration().acceptLosses(Set.of(partitions), it));
+  }
+
+  private Set<Integer> abandonRestore(RestoredDrops drops) throws Exception {
+    return atCurrentRevision(it -> administration().abandonRestore(it, drops));
+  }
+
+  private PartitionReply eraseAll(int partition, String id) throws Exception {
     var everywhere = List.of(Polygon.rectangle(-180, -90, 180, 90));
-    return leaders().erase(partition, id, everywhere, false, ExpectedRevision.ANY, TIMEOUT);
+    return atCurrentRevision(it -> leaders().erase(partition, id, everywhere, false, it, TIMEOUT));
   }
 
   private PartitionLeaders leaders() {

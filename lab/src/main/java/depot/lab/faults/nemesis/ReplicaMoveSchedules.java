@@ -101,7 +101,10 @@ final class ReplicaMoveSchedules {
     String path = "/v1/admin/nodes/%s/%s".formatted(machine.id(), command);
     for (int attempt = 1; ; attempt++) {
       try {
-        context.rig().operator().send(ApiRequest.of("POST", path, "application/json", new byte[0]));
+        context
+            .rig()
+            .operator()
+            .send(ApiRequest.of("POST", path, "application/json", new byte[0]).conditional());
         return;
       } catch (IOException failure) {
         if (attempt == MAX_ATTEMPTS

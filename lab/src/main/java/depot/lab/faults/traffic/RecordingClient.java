@@ -3,6 +3,7 @@ package depot.lab.faults.traffic;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import depot.formats.DropBinary;
+import depot.formats.RequestIntegrity;
 import depot.geometry.Space;
 import depot.lab.faults.history.ClockDrift;
 import depot.lab.faults.history.History;
@@ -28,6 +29,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import tools.jackson.databind.json.JsonMapper;
 
 /// Plain HTTP that records every request and whatever came of it. Unlike depot's own client, it
 /// hides no failure and avoids no node.
@@ -88,14 +90,23 @@ public final class RecordingClient implements AutoCloseable {
     return answering.isEmpty() ? anyNode(random) : answering.get(random.nextInt(answering.size()));
   }
 
-  /// One attempt. If the thread is interrupted, it counts as unanswered.
+  /// One attempt, which names the revision if the node asks for it. If the thread is interrupted,
+  /// it counts as unanswered.
   public HttpExchangeRecord send(URI node, Request request) {
     long sentMicros = nowMicros();
-    var reply = http.sendAsync(build(node, request), BodyHandlers.ofString());
+    long endNanos = System.nanoTime() + request.timeout.toNanos();
+    HttpRequest.Builder builder = build(node, request);
+    var reply = http.sendAsync(builder.build(), BodyHandlers.ofString());
     int status = HttpExchangeRecord.NO_ANSWER;
     String response;
     try {
       var answer = reply.get(request.timeout.toNanos(), NANOSECONDS);
+      while (answer.statusCode() == 428 || answer.statusCode() == 412) {
+        String revision = JsonMapper.shared().readTree(answer.body()).get("revision").asString();
+        builder.setHeader(RequestIntegrity.REVISION_HEADER, revision);
+        reply = http.sendAsync(builder.build(), BodyHandlers.ofString());
+        answer = reply.get(endNanos - System.nanoTime(), NANOSECONDS);
+      }
       status = answer.statusCode();
       response = answer.body();
       silent.remove(node);
@@ -167,13 +178,13 @@ public final class RecordingClient implements AutoCloseable {
     }
   }
 
-  private HttpRequest build(URI node, Request request) {
+  private HttpRequest.Builder build(URI node, Request request) {
     var builder = HttpRequest.newBuilder(node.resolve(request.target));
     secret.ifPresent(token -> builder.header("Authorization", "Bearer " + token));
     if (!request.body.isEmpty()) {
       String csv = request.target.contains("Column=") ? DropBinary.MEDIA_TYPE + "+csv" : "text/csv";
       builder.header("Content-Type", request.body.startsWith("{") ? "application/json" : csv);
     }
-    return builder.method(request.method, BodyPublishers.ofString(request.body)).build();
+    return builder.method(request.method, BodyPublishers.ofString(request.body));
   }
 }
