@@ -8,7 +8,8 @@ import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.load.Load;
 import depot.load.LoadManifest;
-import depot.load.LoadSample;
+import depot.load.LoadPeriod;
+import depot.load.LoadTerms;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
@@ -33,6 +34,8 @@ public final class LoadClient {
   /// The partition reads all its receipts before a restore ends.
   private static final Duration FINISH_TIMEOUT = Duration.ofMinutes(2);
 
+  private static final int BATCHES_IN_FLIGHT = 8;
+
   /// See [Load#records].
   private static final int MIN_RECORDS_OF_A_FULL_PAGE = 500;
 
@@ -45,22 +48,70 @@ public final class LoadClient {
     this.partitions = new PartitionClient(connection);
   }
 
+  /// Saves drops as one load, as `depot ingest` does, and returns how many rows were new. After any
+  /// failure, call it again.
+  ///
+  /// @throws IllegalArgumentException if a row is outside the period
+  /// @throws IOException if the load is [refused][#open], or has no name and is complete already: a
+  ///   repeat and a second day's deliveries look the same
+  public long ingest(int partition, Drops drops, LoadTerms terms) throws IOException {
+    var hasher = new RowHasher();
+    hasher.add(drops);
+    LoadManifest manifest =
+        terms.manifest(hasher.rows(), LoadManifest.MAX_BATCH_ROWS, hasher.finish(), hasher.days());
+    Optional<LoadPeriod> days = hasher.days();
+    if (days.isPresent()
+        && !(manifest.allows(days.get().first()) && manifest.allows(days.get().last()))) {
+      throw new IllegalArgumentException(
+          "the rows are of %s, which is outside the period %s"
+              .formatted(days.get(), manifest.period().orElseThrow()));
+    }
+    // Releases before 0.4.0 named a load by its hash.
+    String hashId = manifest.sha256().substring(0, LoadManifest.PLACES_HEX_DIGITS);
+    if (terms.name().isEmpty() && find(partition, hashId).isPresent()) {
+      manifest = manifest.withId(hashId);
+    }
+    Optional<Load> known = find(partition, manifest.id());
+    Load load =
+        open(partition, known.isPresent() ? terms.resuming(manifest) : manifest, drops.weight());
+    if (load.hasAllRows() && terms.name().isEmpty()) {
+      throw new IOException(
+          "load '%s' of partition %s has saved these rows already, so nothing was sent. If they are new deliveries to the same places, give the load a name"
+              .formatted(load.id(), partition));
+    }
+    return load.hasAllRows() ? 0 : send(load, drops) - rowsSavedByThisClient(load);
+  }
+
+  /// Returns the rows that this object has been the first to save.
+  private long send(Load load, Drops drops) throws IOException {
+    try (var uploader = new BatchUploader(BATCHES_IN_FLIGHT, _ -> {})) {
+      new LoadUpload(
+              load, (_, index, batch) -> save(load.partition(), load.id(), index, batch), uploader)
+          .add(drops);
+      uploader.finish();
+    }
+    Load sent = find(load.partition(), load.id()).orElseThrow();
+    if (!sent.hasAllRows()) {
+      throw new IOException(
+          "every batch was acknowledged, but load '%s' of partition %s has saved %s of %s rows; see 'depot loads --all'"
+              .formatted(sent.id(), sent.partition(), sent.savedRows(), sent.manifest().rows()));
+    }
+    return rowsSavedByThisClient(sent);
+  }
+
   /// Declares a load, or resumes the one with this id, even if it was closed early. The manifest
   /// that is returned says how to cut the batches: the first to open a load chooses `batchRows`.
   ///
-  /// @throws ClusterException with status 409 if the id belongs to other rows
+  /// @throws ClusterException with status 409 if the id belongs to other rows, if another load owns
+  ///   a day of its period, or if it is [unnamed][LoadManifest#UNNAMED] and not the first
   public Load open(int partition, LoadManifest manifest) throws IOException {
     return openAt(path(partition, manifest.id()), LoadJson.write(manifest));
   }
 
-  /// The same, but a new load is also refused if the partition cannot take its weight, or if a
-  /// sample of its rows shows that it repeats one that release 0.2.0 saved.
-  public Load open(
-      int partition, LoadManifest manifest, long thousandths, Optional<LoadSample> sample)
-      throws IOException {
-    ObjectNode opening = LoadJson.write(manifest).put("thousandths", thousandths);
-    sample.ifPresent(rows -> opening.set("sample", LoadJson.write(rows)));
-    return openAt(path(partition, manifest.id()), opening);
+  /// The same, but a new load is also refused if the partition cannot take its weight.
+  public Load open(int partition, LoadManifest manifest, long thousandths) throws IOException {
+    return openAt(
+        path(partition, manifest.id()), LoadJson.write(manifest).put("thousandths", thousandths));
   }
 
   /// The same with the admin token, which cannot save the load's batches, but can retract them.
@@ -134,7 +185,7 @@ public final class LoadClient {
 
   /// A listed load, with its hash if that is of the same places as this one. A token that may not
   /// export gets the hash of a small load only so.
-  public Load comparedWith(Load listed, String sha256) throws IOException {
+  private Load comparedWith(Load listed, String sha256) throws IOException {
     if (!listed.manifest().lacksHashes()) {
       return listed;
     }

@@ -1,5 +1,7 @@
 package depot.client;
 
+import java.util.Optional;
+import depot.load.LoadPeriod;
 import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.geometry.Points;
@@ -24,6 +26,8 @@ public final class RowHasher {
   private final MessageDigest sha256 = newSha256();
   private @Nullable MessageDigest columns;
   private long rows;
+  private int firstDay = Integer.MAX_VALUE;
+  private int lastDay = Days.NONE;
 
   /// The hashes of some rows, in hexadecimal.
   ///
@@ -44,19 +48,10 @@ public final class RowHasher {
 
   /// Adds each drop as a row of its own, as [Drops#singly] gives them.
   public void add(Drops drops) {
-    addUpTo(drops, Long.MAX_VALUE);
-  }
-
-  /// The same, but stops once there are so many rows in all.
-  public void addUpTo(Drops drops, long maxRows) {
     for (Drops single : drops.singly()) {
-      if (rows >= maxRows) {
-        return;
-      }
-      int count = (int) Math.min(single.size(), maxRows - rows);
-      addColumns(single, count);
-      addPlaces(single.places(), count);
-      rows += count;
+      addColumns(single, single.size());
+      addPlaces(single.places(), single.size());
+      rows += single.size();
     }
   }
 
@@ -68,6 +63,8 @@ public final class RowHasher {
       }
       if (drops.day(row) != Days.NONE) {
         pairs.putLong(rows + row).putLong(-drops.day(row));
+        firstDay = Math.min(firstDay, drops.day(row));
+        lastDay = Math.max(lastDay, drops.day(row));
       }
       if (pairs.position() > 0 && (pairs.remaining() < 4 * Long.BYTES || row == count - 1)) {
         columns = columns == null ? newSha256() : columns;
@@ -91,6 +88,11 @@ public final class RowHasher {
 
   public long rows() {
     return rows;
+  }
+
+  /// From the first to the last, if any row has a date.
+  public Optional<LoadPeriod> days() {
+    return lastDay == Days.NONE ? Optional.empty() : Optional.of(new LoadPeriod(firstDay, lastDay));
   }
 
   /// The hash in hexadecimal. Call it once, after the last row.

@@ -17,21 +17,13 @@ import tools.jackson.databind.node.ObjectNode;
 /// A load as the API and a backup give it.
 public final class LoadJson {
   private static final List<String> MANIFEST_MEMBERS =
-      List.of(
-          "id",
-          "rows",
-          "batchRows",
-          "sha256",
-          "restore",
-          "period",
-          "parts",
-          "fingerprints",
-          "sample",
-          "thousandths");
+      List.of("id", "rows", "batchRows", "sha256", "restore", "period", "late", "thousandths");
 
-  /// A load as it was listed may be sent back as its own manifest.
-  private static final List<String> LISTED_MEMBERS =
-      List.of("partition", "state", "savedRows", "closed", "rowsBySender");
+  /// A load as it was listed may be sent back as its own manifest, and clients of 0.3.0 send the
+  /// last three.
+  private static final List<String> IGNORED_MEMBERS =
+      List.of(
+          "partition", "state", "savedRows", "closed", "rowsBySender", "parts", "fingerprints", "sample");
 
   private LoadJson() {}
 
@@ -50,11 +42,8 @@ public final class LoadJson {
         .put("sha256", manifest.sha256())
         .put("restore", manifest.restore());
     manifest.period().ifPresent(period -> json.put("period", period.toString()));
-    if (!manifest.parts().isEmpty()) {
-      manifest.parts().forEach(json.putArray("parts")::add);
-    }
-    if (!manifest.fingerprints().isEmpty()) {
-      manifest.fingerprints().forEach(json.putArray("fingerprints")::add);
+    if (manifest.late()) {
+      json.put("late", true);
     }
     return json;
   }
@@ -93,7 +82,7 @@ public final class LoadJson {
   /// @throws IllegalArgumentException if a member is unknown, absent or out of range
   public static LoadManifest readOpening(String id, JsonNode json) {
     for (String name : json.propertyNames()) {
-      if (!MANIFEST_MEMBERS.contains(name) && !LISTED_MEMBERS.contains(name)) {
+      if (!MANIFEST_MEMBERS.contains(name) && !IGNORED_MEMBERS.contains(name)) {
         throw new IllegalArgumentException(
             "a manifest has no member %s, only %s; no load was opened"
                 .formatted(BadInputException.quote(name), String.join(", ", MANIFEST_MEMBERS)));
@@ -113,34 +102,12 @@ public final class LoadJson {
     return stated.asLong(0);
   }
 
-  /// The member `sample` of an opening.
-  public static ObjectNode write(LoadSample sample) {
-    ObjectNode json = JsonMapper.shared().createObjectNode();
-    sample.rows().forEach(json.putArray("rows")::add);
-    Arrays.stream(sample.places().coordinates()).forEach(json.putArray("coordinates")::add);
-    return json;
-  }
-
-  /// @throws IllegalArgumentException if the opening has one that is malformed
-  public static Optional<LoadSample> readSample(JsonNode opening, Space space) {
-    if (!opening.hasNonNull("sample")) {
-      return Optional.empty();
-    }
-    JsonNode rows = opening.path("sample").path("rows");
-    JsonNode coordinates = opening.path("sample").path("coordinates");
-    if (!rows.isArray()
-        || !rows.valueStream().allMatch(JsonNode::canConvertToLong)
-        || !coordinates.isArray()
-        || coordinates.size() % space.axes() != 0
-        || !coordinates.valueStream().allMatch(JsonNode::isNumber)) {
-      throw new IllegalArgumentException(
-          "a sample has a list of whole numbers in rows, and %s coordinates for each place"
-              .formatted(space.axes()));
-    }
-    return Optional.of(
-        new LoadSample(
-            rows.valueStream().map(JsonNode::asLong).toList(),
-            Points.of(space, coordinates.valueStream().mapToDouble(JsonNode::asDouble).toArray())));
+  /// Whether nobody chose the id of an opening. Earlier releases made one of the rows' hash, and
+  /// sent fingerprints with it.
+  public static boolean isUnnamed(LoadManifest manifest, JsonNode opening) {
+    return manifest.id().equals(LoadManifest.UNNAMED)
+        || manifest.isNamedByHash()
+        || !opening.path("fingerprints").isEmpty();
   }
 
   private static LoadManifest readManifest(String id, JsonNode json) {
@@ -153,14 +120,6 @@ public final class LoadJson {
         json.hasNonNull("period")
             ? Optional.of(LoadPeriod.parse(json.path("period").asString("")))
             : Optional.empty(),
-        ids(json, "parts"),
-        ids(json, "fingerprints"));
-  }
-
-  private static List<String> ids(JsonNode json, String name) {
-    if (json.hasNonNull(name) && !json.path(name).isArray()) {
-      throw new IllegalArgumentException("a manifest's %s are a list of ids".formatted(name));
-    }
-    return json.path(name).valueStream().map(id -> id.asString("")).toList();
+        json.path("late").asBoolean(false));
   }
 }

@@ -87,63 +87,42 @@ public record Load(
     return isOpen() || (state == State.RETRACTED && savedRows > 0);
   }
 
-  /// Why another load of its partition may not be opened, if their periods overlap or it repeats
-  /// rows of this one. One that has ended with no rows claims nothing.
+  /// One that has ended with no rows, as a retracted one has, claims none and owns no days.
+  public boolean claimsRows() {
+    return isOpen() || savedRows > 0;
+  }
+
+  /// Why another load of its partition may not be opened, if their periods overlap.
   public Optional<String> overlapWith(LoadManifest other) {
-    if ((!isOpen() && savedRows == 0) || id().equals(other.id())) {
-      return Optional.empty();
-    } else if (manifest.hasPart(other.id())
-        || other.fingerprints().stream().filter(other::isOfWholeFile).anyMatch(manifest::hasPart)) {
-      return Optional.of(
-          "these rows are a part of load '%s' of partition %s, so they would count twice. To send that load again, give all its files and --period %s; if these are new deliveries, give a new id with --load"
-              .formatted(id(), partition, manifest.period().orElseThrow()));
-    } else if (!other.fingerprints().isEmpty()
-        && (manifest.isKnownAs(other.id())
-            || other.fingerprints().stream().anyMatch(manifest::isKnownAs)
-            || manifest.fingerprints().stream().anyMatch(other::isKnownAs))) {
-      return Optional.of(
-          "these are the rows of load '%s' of partition %s, read with other options or to other digits, so they would count twice. To finish or retract that load, give the rows and options that it had. To save these all the same, give a new id with --load"
-              .formatted(id(), partition));
-    } else if (isSameShareOfAnotherFile(other)) {
-      return Optional.of(
-          "these rows for partition %s are those of its load '%s', so they would count twice. If they are new deliveries, give a new id with --load"
-              .formatted(partition, id()));
-    } else if (isUnfinishedUnderChosenId(other)) {
-      return Optional.of(
-          "these are the rows of load '%s' of partition %s, which has saved %s of them. To finish that load, give its id; if these are new deliveries, give a new id"
-              .formatted(id(), partition, savedRows));
-    }
     return manifest
         .period()
+        .filter(_ -> claimsRows() && !id().equals(other.id()))
         .filter(own -> other.period().filter(own::overlaps).isPresent())
         .map(own ->
-            "the period %s overlaps %s, which is that of load '%s' of partition %s. Retract that load to replace it, or send late rows in a load with no period"
+            "the period %s overlaps %s, which is that of load '%s' of partition %s. Retract that load to replace it. If these are further rows for its days, give --late"
                 .formatted(other.period().orElseThrow(), own, id(), partition));
   }
 
-  /// Whether one of two loads with no chosen id is a file's share of this partition, and the other
-  /// is the same rows by themselves. A single row may be the same by chance.
-  private boolean isSameShareOfAnotherFile(LoadManifest other) {
-    return !other.fingerprints().isEmpty()
-        && other.rows() > 1
-        && manifest.hasSamePlacesAs(other)
-        && LoadManifest.isHash(id())
-        && (other.isNamedByHash() || manifest.isNamedByHash());
+  /// Why a load that follows this one needs a name, if it does. A restore only brings other loads
+  /// back, and one that was closed with no rows saved nothing.
+  public Optional<String> objectionToUnnamed() {
+    return manifest.restore() || !(claimsRows() || isRetracted())
+        ? Optional.empty()
+        : Optional.of(
+            "partition %s has load '%s' already, and only its first load may go without a name. If these rows are in none of its loads (see 'depot loads --all'), give a new id with --load; under a new id every row counts"
+                .formatted(partition, id()));
   }
 
-  private boolean isUnfinishedUnderChosenId(LoadManifest other) {
-    return manifest.fingerprints().isEmpty()
-        && !hasAllRows()
-        && !isRetracted()
-        && !other.fingerprints().isEmpty()
-        && other.isNamedByHash()
-        && manifest.hasSamePlacesAs(other);
-  }
-
-  /// A measure of its size: the load, each of its senders, each of its parts and every three of its
-  /// fingerprints count as one.
+  /// A measure of its size: the load, each of its senders, each of its stored parts and every three
+  /// of its other fingerprints count as one.
   public int records() {
-    return 1 + rowsBySender.size() + manifest.parts().size() + manifest.fingerprints().size() / 3;
+    StoredFingerprints stored = manifest.fingerprints();
+    return 1 + rowsBySender.size() + stored.parts().size() + stored.readings().size() / 3;
+  }
+
+  public Load withoutFingerprints() {
+    return new Load(
+        partition, manifest.withoutFingerprints(), state, savedRows, rowsBySender, reopenings);
   }
 
   public boolean hasAllRows() {

@@ -10,12 +10,11 @@ import java.util.Optional;
 /// @param sha256 of the rows in order, in hexadecimal; the client computes it
 /// @param restore whether it brings a backup into an empty partition. Such a load stays open until
 ///   it is closed, and until then the partition takes nothing else
-/// @param period if it states one, it has no row outside it, and no other load of its partition
-///   states any of those days
-/// @param parts if it joins several files, the id that each would have by default as a load of its
-///   own. No such load opens while this one has rows
-/// @param fingerprints if nobody chose its id: the ids that its rows would have if they were read
-///   in other ways. It does not open beside a load that has one of them, as its id or a fingerprint
+/// @param period the days that it owns: no other load of its partition has any of them in its own.
+///   It has no row outside them, unless it is `late`
+/// @param late whether it may also have rows from before its period
+/// @param onlyIfFirst whether a partition that has another load refuses to begin it. Only an opening
+///   in the log has this
 public record LoadManifest(
     String id,
     long rows,
@@ -23,20 +22,12 @@ public record LoadManifest(
     String sha256,
     boolean restore,
     Optional<LoadPeriod> period,
-    List<String> parts,
-    List<String> fingerprints) {
-  public static final int MAX_FINGERPRINTS = 12;
+    boolean late,
+    boolean onlyIfFirst,
+    StoredFingerprints fingerprints) {
+  /// The id of a load that was given none. Only a partition's first load may have it.
+  public static final String UNNAMED = "unnamed";
 
-  /// A fingerprint that begins so is of one partition's rows. Two files may have those in common,
-  /// as with a standing order, so it counts only if they are all the rows of one of the two.
-  public static final String SHARE_PREFIX = "00000000";
-
-  /// A fingerprint that begins so, and then with a digit, is of the floats nearest to rows that
-  /// have so many decimals and are no floats. Two such files with the same digit are not one
-  /// rounded in two ways. With `f` for the digit, it is of the floats of one partition's rows.
-  public static final String DECIMALS_PREFIX = "fffffff";
-
-  public static final int MAX_PARTS = 10_000;
   public static final int MAX_ID_CHARS = 128;
   public static final int MAX_BATCH_ROWS = 65_536;
   public static final int MAX_BATCHES = 1 << 18;
@@ -61,31 +52,16 @@ public record LoadManifest(
     if (!sha256.matches("[0-9a-f]{64}")) {
       throw new IllegalArgumentException("sha256 is 64 hexadecimal digits in lower case");
     }
-    parts = List.copyOf(parts);
-    if (parts.size() > MAX_PARTS) {
-      throw new IllegalArgumentException(
-          "a load has at most %s parts, not %s; split the export into shorter periods"
-              .formatted(MAX_PARTS, parts.size()));
-    }
-    if (!parts.stream().allMatch(part -> period.isPresent() && isHash(part))) {
-      throw new IllegalArgumentException(
-          "parts need a period, and each is 32 hexadecimal digits in lower case");
-    }
-    fingerprints = List.copyOf(fingerprints);
-    if (fingerprints.size() > MAX_FINGERPRINTS
-        || !fingerprints.stream().allMatch(LoadManifest::isHash)) {
-      throw new IllegalArgumentException(
-          "a load has at most %s fingerprints, each of 32 hexadecimal digits in lower case"
-              .formatted(MAX_FINGERPRINTS));
+    if (late && period.isEmpty()) {
+      throw new IllegalArgumentException("late needs a period; a load with none owns no days");
     }
   }
 
-  /// A load that states no period.
+  /// A load that owns no days. [LoadTerms#manifest] makes one that owns those of its rows.
   public LoadManifest(String id, long rows, int batchRows, String sha256, boolean restore) {
-    this(id, rows, batchRows, sha256, restore, Optional.empty(), List.of(), List.of());
+    this(id, rows, batchRows, sha256, restore, Optional.empty(), false);
   }
 
-  /// A load that has no fingerprints.
   public LoadManifest(
       String id,
       long rows,
@@ -93,60 +69,47 @@ public record LoadManifest(
       String sha256,
       boolean restore,
       Optional<LoadPeriod> period,
-      List<String> parts) {
-    this(id, rows, batchRows, sha256, restore, period, parts, List.of());
+      boolean late) {
+    this(id, rows, batchRows, sha256, restore, period, late, false, StoredFingerprints.NONE);
   }
 
-  /// Whether this is its id, or a fingerprint of its whole file.
-  public boolean isKnownAs(String hash) {
-    return agree(id, hash)
-        || (isOfWholeFile(hash) && fingerprints.stream().anyMatch(own -> agree(own, hash)));
+  public LoadManifest withId(String other) {
+    return new LoadManifest(
+        other, rows, batchRows, sha256, restore, period, late, onlyIfFirst, fingerprints);
   }
 
-  boolean hasPart(String hash) {
-    return parts.stream().anyMatch(part -> agree(part, hash));
+  public LoadManifest withOnlyIfFirst(boolean only) {
+    return new LoadManifest(id, rows, batchRows, sha256, restore, period, late, only, fingerprints);
   }
 
-  private static boolean agree(String one, String other) {
-    if (!one.startsWith(DECIMALS_PREFIX) && !other.startsWith(DECIMALS_PREFIX)) {
-      return one.equals(other);
-    }
-    int tag = DECIMALS_PREFIX.length() + 1;
-    return !one.equals(other) && one.regionMatches(tag, other, tag, PLACES_HEX_DIGITS - tag);
+  public LoadManifest withoutPeriod() {
+    return new LoadManifest(id, rows, batchRows, sha256, restore);
   }
 
-  boolean isOfWholeFile(String fingerprint) {
-    return !fingerprint.startsWith(SHARE_PREFIX) || isNamedByHash();
-  }
-
-  public LoadManifest withFingerprints(List<String> others) {
-    return new LoadManifest(id, rows, batchRows, sha256, restore, period, parts, others);
+  public LoadManifest withoutFingerprints() {
+    return new LoadManifest(id, rows, batchRows, sha256, restore, period, late);
   }
 
   /// As it is listed to a caller that may not learn its rows.
   public LoadManifest withoutHashes(String shownId) {
-    return new LoadManifest(shownId, rows, batchRows, WITHHELD_HASH, restore, period, List.of());
+    return new LoadManifest(shownId, rows, batchRows, WITHHELD_HASH, restore, period, late);
   }
 
-  public LoadManifest withoutParts() {
-    return new LoadManifest(id, rows, batchRows, sha256, restore, period, List.of(), fingerprints);
+  /// Whether it may have a row of this [day][depot.geometry.Days].
+  public boolean allows(int day) {
+    return period.isEmpty() || period.get().allows(day) || (late && day < period.get().first());
   }
 
   public boolean lacksHashes() {
     return sha256.equals(WITHHELD_HASH);
   }
 
-  /// Whether it has a default id and nothing else to be known by, as release 0.2.0 opened loads.
-  public boolean lacksFingerprints() {
-    return isHash(id) && fingerprints.stream().allMatch(id::equals);
-  }
-
-  /// Whether a text has the form of a default id, as parts and fingerprints do.
+  /// Whether a text has the form of the ids that releases before 0.4.0 gave by default.
   public static boolean isHash(String text) {
     return text.matches("[0-9a-f]{32}");
   }
 
-  /// Whether its id is the default for rows that all go to one partition.
+  /// Whether its id is only the start of its hash, and so no name.
   public boolean isNamedByHash() {
     return id.length() == PLACES_HEX_DIGITS && hasPlacesOf(id);
   }

@@ -1,5 +1,6 @@
 package depot.store;
 
+import depot.load.StoredFingerprints;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.load.Load;
@@ -19,8 +20,8 @@ import java.util.Optional;
 /// loads    = count:4 (partition:4 manifest ('N' reopenings:8)? state:1 savedRows:8
 ///            count:1 (sender:text rows:8)*)*
 /// manifest = id:text rows:8 batchRows:4 sha256:32
-///            (restore + 2·hasPeriod + 4·hasParts + 8·hasFingerprints):1 period? parts?
-///            fingerprints:parts?
+///            (restore + 2·hasPeriod + 4·hasParts + 8·hasFingerprints + 16·late
+///            + 32·onlyIfFirst):1 period? parts? fingerprints:parts?
 /// period   = first:4 last:4
 /// parts    = count:2 id:16*
 /// state    = 'O' (open) | 'C' (complete) | 'R' (retracted) | 'P' (retracted in part)
@@ -35,6 +36,8 @@ public final class LoadFormat {
   private static final int HAS_PERIOD = 2;
   private static final int HAS_PARTS = 4;
   private static final int HAS_FINGERPRINTS = 8;
+  private static final int LATE = 16;
+  private static final int ONLY_IF_FIRST = 32;
 
   private LoadFormat() {}
 
@@ -96,10 +99,10 @@ public final class LoadFormat {
             (byte)
                 ((manifest.restore() ? RESTORE : 0)
                     | (manifest.period().isPresent() ? HAS_PERIOD : 0)
-                    | (manifest.parts().isEmpty() ? 0 : HAS_PARTS)
-                    | (manifest.fingerprints().isEmpty() ? 0 : HAS_FINGERPRINTS)));
+                    | (manifest.fingerprints().parts().isEmpty() ? 0 : HAS_PARTS)
+                    | (manifest.fingerprints().readings().isEmpty() ? 0 : HAS_FINGERPRINTS) | (manifest.late() ? LATE : 0) | (manifest.onlyIfFirst() ? ONLY_IF_FIRST : 0)));
     manifest.period().ifPresent(period -> bytes.putInt(period.first()).putInt(period.last()));
-    for (List<String> ids : List.of(manifest.parts(), manifest.fingerprints())) {
+    for (List<String> ids : List.of(manifest.fingerprints().parts(), manifest.fingerprints().readings())) {
       if (!ids.isEmpty()) {
         bytes.putShort((short) ids.size());
         ids.forEach(id -> bytes.put(HexFormat.of().parseHex(id)));
@@ -124,8 +127,8 @@ public final class LoadFormat {
         (flags & HAS_PERIOD) == 0
             ? Optional.empty()
             : Optional.of(new LoadPeriod(bytes.getInt(), bytes.getInt())),
-        (flags & HAS_PARTS) == 0 ? List.of() : readParts(bytes),
-        (flags & HAS_FINGERPRINTS) == 0 ? List.of() : readParts(bytes));
+(flags & LATE) != 0, (flags & ONLY_IF_FIRST) != 0, new StoredFingerprints((flags & HAS_PARTS) == 0 ? List.of() : readParts(bytes),
+        (flags & HAS_FINGERPRINTS) == 0 ? List.of() : readParts(bytes)));
   }
 
   private static List<String> readParts(ByteBuffer bytes) {
@@ -168,8 +171,8 @@ public final class LoadFormat {
         + SHA256_BYTES
         + 1
         + (manifest.period().isPresent() ? 2 * Integer.BYTES : 0)
-        + size(manifest.parts())
-        + size(manifest.fingerprints());
+        + size(manifest.fingerprints().parts())
+        + size(manifest.fingerprints().readings());
   }
 
   private static int size(List<String> ids) {

@@ -111,6 +111,9 @@ final class LoadTable {
           "partition %s has other drops or loads; restore into a new cluster".formatted(partition));
     }
     requireNoRestore();
+    if (manifest.onlyIfFirst() && (known == null || !known.claimsRows())) {
+      all.values().forEach(other -> other.objectionToUnnamed().ifPresent(LoadTable::refuse));
+    }
     requireNoOverlap(known == null ? manifest : known.manifest());
     if (open.size() >= MAX_OPEN_LOADS) {
       throw new RefusedException(
@@ -124,27 +127,33 @@ final class LoadTable {
     }
     return put(
         known == null
-            ? new Load(partition, manifest, State.OPEN, 0, new LinkedHashMap<>())
+            ? new Load(partition, manifest.withOnlyIfFirst(false), State.OPEN, 0, new LinkedHashMap<>())
             : inState(known, State.OPEN));
   }
 
   private void requireNoOverlap(LoadManifest manifest) {
-    for (Load other : (manifest.fingerprints().isEmpty() ? withPeriod : all).values()) {
-      other
-          .overlapWith(manifest)
-          .ifPresent(reason -> {
-            throw new RefusedException(reason);
-          });
+    boolean hasReadings = !manifest.fingerprints().readings().isEmpty();
+    for (Load other : (hasReadings ? all : withPeriod).values()) {
+      if (other.claimsRows() && FingerprintRule.refuses(manifest, other)) {
+        refuse(
+            "these are the rows of load '%s' of partition %s, so they would count twice. If they are new deliveries, give a new id with --load"
+                .formatted(other.id(), partition));
+      }
+      other.overlapWith(manifest).ifPresent(LoadTable::refuse);
     }
   }
 
+  private static void refuse(String reason) {
+    throw new RefusedException(reason);
+  }
+
   void requireInPeriod(String id, Drops drops) {
-    Optional<LoadPeriod> period = require(id).manifest().period();
-    for (int row = 0; period.isPresent() && row < drops.size(); row++) {
-      if (!period.get().allows(drops.day(row))) {
+    LoadManifest manifest = require(id).manifest();
+    for (int row = 0; manifest.period().isPresent() && row < drops.size(); row++) {
+      if (!manifest.allows(drops.day(row))) {
         throw new RefusedException(
             "the date %s is outside %s, the period of load '%s', so the batch was not saved"
-                .formatted(Days.text(drops.day(row)), period.get(), id));
+                .formatted(Days.text(drops.day(row)), manifest.period().get(), id));
       }
     }
   }

@@ -18,11 +18,23 @@ public final class PipeSpool implements AutoCloseable {
     var kept = new TreeMap<>(files.byPartition());
     for (Map.Entry<Integer, DropFile> file : kept.entrySet()) {
       if (file.getValue().isPipe()) {
-        Path directory = own(Files.createTempDirectory("depot-ingest"));
-        file.setValue(file.getValue().copiedTo(own(directory.resolve("pipe"))));
+        file.setValue(file.getValue().copiedTo(newFile()));
       }
     }
     return new DropFiles(kept, files.columns(), files.inOrder(), files.keepText(), files.joined());
+  }
+
+  /// Runs a shell command to its end.
+  ///
+  /// @throws IOException unless it exits with 0
+  public DropFile outputOf(String command) throws IOException {
+    Path copy = newFile();
+    ProgramOutput.save(command, copy);
+    return new DropFile(Path.of("the output of --command"), copy);
+  }
+
+  private Path newFile() throws IOException {
+    return own(own(Files.createTempDirectory("depot-ingest")).resolve("pipe"));
   }
 
   @Override

@@ -25,8 +25,9 @@ import picocli.CommandLine.Spec;
     mixinStandardHelpOptions = true,
     description = {
       "Saves the drops of files in a cluster.",
-      "Each file is a load, which counts once: if the command is interrupted, run it again. The same"
-          + " id with other rows is refused, and under a new id every row counts."
+      "Each file is a load, which counts once: if the command is interrupted, run it again. Every"
+          + " load but a partition's first needs --load. The same id with other rows is refused,"
+          + " and under a new id every row counts."
     })
 public final class IngestCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
@@ -74,12 +75,10 @@ public final class IngestCommand implements Callable<Integer> {
                   files,
                   old == 0 ? "" : "; the other %,d were saved before".formatted(old)));
     }
-    if (result.repeatedFiles() > 0 && !loads.hasGivenId()) {
-      terminal.result(
-          "%s had exactly the rows of an earlier file. If they are new deliveries to the same places, give them an id with --load"
-              .formatted(PlanSummaryText.count(result.repeatedFiles(), "file")));
-    }
     result.refusals().forEach(reason -> terminal.note("depot: not saved: " + reason));
+    if (!result.refusals().isEmpty() && result.files() == 0 && result.newRows() == 0) {
+      terminal.result("Nothing was saved");
+    }
     return result.refusals().isEmpty() ? ExitCode.DONE : ExitCode.FAILED;
   }
 }

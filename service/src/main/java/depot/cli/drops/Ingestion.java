@@ -1,5 +1,7 @@
 package depot.cli.drops;
 
+import static depot.cli.drops.FileLoads.CALLS_AT_ONCE;
+
 import depot.cli.common.ParallelTasks;
 import depot.cli.common.PlanSummaryText;
 import depot.cli.common.Terminal;
@@ -32,14 +34,14 @@ import java.util.stream.Collectors;
 /// cluster, opens all the loads, and then reads again the files that have rows to send. So a bad
 /// row is found before any row is saved, and whatever an interruption leaves undone is an open
 /// load.
+///
+/// Files with no name are sent all or none: the command will be run again with a name, and under
+/// that every row counts.
 final class Ingestion {
   /// @param rows in the files that were not refused
   /// @param newRows those that this run was the first to save
-  /// @param repeatedFiles those that had the id and rows of a complete load, or of another file
-  /// @param refusals one for each file that was not sent
-  record Result(int files, long rows, long newRows, int repeatedFiles, List<String> refusals) {}
-
-  private static final int CALLS_AT_ONCE = 32;
+  /// @param refusals one for each file that was at fault
+  record Result(int files, long rows, long newRows, List<String> refusals) {}
 
   private final FileLoads files;
   private final LoadClient client;
@@ -61,72 +63,68 @@ final class Ingestion {
   }
 
   Result run(int batchesInFlight) throws IOException {
-    List<FilePart> distinct = files.distinct();
-    check(distinct);
-    Map<FilePart, Load> unfinished = open(distinct);
-    files
-        .copies()
-        .forEach((copy, original) -> {
-          if (refusals.containsKey(original)) {
-            refusals.put(copy, "%s has the same rows as %s".formatted(copy, original));
-          }
-        });
+    List<LoadCheck> checks = check();
+    Map<FilePart, Load> unfinished = open(checks);
+    List<DropFile> taken = files.all().stream().filter(file -> !isRefused(file)).toList();
     long newRows = send(unfinished, batchesInFlight);
     long rows =
-        files.manifests().entrySet().stream()
-            .filter(part -> !refusals.containsKey(part.getKey().file()))
-            .mapToLong(part -> part.getValue().rows())
+        files.parts().stream()
+            .filter(part -> !refusals.containsKey(part.file()))
+            .mapToLong(part -> files.manifestOf(part).rows())
             .sum();
-    Set<DropFile> sent = FileLoads.filesOf(unfinished.keySet());
-    long repeated =
-        FileLoads.filesOf(files.manifests().keySet()).stream()
-            .filter(file -> !sent.contains(file) && !refusals.containsKey(file))
-            .count();
     return new Result(
-        files.all().size() - refusals.size(),
-        rows,
+        (int) taken.stream().filter(file -> !refusals.containsKey(file)).count(),
+        taken.isEmpty() ? 0 : rows,
         newRows,
-        (int) repeated,
         files.all().stream().map(refusals::get).filter(Objects::nonNull).toList());
   }
 
-  /// Refuses the files whose id is taken, or that would repeat the rows of an unfinished load.
-  private void check(List<FilePart> parts) throws IOException {
-    var checks = new ConcurrentHashMap<FilePart, LoadCheck>();
+  private boolean isUnnamed() {
+    return files.terms().name().isEmpty();
+  }
+
+  private boolean isRefused(DropFile file) {
+    return isUnnamed() ? !refusals.isEmpty() : refusals.containsKey(file);
+  }
+
+  /// Refuses the files whose id or days are taken, or that need a name.
+  private List<LoadCheck> check() throws IOException {
+    var byPart = new ConcurrentHashMap<FilePart, LoadCheck>();
     ParallelTasks.forEach(
-        parts,
-        CALLS_AT_ONCE,
-        part -> {
-          LoadCheck check =
-              LoadCheck.of(part.file(), part.partition(), files.manifestOf(part), client);
-          checks.put(part, check);
-          if (check.sameId().isEmpty()) {
-            objectionToOtherReadings(part)
-                .ifPresent(
-                    reason -> refusals.putIfAbsent(part.file(), part.file() + ": " + reason));
-            objectionToDates(part)
-                .ifPresent(
-                    reason -> refusals.putIfAbsent(part.file(), part.file() + ": " + reason));
+        files.parts(), CALLS_AT_ONCE, part -> byPart.put(part, LoadCheck.of(part, files, client)));
+    List<LoadCheck> checks =
+        files.parts().stream().map(part -> Objects.requireNonNull(byPart.get(part))).toList();
+    for (LoadCheck check : checks) {
+      check.refusal().ifPresent(reason -> refusals.putIfAbsent(check.part().file(), reason));
+    }
+    // All of a command's loads are opened before any is complete, so this is another command.
+    if (isUnnamed() && checks.stream().anyMatch(check -> check.sameId().isEmpty())) {
+      checks.stream()
+          .filter(LoadCheck::isComplete)
+          .forEach(check -> refuseRepeat(check.part(), check.sameId().orElseThrow()));
+    }
+    warn(checks.stream().filter(check -> !isRefused(check.part().file())).toList());
+    return checks;
+  }
+
+  private void refuseRepeat(FilePart part, Load load) {
+    refusals.putIfAbsent(
+        part.file(),
+        "%s has the rows of %s. If it is the same file, they are saved already. If they are new deliveries to the same places, give a new id with --load"
+            .formatted(part.file(), LoadCheck.describe(load)));
+  }
+
+  private void warn(List<LoadCheck> checks) {
+    checks.stream()
+        .collect(Collectors.groupingBy(check -> check.part().file()))
+        .forEach((file, ofFile) -> {
+          if (ofFile.stream().allMatch(check -> check.sameRows().isPresent())) {
+            terminal.warn(
+                "%s has exactly the rows of load '%s'. They count again, because the id is new"
+                    .formatted(file, ofFile.getFirst().sameRows().orElseThrow().id()));
           }
         });
-    Map<FilePart, Load> prefixes = findPrefixes(checks, files::readAsBefore);
-    prefixes.putAll(findPrefixes(checks, (wanted, sink) -> files.readAgain(wanted, sink::accept)));
-    Set<DropFile> unfinished =
-        checks.values().stream()
-            .filter(LoadCheck::isUnfinished)
-            .map(LoadCheck::file)
-            .collect(Collectors.toSet());
-    for (FilePart part : parts) {
-      Objects.requireNonNull(checks.get(part))
-          .refusal(Optional.ofNullable(prefixes.get(part)), unfinished.contains(part.file()))
-          .ifPresent(reason -> refusals.putIfAbsent(part.file(), reason));
-    }
-    checks.values().stream()
-        .filter(check -> !refusals.containsKey(check.file()))
-        .collect(Collectors.groupingBy(LoadCheck::file))
-        .forEach(this::warnOfCopy);
-    checks.values().stream()
-        .filter(check -> !refusals.containsKey(check.file()))
+    checks.stream()
         .flatMap(check -> check.otherOpen().stream())
         .map(Load::asOpenLoad)
         .distinct()
@@ -136,99 +134,22 @@ final class Ingestion {
                     .formatted(load.id(), load.partition(), PlanSummaryText.progress(load))));
   }
 
-  /// The partition compares only a few fingerprints, and none below format level 6.
-  private Optional<String> objectionToOtherReadings(FilePart part) throws IOException {
-    for (String id : files.otherIdsOf(part)) {
-      LoadManifest manifest = files.manifestOf(part).withFingerprints(List.of(id));
-      Optional<String> reason =
-          client.find(part.partition(), id).flatMap(load -> load.overlapWith(manifest));
-      if (reason.isPresent()) {
-        return reason;
-      }
-    }
-    return Optional.empty();
-  }
-
-  /// The partition would refuse these too, but by then the file's other loads might be open.
-  private Optional<String> objectionToDates(FilePart part) throws IOException {
-    Optional<LocalDate> first = files.firstDateOf(part);
-    Optional<YearMonth> expired =
-        first.isEmpty() ? Optional.empty() : client.expiredBefore(part.partition());
-    if (expired.isPresent() && first.orElseThrow().isBefore(expired.get().atDay(1))) {
-      return Optional.of(
-          "it has a row of %s, and the drops of partition %s before %s have expired. Leave those rows out"
-              .formatted(first.get(), part.partition(), expired.get()));
-    }
-    LoadManifest manifest = files.manifestOf(part);
-    return manifest.period().isEmpty()
-        ? Optional.empty()
-        : client.listAll(OptionalInt.of(part.partition())).stream()
-            .flatMap(load -> load.overlapWith(manifest).stream())
-            .findFirst();
-  }
-
-  private void warnOfCopy(DropFile file, List<LoadCheck> checks) {
-    if (checks.stream().noneMatch(check -> check.sameRows().isEmpty())) {
-      terminal.warn(
-          "%s has exactly the rows of load '%s'. They count again, because the id is new"
-              .formatted(file, checks.getFirst().sameRows().getFirst().id()));
-    }
-  }
-
-  /// For each part that begins with all the rows of an earlier load, whatever their weights, the
-  /// longest such load. This takes another reading, but only of files that may overlap an open load
-  /// or a used id.
-  private Map<FilePart, Load> findPrefixes(
-      Map<FilePart, LoadCheck> checks,
-      BiConsumer<Set<FilePart>, BiConsumer<FilePart, Drops>> reading)
-      throws IOException {
-    var candidates = new HashMap<FilePart, Map<Load, RowHasher>>();
-    checks.forEach((part, check) -> {
-      for (Load load : check.possiblePrefixes(files.hasGivenId())) {
-        candidates.computeIfAbsent(part, _ -> new HashMap<>()).put(load, new RowHasher());
-      }
-    });
-    reading.accept(
-        candidates.keySet(),
-        (part, rows) ->
-            candidates
-                .getOrDefault(part, Map.of())
-                .forEach((load, hasher) -> hasher.addUpTo(rows, load.manifest().rows())));
-    var prefixes = new HashMap<FilePart, Load>();
-    for (Map.Entry<FilePart, Map<Load, RowHasher>> part : candidates.entrySet()) {
-      for (Map.Entry<Load, RowHasher> candidate : part.getValue().entrySet()) {
-        String hash = candidate.getValue().finish();
-        Load load = client.comparedWith(candidate.getKey(), hash);
-        // Another sender may have opened this same load since, and an alias does not show that.
-        boolean itself =
-            !load.id().equals(candidate.getKey().id())
-                && load.id().equals(files.manifestOf(part.getKey()).id());
-        if (load.manifest().hasPlacesOf(hash) && !itself) {
-          prefixes.merge(
-              part.getKey(),
-              load,
-              BinaryOperator.maxBy(Comparator.comparingLong(it -> it.manifest().rows())));
-        }
-      }
-    }
-    return prefixes;
-  }
-
   /// Returns the loads that still lack rows.
-  private Map<FilePart, Load> open(List<FilePart> parts) throws IOException {
-    var unfinished = new ConcurrentHashMap<FilePart, Load>();
+  private Map<FilePart, Load> open(List<LoadCheck> checks) throws IOException {
+    var opened = new ConcurrentHashMap<FilePart, Load>();
     ParallelTasks.forEach(
-        parts,
+        checks,
         CALLS_AT_ONCE,
-        part -> {
-          if (refusals.containsKey(part.file())) {
+        check -> {
+          FilePart part = check.part();
+          if (isRefused(part.file())) {
             return;
           }
+          LoadManifest manifest =
+              check.sameId().isEmpty() ? check.manifest() : files.terms().resuming(check.manifest());
           try {
-            Load load = files.open(part, client);
-            if (!load.hasAllRows()) {
-              unfinished.put(part, load);
-            }
+            opened.put(
+                part, client.open(part.partition(), manifest, files.shareOf(part).thousandths()));
           } catch (ClusterException problem) {
             if (problem.status() != 409) {
               throw problem;
@@ -236,14 +157,18 @@ final class Ingestion {
             refusals.putIfAbsent(part.file(), part.file() + ": " + problem.getMessage());
           }
         });
+    if (isUnnamed() && opened.values().stream().allMatch(Load::hasAllRows)) {
+      opened.forEach(this::refuseRepeat);
+    }
+    opened.values().removeIf(Load::hasAllRows);
     // A file that one partition refuses leaves no empty load open in the others.
-    for (Map.Entry<FilePart, Load> opened : unfinished.entrySet()) {
-      if (refusals.containsKey(opened.getKey().file()) && opened.getValue().savedRows() == 0) {
-        client.close(opened.getKey().partition(), opened.getValue().id());
+    for (Map.Entry<FilePart, Load> load : opened.entrySet()) {
+      if (isRefused(load.getKey().file()) && load.getValue().savedRows() == 0) {
+        client.close(load.getKey().partition(), load.getValue().id());
       }
     }
-    unfinished.keySet().removeIf(part -> refusals.containsKey(part.file()));
-    return unfinished;
+    opened.keySet().removeIf(part -> isRefused(part.file()));
+    return opened;
   }
 
   /// Returns how many rows were new.

@@ -1,110 +1,109 @@
 package depot.cli.drops;
 
 import depot.cli.common.PlanSummaryText;
+import depot.cli.drops.FileLoads.FilePart;
 import depot.client.LoadClient;
-import depot.files.DropFile;
+import depot.geometry.Days;
 import depot.load.Load;
 import depot.load.LoadManifest;
+import depot.load.LoadPeriod;
 import java.io.IOException;
+import java.time.YearMonth;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.function.Predicate;
 
-/// One file's load in one partition, compared with the loads that the partition has already. Loads
-/// are compared by their ids and full hashes, never by a sample of their rows.
+/// One file's load in one partition, compared with the loads that the partition has already. The
+/// partition's log decides, but by the time that it refuses one load, others may be open.
 ///
 /// @param sameId the partition's load with this id
-/// @param sameRows its loads that have these very rows under other ids
-/// @param otherOpen its open loads, if this one is new
+/// @param objection why the load may not be opened, if it is new
+/// @param sameRows a load that has these very rows under another id, if this one is new
+/// @param otherOpen the partition's open loads, if this one is new
 record LoadCheck(
-    DropFile file,
-    int partition,
+    FilePart part,
     LoadManifest manifest,
     Optional<Load> sameId,
-    List<Load> sameRows,
+    Optional<String> objection,
+    Optional<Load> sameRows,
     List<Load> otherOpen) {
 
-  static LoadCheck of(DropFile file, int partition, LoadManifest manifest, LoadClient client)
-      throws IOException {
-    Optional<Load> sameId = client.find(partition, manifest);
+  static LoadCheck of(FilePart part, FileLoads files, LoadClient client) throws IOException {
+    LoadManifest manifest = files.manifestOf(part);
+    Optional<Load> sameId = client.find(part.partition(), manifest);
     if (sameId.isPresent()) {
-      return new LoadCheck(file, partition, manifest, sameId, List.of(), List.of());
+      return new LoadCheck(part, manifest, sameId, Optional.empty(), Optional.empty(), List.of());
     }
+    OptionalInt partition = OptionalInt.of(part.partition());
+    boolean unnamed = manifest.id().equals(LoadManifest.UNNAMED);
     // Another sender may open this same load between the calls.
-    Predicate<Load> other = load -> !load.id().equals(manifest.id()) && !load.isRetracted();
+    List<Load> others =
+        (unnamed || manifest.period().isPresent()
+                ? client.listAll(partition)
+                : client.listOpen(partition))
+            .stream().filter(load -> !load.id().equals(manifest.id())).toList();
+    Optional<String> objection =
+        others.stream()
+            .flatMap(
+                load -> (unnamed ? load.objectionToUnnamed() : load.overlapWith(manifest)).stream())
+            .findFirst();
     return new LoadCheck(
-        file,
-        partition,
+        part,
         manifest,
         sameId,
-        client.withHash(partition, manifest.sha256()).stream().filter(other).toList(),
-        client.listOpen(OptionalInt.of(partition)).stream().filter(other).toList());
+        objection.isPresent() ? objection : expired(part, files.shareOf(part).days(), client),
+        client.withHash(part.partition(), manifest.sha256()).stream()
+            .filter(load -> !load.id().equals(manifest.id()) && !load.isRetracted())
+            .findFirst(),
+        others.stream().filter(Load::isOpen).toList());
   }
 
-  /// The loads that may be the beginning of this one, if that would change what the user is told.
-  List<Load> possiblePrefixes(boolean idWasGiven) {
-    List<Load> loads = conflict().map(List::of).orElse(idWasGiven ? List.of() : otherOpen);
-    return loads.stream().filter(load -> load.manifest().rows() <= manifest.rows()).toList();
+  private static Optional<String> expired(
+      FilePart part, Optional<LoadPeriod> days, LoadClient client) throws IOException {
+    if (days.isEmpty()) {
+      return Optional.empty();
+    }
+    int first = days.get().first();
+    Optional<YearMonth> before = client.expiredBefore(part.partition());
+    return before
+        .filter(month -> Days.monthOf(first) < Days.monthOf(month))
+        .map(month ->
+            "it has a row of %s, and the drops of partition %s before %s have expired. Leave those rows out"
+                .formatted(Days.text(first), part.partition(), month));
   }
 
   /// Why the file must not be sent, and what to do about it.
-  ///
-  /// @param prefix a load whose rows are exactly the first rows of this one
-  /// @param unfinishedElsewhere whether the file's id names an unfinished load in any partition
-  Optional<String> refusal(Optional<Load> prefix, boolean unfinishedElsewhere) {
-    if (sameId.filter(Load::isRetracted).isPresent()) {
-      return Optional.of(
-          "%s is load '%s' of partition %s, which was retracted. To save its rows all the same, give a new id with --load"
-              .formatted(file, manifest.id(), partition));
+  Optional<String> refusal() {
+    if (sameId.isEmpty()) {
+      return objection.map(reason -> part.file() + ": " + reason);
     }
-    Optional<Load> reweighted =
-        conflict().filter(load -> load.manifest().hasSamePlacesAs(manifest));
-    if (reweighted.isPresent()) {
+    Load load = sameId.get();
+    if (load.isRetracted()) {
+      return Optional.of(
+          "%s: load '%s' of partition %s was retracted. To save these rows, give a new id with --load"
+              .formatted(part.file(), load.id(), load.partition()));
+    } else if (load.manifest().hasSameRowsAs(manifest)) {
+      return Optional.empty();
+    } else if (load.manifest().hasSamePlacesAs(manifest)) {
       return Optional.of(
           "%s has the places of %s, but other weights or dates. To change them, first retract that load with the file and the options that it was ingested with. Then, or if these are new deliveries, give a new id with --load"
-              .formatted(file, describe(reweighted.get())));
+              .formatted(part.file(), describe(load)));
     }
-    Predicate<Load> finished = load -> load.hasAllRows() && !unfinishedElsewhere;
-    return prefix
-        .map(load -> beginsWith(load, finished.test(load)))
-        .or(() -> conflict().map(load -> differsFrom(load, finished.test(load))));
+    return Optional.of(
+        "%s has other rows than %s. If none of them is in that load, give a new id with --load; under a new id every row counts. %s"
+            .formatted(
+                part.file(),
+                describe(load),
+                load.hasAllRows()
+                    ? "A saved load cannot be changed: to replace it, first retract it with the file as it was"
+                    : "Only the file as it was can finish that load; if it is gone, see 'depot loads --close'"));
   }
 
-  boolean isUnfinished() {
-    return sameId.filter(load -> !load.hasAllRows() && !load.isRetracted()).isPresent();
+  boolean isComplete() {
+    return sameId.filter(Load::hasAllRows).isPresent();
   }
 
-  private Optional<Load> conflict() {
-    return sameId.filter(load -> !load.manifest().hasSameRowsAs(manifest));
-  }
-
-  private String beginsWith(Load earlier, boolean finished) {
-    String rows = PlanSummaryText.count(earlier.manifest().rows(), "row");
-    if (earlier.manifest().rows() == manifest.rows()) {
-      return "%s has the rows of %s. To finish that load, give --load '%s'; if these are new deliveries, give a new id with --load"
-          .formatted(file, describe(earlier), earlier.id());
-    }
-    String advice =
-        finished
-            ? "Ingest only the rows after those, in a file of their own, under a new id"
-            : "The earlier file is not all saved. Finish that load first: ingest the file as it was, without the later rows, with --load '%s'. Then ingest the later rows in a file of their own, under a new id"
-                .formatted(earlier.id());
-    return "%s begins with the %s of %s. %s".formatted(file, rows, describe(earlier), advice);
-  }
-
-  private String differsFrom(Load earlier, boolean finished) {
-
-    return "%s has other rows than %s. %s. Under a new id every row counts, so use one only for rows that were not in that load"
-        .formatted(
-            file,
-            describe(earlier),
-            finished
-                ? "A saved load cannot be changed"
-                : "The earlier file is not all saved, and only it can finish that load; if it is gone, see 'depot loads --close'");
-  }
-
-  private static String describe(Load load) {
+  static String describe(Load load) {
     return "load '%s' of partition %s, which %s"
         .formatted(
             load.id(),

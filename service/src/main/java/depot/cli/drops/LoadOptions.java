@@ -1,5 +1,8 @@
 package depot.cli.drops;
 
+import java.util.HashSet;
+import java.util.Collection;
+import depot.load.LoadTerms;
 import depot.cli.common.FileOptions;
 import depot.cli.common.PipeSpool;
 import depot.cli.common.Terminal;
@@ -38,9 +41,16 @@ import picocli.CommandLine.Parameters;
 final class LoadOptions {
   @Parameters(
       paramLabel = "FILE",
-      arity = "1..*",
+      arity = "0..*",
       description = "As for 'depot plan': CSV, Parquet, GeoJSON, directories, or - for stdin.")
-  private List<Path> paths;
+  private List<Path> paths = List.of();
+
+  @Option(
+      names = "--command",
+      paramLabel = "COMMAND",
+      description =
+          "In place of files: reads what this bash command prints, and only if it exits with 0.")
+  private @Nullable String command;
 
   @Option(
       names = "--partition",
@@ -59,33 +69,47 @@ final class LoadOptions {
       names = "--load",
       paramLabel = "ID",
       description =
-          "The id of each file's load in its partition, such as the day that the files cover (default: a hash of the file's rows).")
+          "The id of each file's load in its partition, such as the day that the files cover. Only a partition's first load needs none.")
   private @Nullable String loadId;
 
   @Option(
       names = "--period",
       paramLabel = "DAY..DAY",
       description =
-          "The days that the files cover. A row outside them is bad, and another load that states any of them is refused. Files that share a partition are then the parts of one load.")
+          "The days that the load owns (default: from its first date to its last). A row outside them is bad, and no other load may own any of them.")
   private @Nullable String period;
+
+  // Gains a way in for rows whose day another load owns; there is nothing to measure. Off, because
+  // an export that overlaps an earlier one would count twice. Turn it on for rows that arrive after
+  // their day was sent. See journal/decisions/named-loads.md.
+  @Option(
+      names = "--late",
+      description =
+          "Admits rows from before the --period. With no --period, the load owns no days.")
+  private boolean late;
 
   @Mixin private FileOptions reading;
 
   /// Checks the options, before any call to a cluster.
   DropFiles files() throws IOException {
-    DropFiles given = reading.files(paths);
+    if (paths.isEmpty() == (command == null)) {
+      throw new IllegalArgumentException("give either files or --command");
+    }
+    DropFiles given = reading.files(command == null ? paths : List.of(Path.of("-")));
+    if (command != null && onlyPartition == null && !hasPartitionColumn()) {
+      throw new IllegalArgumentException("--command needs --partition or --partition-column");
+    }
     if (onlyPartition != null && given.columns().partition().isPresent()) {
       throw new IllegalArgumentException("give either --partition or --partition-column");
     }
-    Optional<String> givenId = givenId();
+    LoadTerms terms = terms();
     if (parallel < 1) {
       throw new IllegalArgumentException("--parallel must be at least 1, not " + parallel);
     }
-    if (givenId.isEmpty()) {
+    if (terms.name().isEmpty()) {
       given.byPartition().values().forEach(LoadOptions::requireNotFromBackup);
     }
-    DateSource dates =
-        given.columns().dates().within(Optional.ofNullable(period).map(LoadPeriod::parse));
+    DateSource dates = given.columns().dates().within(terms.allowedDays());
     return new DropFiles(given.byPartition(), given.columns().withDates(dates));
   }
 
@@ -103,25 +127,27 @@ final class LoadOptions {
     if (given.columns().partition().isEmpty()) {
       given.byPartition().values().forEach(file -> requireKnown(file, partitionOf(file), shape));
     }
-    DropFiles files = spool.withoutPipes(new DropFiles(given.byPartition(), given.columns(), true));
+    SortedMap<Integer, DropFile> sources =
+        command == null ? given.byPartition() : new TreeMap<>(Map.of(0, spool.outputOf(command)));
+    DropFiles files = spool.withoutPipes(new DropFiles(sources, given.columns(), true));
     var strays = new ConcurrentHashMap<DropFile, BadInputException>();
     var client = new LoadClient(connection);
     reading.readInto(() -> Optional.of(shape.space()));
     var loads =
         new FileLoads(
-            new OtherReadings(
-                files,
-                chunk -> route(files, chunk, shape),
-                givenId(),
-                shape.space() != Space.GEO,
-                client),
+            maySharePartitions(files) ? files.asOne() : files,
+            terms(),
             reading,
-            chunk ->
-                allowed.ifPresent(
-                    area -> strays.computeIfAbsent(chunk.file(), _ -> stray(chunk, area))),
+            chunk -> route(files, chunk, shape),
             terminal);
+    loads.scan(
+        chunk ->
+            allowed.ifPresent(
+                area -> strays.computeIfAbsent(chunk.file(), _ -> stray(chunk, area))),
+        client);
 
-    for (FileLoads.FilePart part : loads.distinct()) {
+    Map.copyOf(strays).forEach((file, refusal) -> strays.putIfAbsent(loads.nameOf(file), refusal));
+    for (FileLoads.FilePart part : loads.parts()) {
       BadInputException refusal = strays.get(part.file());
       if (refusal != null
           && client
@@ -134,6 +160,11 @@ final class LoadOptions {
     return loads;
   }
 
+  private boolean maySharePartitions(DropFiles files) {
+    Collection<DropFile> all = files.byPartition().values();
+    return all.size() > (hasPartitionColumn() ? 1 : all.stream().map(this::partitionOf).distinct().count());
+  }
+
   /// The loads under the given id that a file with no good row stands for: those in its partition,
   /// or in any if a column would name it, for which no other of the files has rows.
   List<Load> loadsOfEmpty(DropFile file, FileLoads files, LoadClient client) throws IOException {
@@ -143,7 +174,7 @@ final class LoadOptions {
     OptionalInt partition =
         hasPartitionColumn() ? OptionalInt.empty() : OptionalInt.of(partitionOf(file));
     Set<Integer> fed =
-        files.distinct().stream().map(FileLoads.FilePart::partition).collect(Collectors.toSet());
+        files.parts().stream().map(FileLoads.FilePart::partition).collect(Collectors.toSet());
     return client.withId(partition, loadId).stream()
         .filter(load -> !fed.contains(load.partition()))
         .toList();
@@ -160,8 +191,17 @@ final class LoadOptions {
   /// A load that has been opened keeps its receipt, however many rows it set aside.
   void requireFewRejects(FileLoads files, LoadClient client) throws IOException {
     if (!reading.hasFewRejects()) {
-      Set<DropFile> saved = files.saved(files.all(), client);
-      reading.requireFewRejects(file -> !saved.contains(file));
+      var unsaved = new HashSet<>(files.empty());
+      for (FileLoads.FilePart part : files.parts()) {
+        LoadManifest manifest = files.manifestOf(part);
+        if (client
+            .find(part.partition(), manifest)
+            .filter(load -> load.manifest().hasSamePlacesAs(manifest))
+            .isEmpty()) {
+          unsaved.add(part.file());
+        }
+      }
+      reading.requireFewRejects(file -> unsaved.contains(files.nameOf(file)));
     }
   }
 
@@ -183,8 +223,9 @@ final class LoadOptions {
     return loadId != null;
   }
 
-  private Optional<String> givenId() {
-    return Optional.ofNullable(loadId).map(LoadManifest::requireValidId);
+  private LoadTerms terms() {
+    return new LoadTerms(
+        Optional.ofNullable(loadId), Optional.ofNullable(period).map(LoadPeriod::parse), late);
   }
 
   private SortedMap<Integer, Drops> route(

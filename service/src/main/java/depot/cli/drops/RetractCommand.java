@@ -1,5 +1,8 @@
 package depot.cli.drops;
 
+import java.util.stream.Collectors;
+import static depot.cli.drops.FileLoads.CALLS_AT_ONCE;
+
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.ExitCode;
 import depot.cli.common.ParallelTasks;
@@ -43,8 +46,6 @@ import picocli.CommandLine.Spec;
           + " command is interrupted, run it again."
     })
 public final class RetractCommand implements Callable<Integer> {
-  private static final int CALLS_AT_ONCE = 32;
-
   @Spec private CommandSpec spec;
   @Mixin private LoadOptions loads;
   @Mixin private ClusterOptions cluster;
@@ -112,7 +113,7 @@ public final class RetractCommand implements Callable<Integer> {
                   .formatted(file, load.id(), load.partition(), advice));
         }
       }
-      if (!loads.hasGivenId() && files.distinct().isEmpty() && loads.hasSetRowsAside()) {
+      if (!loads.hasGivenId() && files.parts().isEmpty() && loads.hasSetRowsAside()) {
         throw new IOException(
             "every row was set aside, so no load is named, and nothing was retracted. " + advice);
       }
@@ -142,17 +143,24 @@ public final class RetractCommand implements Callable<Integer> {
   private static Map<FilePart, Load> find(FileLoads files, LoadClient client) throws IOException {
     var found = new ConcurrentHashMap<FilePart, Load>();
     ParallelTasks.forEach(
-        files.distinct(),
+        files.parts(),
         CALLS_AT_ONCE,
         part ->
             client
                 .find(part.partition(), files.manifestOf(part).id())
                 .ifPresent(load -> found.put(part, load)));
     Set<DropFile> known = FileLoads.filesOf(found.keySet());
-    for (FilePart part : files.distinct()) {
+    // No row is sent until all are open, so such rows of an unnamed load came from another file.
+    Set<DropFile> begun =
+        found.entrySet().stream()
+            .filter(it -> it.getValue().id().equals(LoadManifest.UNNAMED))
+            .filter(it -> it.getValue().savedRows() > 0 && !it.getValue().isRetracted())
+            .map(it -> it.getKey().file())
+            .collect(Collectors.toSet());
+    for (FilePart part : files.parts()) {
       LoadManifest manifest = files.manifestOf(part);
       Load load = found.get(part);
-      if (!known.contains(part.file())) {
+      if (!known.contains(part.file()) || (load == null && begun.contains(part.file()))) {
         throw refusal(part, "has no load '%s'".formatted(manifest.id()), manifest, client);
       } else if (load != null && !load.manifest().hasSameRowsAs(manifest)) {
         String other = load.manifest().hasSamePlacesAs(manifest) ? "weights or dates" : "rows";
@@ -168,15 +176,14 @@ public final class RetractCommand implements Callable<Integer> {
   private static void openTheRest(FileLoads files, Map<FilePart, Load> found, LoadClient client)
       throws IOException {
     ParallelTasks.forEach(
-        files.distinct().stream().filter(part -> !found.containsKey(part)).toList(),
+        files.parts().stream().filter(part -> !found.containsKey(part)).toList(),
         CALLS_AT_ONCE,
         part -> {
           try {
-            found.put(part, client.openToRetract(part.partition(), files.manifestOf(part)));
+            found.put(part, client.openToRetract(part.partition(), files.manifestOf(part).withoutPeriod()));
           } catch (ClusterException problem) {
-            // What refuses this opening refuses the ingestion's too. A node of 0.2.0 lacks the
-            // route.
-            if (problem.status() != 409 && problem.status() != 404) {
+            // What refuses this opening refuses the ingestion's too.
+            if (problem.status() != 409) {
               throw problem;
             }
           }

@@ -18,7 +18,7 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.databind.json.JsonMapper;
 
 /// What one caller may learn of loads. The rows of a small load can be guessed from its hashes, of
-/// which its default id is one. So a caller that may not see drops gets those hashes only if it has
+/// which the default id of earlier releases is one. So a caller that may not see drops gets those hashes only if it has
 /// stated one of them, and otherwise an alias for the id.
 ///
 /// @param aliases empty if the caller may see everything
@@ -66,8 +66,7 @@ record LoadPrivacy(Optional<Aliases> aliases, boolean sendsRows) {
         .toList();
   }
 
-  /// No part is shown, since any may be small. A file's shares all have its id, so that is the hash
-  /// of a load only if the file has no other.
+  /// A file's shares all have its id, so that is the hash of a load only if the file has no other.
   Load shown(Load load, String givenId, boolean gaveSha256) {
     if (aliases.isEmpty()) {
       return load;
@@ -78,7 +77,7 @@ record LoadPrivacy(Optional<Aliases> aliases, boolean sendsRows) {
     return new Load(
         load.partition(),
         knowsRows || !isGuessable(load.asOpenLoad())
-            ? manifest.withoutParts()
+            ? manifest
             : manifest.withoutHashes(gaveId ? givenId : shownId(load.asOpenLoad())),
         load.state(),
         load.savedRows(),

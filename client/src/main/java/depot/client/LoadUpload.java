@@ -1,7 +1,5 @@
-package depot.cli.drops;
+package depot.client;
 
-import depot.client.BatchAcknowledgment;
-import depot.client.BatchUploader;
 import depot.geometry.Drops;
 import depot.load.Load;
 import java.io.IOException;
@@ -9,9 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /// Cuts the rows of one load into its batches, and sends each as it fills. It takes the rows in
 /// order, from one thread at a time.
-final class LoadUpload {
+public final class LoadUpload {
   /// Saves or retracts one batch, on a thread of its own.
-  interface Sender {
+  public interface Sender {
     BatchAcknowledgment send(Load load, int index, Drops drops) throws IOException;
   }
 
@@ -21,14 +19,14 @@ final class LoadUpload {
   private Drops.@Nullable Builder batch;
   private int index;
 
-  LoadUpload(Load load, Sender sender, BatchUploader uploader) {
+  public LoadUpload(Load load, Sender sender, BatchUploader uploader) {
     this.load = load;
     this.sender = sender;
     this.uploader = uploader;
   }
 
   /// Waits while too many batches are in flight.
-  void add(Drops rows) throws IOException {
+  public void add(Drops rows) throws IOException {
     for (Drops single : rows.singly()) {
       for (int from = 0; from < single.size(); ) {
         if (isFinished()) {
@@ -47,7 +45,7 @@ final class LoadUpload {
   }
 
   /// Whether every batch has been passed to the uploader.
-  boolean isFinished() {
+  public boolean isFinished() {
     return index == load.manifest().batches();
   }
 
