@@ -17,7 +17,7 @@ from urllib.parse import quote, urlencode
 
 import numpy as np
 
-from depot import _area, _points, _readings
+from depot import _area, _points
 from depot._errors import DepotError
 from depot._http import CONDITIONAL, Connection
 from depot._plan import Plan, Progress, site_records, warn_of_misplaced_depots
@@ -29,8 +29,8 @@ _CODE_HEADER = re.compile(
 )
 _BATCH_ROWS = 65_536
 _BATCHES_IN_FLIGHT = 8
-_LOAD_ID_HEX_DIGITS = 32
-_SAMPLED_ROWS = 32
+_UNNAMED = "unnamed"
+_HASH_ID_HEX_DIGITS = 32
 _ROAD_BLOCK_BYTES = 4 << 20
 _BULK_TIMEOUT_SECONDS = 60.0
 # A node answers a poll within a quarter of a second, unless it is paused.
@@ -79,15 +79,26 @@ class Cluster:
         return self._connection.json("GET", "/v1/status")
 
     def ingest(
-        self, drops, partition, load=None, columns=None, progress=None, weights=None, dates=None, period=None
+        self,
+        drops,
+        partition,
+        load=None,
+        columns=None,
+        progress=None,
+        weights=None,
+        dates=None,
+        period=None,
+        late=False,
     ):
         """Saves drops as one load of a partition, and returns how many rows were new.
 
-        A load counts once, so after any failure call this again. `load` is its id, by default a
-        hash of the rows, the same that `depot ingest` gives a file of them. `columns` names a data
+        A load counts once, so after any failure call this again. `load` is its id. Only a
+        partition's first load needs none, and that is refused once it is complete. `columns` names a data
         frame's coordinates, latitude first. `progress` gets the rows saved and the rows in all.
         `weights` names a frame's column of weights, or has one for each row. So does `dates`, which
-        may also be one date for all. `period`, such as "2026-12-01..2026-12-31", is as for `--period`.
+        may also be one date for all. The load owns the days of `period`, such as
+        "2026-12-01..2026-12-31", or else those from its first date to its last, and is refused if
+        another load owns one. `late` admits rows from before `period`; with none, it owns no days.
         """
         objections = [_points.misalignment(drops, *it) for it in (("weights", weights), ("dates", dates))]
         drops = _points.with_index_as_columns(drops)
@@ -95,8 +106,11 @@ class Cluster:
         thousandths = _points.to_thousandths(drops, weights, len(array), objections.append)
         days = _points.to_days(drops, dates, len(array))
         sha256 = _points.hash_rows(array, thousandths, days)
-        by_hash = load is None
-        load = sha256[:_LOAD_ID_HEX_DIGITS] if by_hash else load
+        unnamed = load is None
+        if unnamed:
+            # Releases before 0.4.0 named a load by its hash.
+            hash_id = sha256[:_HASH_ID_HEX_DIGITS]
+            load = hash_id if self._loads(partition, id=hash_id) else _UNNAMED
         path = f"/v1/partitions/{partition:d}/loads/{quote(load, safe='')}"
         manifest = {"rows": len(array), "batchRows": _BATCH_ROWS, "sha256": sha256}
         named = [*(columns or []), *([weights] if isinstance(weights, str) else [])]
@@ -109,24 +123,27 @@ class Cluster:
         objections.append(_points.far_future(days))
         if any(objections) and not self._has_load(partition, load, sha256):
             raise ValueError(next(filter(None, objections)))
-        if by_hash:
-            # With named columns, the geometry is not what was read.
-            manifest["fingerprints"] = _points.fingerprints(None if columns else drops, array, self.space)
         if period is not None:
-            _points.require_in_period(days, period)
-            manifest["period"] = period
+            _points.require_in_period(days, period, late)
+            manifest.update({"period": period, "late": True} if late else {"period": period})
+        # A load that is resumed keeps the days that it owns.
+        elif days.any() and not late and not self._loads(partition, id=load):
+            manifest["period"] = _points.period_of(days)
         shape = self._connection.json("GET", "/v1/partitions", expect={"space": str})
         if "allowedArea" in shape:
             self._require_in_area(partition, load, array, shape["allowedArea"])
-        if by_hash:
-            self._require_no_open_beginning(partition, load, array)
         if days.any():
             self._require_unexpired(partition, load, sha256, _points.first_date(days))
         own = {"partition": partition, "id": load, "rows": len(array), "savedRows": int}
-        evidence = self._compare_with_old_loads(partition, load, drops, array) if by_hash else {}
-        opening = {**manifest, **evidence, "thousandths": int(thousandths.sum())}
+        opening = {**manifest, "thousandths": int(thousandths.sum())}
         opened = self._connection.json("PUT", path, opening, CONDITIONAL, expect=own)
         if opened["savedRows"] == len(array):
+            if unnamed:
+                detail = (
+                    f"load {load!r} of partition {partition} has saved these rows already, so nothing was sent."
+                    " If they are new deliveries to the same places, give a new id as load="
+                )
+                raise DepotError(detail, 409, {"detail": detail})
             return 0
         batch_rows = opened["batchRows"]
         sender = uuid.uuid4().hex
@@ -170,65 +187,12 @@ class Cluster:
         query = urlencode({"partition": partition, **filters})
         return self._connection.json("GET", "/v1/loads?" + query, expect={"loads": list})["loads"]
 
-    def _compare_with_old_loads(self, partition: int, load: str, drops: Any, array: np.ndarray) -> "dict[str, Any]":
-        """Refuses another reading of a load without fingerprints, as release 0.2.0 saved them.
-
-        Returns the members of an opening with which the cluster finds one that has other digits.
-        """
-        old: list[dict[str, Any]] = []
-        after = ""
-        while page := self._loads(partition, after=f"{partition}:{after}"):
-            old += filter(_may_lack_fingerprints, page)
-            after = page[-1]["id"]
-        if not old or self._loads(partition, id=load):
-            return {}
-        sizes = {it["rows"] for it in old}
-        matched = set()
-        for repeats in _readings.repeats(drops, len(array), {it.get("period") for it in old}, sizes):
-            matched.add(int(repeats.sum()))
-            places = _points.default_id(np.repeat(array, repeats, axis=0))
-            same = [] if places == load else self._loads(partition, sha256=places)
-            if other := next(filter(_may_lack_fingerprints, same), None):
-                detail = (
-                    f"these are the rows of load {other['id']!r} of partition {partition}, read with other counts,"
-                    " weights or dates, so they would count twice; nothing was sent. If they are new deliveries,"
-                    " give a new id as load="
-                )
-                raise DepotError(detail, 409, {"detail": detail})
-        if not matched:
-            return {}
-        return {"sample": {"rows": sorted(matched), "coordinates": _readings.sampled_places(array, _SAMPLED_ROWS).ravel().tolist()}}
-
     def _require_in_area(self, partition: int, load: str, array: np.ndarray, area: "dict[str, Any]") -> None:
         """Otherwise the batches inside the area would be saved, and the load never finish."""
         row = _area.first_outside(area, array, self.space)
         if row is not None and not any(it["savedRows"] == it["rows"] for it in self._loads(partition, id=load)):
             detail = f"row {row}, {array[row].tolist()}, is outside the cluster's allowed area; nothing was sent"
             raise DepotError(detail, 400, {"detail": detail, "row": row})
-
-    def _require_no_open_beginning(self, partition: int, load: str, array: np.ndarray) -> None:
-        """Rows that grew after an interruption have another hash, and would count twice."""
-        after = ""
-        while page := self._loads(partition, state="open", after=f"{partition}:{after}"):
-            for other in page:
-                rows = other["rows"]
-                may_begin = other["id"] != load and other["state"] == "open" and rows <= len(array)
-                if may_begin and (begun := self._id_if_of_places(other, _points.default_id(array[:rows]))):
-                    if self._loads(partition, id=load):
-                        return
-                    detail = (
-                        f"the drops begin with the {rows} rows of load {begun!r} of partition {partition},"
-                        f" which has saved {other['savedRows']} of them; nothing was sent. Finish it first, with"
-                        f" those rows and load={begun!r}. Then ingest any later rows by themselves"
-                    )
-                    raise DepotError(detail, 409, {"detail": detail})
-            after = page[-1]["id"]
-
-    def _id_if_of_places(self, listed: "dict[str, Any]", places: str) -> str:
-        """A token that may not export gets the hash and id of a small load only by stating its hash."""
-        withheld = not listed["sha256"].strip("0")
-        loads = self._loads(listed["partition"], id=listed["id"], sha256=places) if withheld else [listed]
-        return next((load["id"] for load in loads if load["sha256"].startswith(places)), "")
 
     def _refused_midway(self, error: DepotError, partition: int, load: str) -> DepotError:
         """The refusal of one batch, with what the others have saved."""
@@ -391,12 +355,6 @@ class Cluster:
                 known = self._newest_versions.get(it["partition"], 0)
                 self._newest_versions[it["partition"]] = max(known, it["version"])
         return plan
-
-
-def _may_lack_fingerprints(load: "dict[str, Any]") -> bool:
-    """Whether it claims rows under a default id and no other name, or this token cannot tell."""
-    bare = re.fullmatch("[0-9a-f]{32}", load["id"]) and set(load.get("fingerprints", ())) <= {load["id"]}
-    return bool(bare or not load["sha256"].strip("0")) and (load["savedRows"] > 0 or load["state"] == "open")
 
 
 def _require_current(plan_id: int, cut_began: float) -> None:

@@ -32,14 +32,6 @@ def to_array(geometry: Any, space: str) -> np.ndarray:
     return np.column_stack(axes)
 
 
-def unconverted(points: Any, space: str) -> Optional[np.ndarray]:
-    """The x and y of a geometry that may be converted for the space, in its own system."""
-    geometry = of(points)
-    if geometry is None or space != "geo" or set(map(str, geometry.geom_type)) != {"Point"}:
-        return None
-    return np.column_stack([geometry.x, geometry.y])
-
-
 def disagreement(points: Any, array: np.ndarray, space: str) -> Optional[str]:
     """Why the coordinates that were read from a frame and its geometry cannot both be right."""
     geometry = of(points)

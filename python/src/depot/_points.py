@@ -25,15 +25,6 @@ _MAX_WRITTEN_BINARY_PLACES = 6
 # As in depot's files: a double with no more binary places may be meant as it stands.
 _MAX_MEANT_BINARY_PLACES = 8
 _PLACES_HEX_DIGITS = 32
-_SHARE_PREFIX = "00000000"
-_DECIMALS_PREFIX = "fffffff"
-_MAX_FEW_COORDINATES = 32
-_MAX_DECIMALS = 8
-_MAX_ROUND_DECIMALS = 2
-_MAX_ERROR_IN_UNITS = 0.56
-_SKETCH_SUMS = 8
-_SKETCH_GRID_BITS = 23
-_SKETCH_BLOCK = 1 << 16
 
 # Days count from 1970-01-01, which stands for none.
 _EPOCH = datetime.date(1970, 1, 1)
@@ -41,7 +32,7 @@ _FIRST_DAY = (datetime.date(1971, 1, 1) - _EPOCH).days
 _LAST_DAY = (datetime.date(2099, 12, 31) - _EPOCH).days
 _MAX_DAYS_AHEAD = 366
 _ISO_DATE = re.compile(r"(\d{4}-\d\d-\d\d)([T ]\d\d.*)?")
-GAPS = {"", "None", "nan", "NaT", "<NA>", "--"}
+_GAPS = {"", "None", "nan", "NaT", "<NA>", "--"}
 
 MEDIA_TYPE = "application/vnd.depot.drops"
 
@@ -192,7 +183,7 @@ def to_thousandths(drops: Any, weights: Any, rows: int, on_objection=_refuse) ->
     meant = (exact * 2**_MAX_MEANT_BINARY_PLACES % 1 == 0) | (np.abs(given - exact) * _UNIT >= 0.5)
     rounded = single & meant & (not declared)
     scaled = np.rint(given * _UNIT)
-    allowed = are_weights(given)
+    allowed = _are_weights(given)
     rule = "is not a number from 0.001 to 400,000,000,000 with at most three decimals"
     if not allowed.all():
         raise ValueError(f"the weight of row {int(np.argmin(allowed))} {rule}")
@@ -206,7 +197,7 @@ def to_thousandths(drops: Any, weights: Any, rows: int, on_objection=_refuse) ->
     return scaled.astype(np.int64)
 
 
-def are_weights(numbers: np.ndarray) -> np.ndarray:
+def _are_weights(numbers: np.ndarray) -> np.ndarray:
     scaled = np.rint(numbers * _UNIT)
     return np.logical_and(_is_whole(numbers * _UNIT), (scaled > 0) & (scaled <= _MAX_THOUSANDTHS))
 
@@ -258,21 +249,21 @@ def far_future(days: np.ndarray) -> Optional[str]:
     return f"the date of row {row}, {first_date(days[row : row + 1])}, is over a year from today"
 
 
-def are_in_period(days: np.ndarray, period: Optional[str]) -> np.ndarray:
-    """With no period, whether they are days that a drop may have."""
-    first, last = (_FIRST_DAY, _LAST_DAY) if period is None else to_days(None, period.partition("..")[::2], 2)
-    return np.logical_and(days >= first, days <= last)
+def period_of(days: np.ndarray) -> str:
+    """From the first of the days to the last."""
+    return f"{first_date(days)}..{first_date(days.max(keepdims=True))}"
 
 
-def require_in_period(days: np.ndarray, period: str) -> None:
-    outside = (days != 0) & ~are_in_period(days, str(period))
+def require_in_period(days: np.ndarray, period: str, late: bool) -> None:
+    first, last = to_days(None, str(period).partition("..")[::2], 2)
+    outside = (days > last) | ((days != 0) & (days < first) & (not late))
     if outside.any():
         raise ValueError(f"the date of row {int(np.argmax(outside))} is outside the period {period}")
 
 
 def _date_text(value: Any) -> str:
     text = str(value).strip()
-    if text in GAPS:
+    if text in _GAPS:
         return "NaT"
     if not (match := _ISO_DATE.fullmatch(text)):
         raise ValueError(f"{text!r} is not a date such as 2026-12-31; convert it, as with pandas.to_datetime")
@@ -297,57 +288,6 @@ def hash_rows(array: np.ndarray, thousandths: np.ndarray, days: np.ndarray) -> s
 
 def _hash_places(array: np.ndarray) -> str:
     return hashlib.sha256(array.astype(">f8", order="C").data).hexdigest()
-
-
-def default_id(array: np.ndarray) -> str:
-    return _hash_places(array + 0.0)[:_PLACES_HEX_DIGITS]
-
-
-def fingerprints(drops: Any, array: np.ndarray, space: str) -> list[str]:
-    """The ids that the rows would have in other precisions, and before any conversion."""
-    singles = array.astype(np.float32)
-    readings = [singles]
-    if (singles == array).all() and (array % 1 != 0).any():
-        # Floats are written to a file as their shortest decimals.
-        blocks = np.array_split(singles, 1 + len(singles) // 65_536)
-        readings.append(np.concatenate([block.astype(str).astype(float) for block in blocks]))
-    unconverted = _geometry.unconverted(drops, space)
-    if unconverted is not None and (unconverted[:, ::-1] != array).any():
-        readings.append(unconverted.astype(np.float32))
-    sketch = _SHARE_PREFIX + default_id(_sketch(array.ravel()))[len(_SHARE_PREFIX) :]
-    of_floats, *others = dict.fromkeys(map(default_id, readings))
-    return [_with_decimals(of_floats, array), *others, sketch]
-
-
-def _with_decimals(of_floats: str, array: np.ndarray) -> str:
-    """Two tiny loads with as many decimals, of which neither is of floats, are not one rounded in two ways."""
-    if array.size > _MAX_FEW_COORDINATES:
-        return of_floats
-    each = np.array([len(np.format_float_positional(it).partition(".")[2]) for it in array.ravel()]).reshape(array.shape)
-    floats = np.abs(array - array.astype(np.float32)) <= _MAX_ERROR_IN_UNITS * 10.0**-each
-    decimals = each.max()
-    # All its columns may have been floats, or one that has more than round numbers.
-    if decimals > _MAX_DECIMALS or floats.all() or (floats.all(axis=0) & (each.max(axis=0) > _MAX_ROUND_DECIMALS)).any():
-        return of_floats
-    tag = f"{_DECIMALS_PREFIX}{decimals}"
-    return tag + of_floats[len(tag):]
-
-
-def _sketch(coordinates: np.ndarray) -> np.ndarray:
-    """What rounding the coordinates leaves the same. The command's PlaceSketch explains it."""
-    sums = np.zeros(_SKETCH_SUMS)
-    for start in range(0, len(coordinates), _SKETCH_BLOCK):
-        block = coordinates[start : start + _SKETCH_BLOCK]
-        bits = np.arange(start + 1, start + 1 + len(block), dtype=np.uint64) * np.uint64(0x9E3779B97F4A7C15)
-        for shift, factor in ((30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB), (31, 1)):
-            bits = (bits ^ (bits >> np.uint64(shift))) * np.uint64(factor)
-        random = bits.view(np.int64)
-        uniform = random * 2.0**-64
-        sums += np.bincount(random % _SKETCH_SUMS, (uniform + np.copysign(0.5, uniform)) * block, _SKETCH_SUMS)
-    largest = np.abs(coordinates).max(initial=0) or 1
-    grid_bits = _SKETCH_GRID_BITS - min(0, int(np.frexp(largest)[1]) - 1)
-    rounded = np.rint(np.ldexp(sums / np.sqrt(max(1, len(coordinates))), grid_bits))
-    return np.append(rounded, [len(coordinates), grid_bits]).reshape(-1, 2)
 
 
 def encode(array: np.ndarray, thousandths: np.ndarray, days: np.ndarray) -> bytes:

@@ -87,7 +87,7 @@ final class LoadTable {
     requireNotRetracted(manifest.id());
     if (known != null && !known.manifest().hasSameRowsAs(manifest)) {
       throw new RefusedException(
-          "load '%s' of partition %s was opened with other rows: %s with SHA-256 %s. Send those rows, or use a new id"
+          "load '%s' of partition %s was opened with other rows: %s with SHA-256 %s. Send those rows, or give a new id (--load); under a new id every row counts"
               .formatted(
                   known.id(), partition, known.manifest().rows(), known.manifest().sha256()));
     }

@@ -103,7 +103,7 @@ final class FileLoads {
       requireNoCopy(results);
     }
     // Releases before 0.4.0 made a load of each file, unless they were given a period.
-    if (sharing && hashIds.isEmpty()) {
+    if (sharing && (hashIds.isEmpty() || terms.period().isPresent())) {
       joined = true;
       adopt(Map.of(first(), ofAll.finish(terms)), client);
       terminal.note(
@@ -114,6 +114,7 @@ final class FileLoads {
 
   private void adopt(Map<DropFile, FileScan.Result> results, LoadClient client) throws IOException {
     shares.clear();
+    hashIds.clear();
     results.forEach((file, result) ->
         result
             .byPartition()
