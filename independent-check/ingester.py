@@ -24,8 +24,11 @@ class Ingester:
     def step(self, random):
         dice, rows = random.random(), random.choices(self.drops.addresses, k=300) + [self.drops.in_town(random)]
         new_id = ["--load", f"day-{len(self.files)}"]
-        if dice < 0.5 or not self.files:
-            self.save(rows, new_id if dice < 0.25 or not self.files else [], random)
+        if dice < 0.4 or not self.files:
+            self.save(rows, new_id, random)
+        elif dice < 0.5:
+            done = self.run(random.choice([rows, random.choice(self.files)[0]]), random.choice(FORMS))
+            self.record.expect("C4", "a later file with no name is refused", True, done["code"] in (1, 2), done["output"])
         elif dice < 0.6:
             self.save(random.choice(self.files)[0], new_id, random)
         elif dice < 0.75:
@@ -33,12 +36,12 @@ class Ingester:
             if (done := self.run(old, random.choice(FORMS), options))["code"] == 0:
                 self.record.expect("C4", "a file sent again has no new row", True, "No row was new" in done["output"], done["output"])
         elif dice < 0.92:
-            (old, options), far = random.choice([file for file in self.files if file[1]]), [self.drops.far(random)]
+            (old, options), far = random.choice(self.files), [self.drops.far(random)]
             edited = random.choice([old + far, old[:150] + far + old[151:], old[:200], sorted(old)])
             done = self.run(edited, random.choice(FORMS), options)
             self.record.expect("C4", "an edited file is refused under its id", True, done["code"] in (1, 2), done["output"])
         else:
-            done = self.run(rows + [("north", *rows[0][1:])], random.choice(["csv", "gzip", "piped"]))
+            done = self.run(rows + [("north", *rows[0][1:])], random.choice(["csv", "gzip", "piped"]), new_id)
             self.record.expect("C4", "a file with a bad row is refused", True, done["code"] in (1, 2), done["output"])
         time.sleep(1.5)
 

@@ -45,7 +45,7 @@ def try_allowed_area(rng):
     for node in NODES:
         reply = insist("attack", "PUT", f"/v1/partitions/0/batches/outside{next(COUNTER)}", rows[-3:], node, seconds=20)[0]
         expect(reply["status"] == 400, 26, f"a drop outside the allowed area got {reply['status']} from {node.id}")
-    done = command("ingest", written("outside.csv", rows), "--partition", 0, bad_input=True)
+    done = command("ingest", written("outside.csv", rows), "--partition", 0, "--load", "outside", bad_input=True)
     expect(done["code"] in (1, 2), 26, f"a file with a drop outside the allowed area gave exit code {done['code']}")
 
 

@@ -47,7 +47,8 @@ class ClusterTest(unittest.TestCase):
             self.cluster.ingest(drops, 1, progress=interrupt)
         frame = pandas.DataFrame({"Longitude": drops[:, 1], "Latitude": drops[:, 0], "note": ""})
         self.assertLess(self.cluster.ingest(frame, 1), len(drops))
-        self.assertEqual(self.cluster.ingest(drops, 1), 0)
+        with self.assertRaisesRegex(depot.DepotError, "saved these rows already"):
+            self.cluster.ingest(drops, 1)
 
         drafts = []
         plan = self.cluster.plan(np.int64(5), seconds=3, only=[1], progress=drafts.append)
@@ -69,7 +70,7 @@ class ClusterTest(unittest.TestCase):
     def test_weights_are_saved_as_the_command_line_saves_them(self):
         frame = pandas.DataFrame(random_drops(4, seed=9), columns=["lat", "lon"])
         frame["count"] = [0.1 + 0.2, None, 3e9, float(np.float32(12.3))]
-        self.assertEqual(self.cluster.ingest(frame, 0, weights="count"), 4)
+        self.assertEqual(self.cluster.ingest(frame, 0, "weighed", weights="count"), 4)
         with tempfile.TemporaryDirectory() as directory:
             file = pathlib.Path(directory, "0.csv")
             frame.to_csv(file, index=False)
@@ -77,8 +78,8 @@ class ClusterTest(unittest.TestCase):
             self.assertAlmostEqual(plan.weight - plan.drops, 3e9 + 13.6 - 4, places=4)
             self.assertAlmostEqual(plan.to_frame()["weight"].sum(), plan.weight, places=4)
             with self.assertRaises(depot.DepotError):
-                self.cluster.ingest(frame[["lat", "lon"]], 0)
-            retract = [*DEPOT, "retract", str(file), "--weight-column=count", "--url", URL]
+                self.cluster.ingest(frame[["lat", "lon"]], 0, "weighed")
+            retract = [*DEPOT, "retract", str(file), "--load=weighed", "--weight-column=count", "--url", URL]
             self.assertIn("Retracted 4 drops", subprocess.check_output(retract, text=True))
         for bad in (0, -1, 0.0005, 1.2345, 524288.0625, 1e12, float("inf")):
             with self.assertRaisesRegex(ValueError, "weight of row 0"):
@@ -88,13 +89,13 @@ class ClusterTest(unittest.TestCase):
         frame = pandas.DataFrame(random_drops(3, seed=10), columns=["lat", "lon"])
         frame["kg"] = [2, 1, 3]
         frame["at"] = pandas.to_datetime(["2026-03-04 23:30", "2026-03-05 00:30", None]).tz_localize("-08:00")
-        self.assertEqual(self.cluster.ingest(frame, 0, weights="kg", dates="at"), 3)
+        self.assertEqual(self.cluster.ingest(frame, 0, "dated", weights="kg", dates="at"), 3)
         plan = self.cluster.plan(1, seconds=0, until=frame["at"][0], undated="exclude")
         self.assertEqual((plan.drops, plan.weight), (1, 2))
         with tempfile.TemporaryDirectory() as directory:
             file = pathlib.Path(directory, "0.csv")
             frame.to_csv(file, index=False)
-            retract = [*DEPOT, "retract", str(file), "--weight-column=kg", "--date-column=at", "--url", URL]
+            retract = [*DEPOT, "retract", str(file), "--load=dated", "--weight-column=kg", "--date-column=at", "--url", URL]
             self.assertIn("Retracted 3 drops", subprocess.check_output(retract, text=True))
         for one in ("2026-03-04", np.datetime64("2026-03-04T10:00"), frame["at"][0].date(), ["2026-03-04"] * 2):
             self.assertEqual(list(depot._points.to_days(None, one, 2)), [20516, 20516])
@@ -123,12 +124,27 @@ class ClusterTest(unittest.TestCase):
         period = "1980-02-01..1980-02-29"
         with self.assertRaisesRegex(ValueError, "row 1 is outside"):
             self.cluster.ingest(drops, 0, load="refused", dates=dates, period=period)
-        self.assertEqual(self.cluster.ingest(drops, 0, dates=dates[0], period=period), 2)
+        self.assertEqual(self.cluster.ingest(drops, 0, "february", dates=dates[0], period=period), 2)
         with self.assertRaisesRegex(depot.DepotError, "overlaps"):
             self.cluster.ingest(drops[:1], 0, load="refused", dates=dates[0], period=period)
         subprocess.check_output([*DEPOT, "expire", "--before=1980-03", "--url", URL])
-        self.assertEqual(self.cluster.ingest(drops, 0, dates=dates[0], period=period), 0)
+        self.assertEqual(self.cluster.ingest(drops, 0, "february", dates=dates[0], period=period), 0)
         self.assertNotIn("refused", subprocess.check_output([*DEPOT, "loads", "--all", "--url", URL], text=True))
+
+    def test_a_dated_load_owns_its_days_unless_it_is_late(self):
+        drops, days = random_drops(2, seed=12), ["2026-06-01", "2026-06-10"]
+        for new in (2, 0):
+            self.assertEqual(self.cluster.ingest(drops, 2, "june", dates=days), new)
+        with self.assertRaisesRegex(depot.DepotError, "overlaps 2026-06-01..2026-06-10"):
+            self.cluster.ingest(drops, 2, "more", dates="2026-06-05")
+        self.assertEqual(self.cluster.ingest(drops, 2, "more", dates="2026-06-05", late=True), 2)
+        self.assertEqual(self.cluster.ingest(drops, 2, "more", dates="2026-06-05"), 0)
+        night = {"period": "2026-06-11..2026-06-11", "late": True}
+        with self.assertRaisesRegex(ValueError, "row 1 is outside"):
+            self.cluster.ingest(drops, 2, "night", dates=[days[0], "2026-06-12"], **night)
+        self.assertEqual(self.cluster.ingest(drops, 2, "night", dates=[days[0], "2026-06-11"], **night), 2)
+        with self.assertRaisesRegex(depot.DepotError, "overlaps"):
+            self.cluster.ingest(drops, 2, "night again", dates=days, **night)
 
     def test_a_large_float_weighs_its_shortest_decimal(self):
         for column in (np.float32([1048576.1]), pandas.Series([1048576.1], dtype="float32")):
@@ -149,10 +165,10 @@ class ClusterTest(unittest.TestCase):
 
     def test_a_load_is_the_same_as_a_file_of_its_rows(self):
         drops = np.vstack([random_drops(10, seed=2), [[-0.0, 5]]])
-        self.assertEqual(self.cluster.ingest(drops, 2), len(drops))
+        self.assertEqual(self.cluster.ingest(drops, 2, "both"), len(drops))
         with tempfile.NamedTemporaryFile(suffix=".csv") as file:
             pandas.DataFrame(drops, columns=["lat", "lon"]).to_csv(file.name, index=False)
-            command = [*DEPOT, "ingest", file.name, "--partition", "2", "--url", URL]
+            command = [*DEPOT, "ingest", file.name, "--load=both", "--partition", "2", "--url", URL]
             self.assertIn("No row was new", subprocess.check_output(command, text=True))
 
     def test_a_count_is_refused_unless_its_load_is_saved(self):
@@ -195,7 +211,7 @@ class ClusterTest(unittest.TestCase):
                 self.cluster.add_roads(arcs, "own")
             added = self.cluster.add_roads(roads, "own")
         self.assertEqual([(it["hash"], it["names"]) for it in self.cluster.roads()], [(added, ["own"])])
-        self.cluster.ingest([[-20, 20], [-20, 20.1]], 2)
+        self.cluster.ingest([[-20, 20], [-20, 20.1]], 2, "by road")
         plan = self.cluster.plan(score=[[-20, 20]], only=[2], roads="own", direction="to", off_map="skip")
         self.assertEqual((plan.drops, plan.radius), (2, 120))
 

@@ -78,8 +78,3 @@ class GeometryTest(unittest.TestCase):
         for geometry in (MERCATOR, DEGREES):
             projected = frame(*geometry, x=MERCATOR[0], y=MERCATOR[1])
             self.assertEqual(_points.to_array(projected, "euclidean:2")[:, 0].tolist(), MERCATOR[0])
-
-    def test_converted_points_are_also_known_by_their_own_coordinates(self):
-        points = frame(*MERCATOR)
-        unconverted = _points.default_id(np.float32(MERCATOR[:2]).T)
-        self.assertIn(unconverted, _points.fingerprints(points, _points.to_array(points, "geo"), "geo"))

@@ -9,7 +9,7 @@ import numpy as np
 import pandas
 
 import depot
-from depot import _cluster, _points, _readings
+from depot import _cluster, _points
 
 
 class PointsTest(unittest.TestCase):
@@ -33,19 +33,6 @@ class PointsTest(unittest.TestCase):
         self.assertEqual(_cluster._labels(table, ["id", "code"]), {"id": [str(2**53 + 1), "", "1"], "code": ["A", "", "B"]})
         with self.assertRaisesRegex(ValueError, "row 1"):
             _points.to_array(table, "geo")
-
-    @unittest.skipUnless(importlib.util.find_spec("pyarrow"), "needs pyarrow")
-    def test_columns_that_cannot_be_read_are_no_counts(self):
-        import pyarrow
-
-        times = pyarrow.array([1, 2], pyarrow.time64("ns"))
-        table = pyarrow.table([[7, 8], [7, 8], times, [2, 3]], names=["id", "id", "at", "n"])
-        self.assertEqual([it.tolist() for it in _readings.repeats(table, 2, {None}, {5})], [[2, 3]])
-
-    def test_a_frame_shows_the_rows_that_the_options_of_an_ingest_kept(self):
-        for values, repeats in (([2.5, 0, 1.5], [1, 0, 1]), ([2, 0, 3], [2, 0, 3]), (["05|12|26", "45|13|26", "6 Dec 26"], [1, 0, 1])):
-            found = _readings.repeats(pandas.DataFrame({"on": values}), 3, {None}, {sum(repeats)})
-            self.assertIn(repeats, [it.tolist() for it in found])
 
     def test_rows_that_name_their_axes_in_another_order_are_refused(self):
         frame = pandas.DataFrame({"lon": [10.0], "Latitude": [50.0]})

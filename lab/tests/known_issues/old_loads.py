@@ -48,5 +48,5 @@ def sent_again() -> str:
         spawn("ingest", WORK / f"{partition}.csv", "--partition", partition, "--url", node.url).wait()
         if len(node.call("GET", f"/v1/loads?partition={partition}")[1]["loads"]) > 1:
             twice.append(f"{name} to {decimals} decimals")
-        assert cluster.ingest(places(ROWS, 100 + partition), partition) == ROWS
+        assert cluster.ingest(places(ROWS, 100 + partition), partition, "next") == ROWS
     return f"counted twice: {twice}"

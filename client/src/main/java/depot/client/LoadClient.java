@@ -24,7 +24,6 @@ import java.util.UUID;
 import java.util.function.UnaryOperator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.ObjectNode;
 
 /// Opens, fills, lists and closes loads. Every call is safe to repeat, and any number of clients
 /// may send the same load at once. Safe for any number of threads.

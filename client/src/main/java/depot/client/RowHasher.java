@@ -1,16 +1,16 @@
 package depot.client;
 
-import java.util.Optional;
-import depot.load.LoadPeriod;
 import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Weights;
 import depot.load.LoadManifest;
+import depot.load.LoadPeriod;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /// The SHA-256 of a load's rows: every coordinate in order, as a big-endian IEEE double, with -0.0

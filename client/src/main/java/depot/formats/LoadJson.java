@@ -1,12 +1,8 @@
 package depot.formats;
 
-import depot.geometry.Points;
-import depot.geometry.Space;
 import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.load.LoadPeriod;
-import depot.load.LoadSample;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -23,7 +19,14 @@ public final class LoadJson {
   /// last three.
   private static final List<String> IGNORED_MEMBERS =
       List.of(
-          "partition", "state", "savedRows", "closed", "rowsBySender", "parts", "fingerprints", "sample");
+          "partition",
+          "state",
+          "savedRows",
+          "closed",
+          "rowsBySender",
+          "parts",
+          "fingerprints",
+          "sample");
 
   private LoadJson() {}
 

@@ -1,6 +1,7 @@
 package depot.load;
 
 import depot.plan.OpenLoad;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Locale;
@@ -103,14 +104,23 @@ public record Load(
                 .formatted(other.period().orElseThrow(), own, id(), partition));
   }
 
-  /// Why a load that follows this one needs a name, if it does. A restore only brings other loads
-  /// back, and one that was closed with no rows saved nothing.
-  public Optional<String> objectionToUnnamed() {
-    return manifest.restore() || !(claimsRows() || isRetracted())
-        ? Optional.empty()
-        : Optional.of(
+  /// Why a load that nobody has named may not be opened under this id, among a partition's loads.
+  /// One that has begun can always be resumed. A restore only brings other loads back, and a load
+  /// that was closed with no rows saved nothing, so those two leave room for a first.
+  public static Optional<String> objectionToUnnamed(String id, Collection<Load> loads) {
+    if (loads.stream().anyMatch(load -> load.id().equals(id) && load.countsAsEarlier())) {
+      return Optional.empty();
+    }
+    return loads.stream()
+        .filter(Load::countsAsEarlier)
+        .findFirst()
+        .map(load ->
             "partition %s has load '%s' already, and only its first load may go without a name. If these rows are in none of its loads (see 'depot loads --all'), give a new id with --load; under a new id every row counts"
-                .formatted(partition, id()));
+                .formatted(load.partition(), load.id()));
+  }
+
+  private boolean countsAsEarlier() {
+    return !manifest.restore() && (claimsRows() || isRetracted());
   }
 
   /// A measure of its size: the load, each of its senders, each of its stored parts and every three

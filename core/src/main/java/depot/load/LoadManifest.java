@@ -1,6 +1,5 @@
 package depot.load;
 
-import java.util.List;
 import java.util.Optional;
 
 /// What a load holds, declared before any of it is sent. Batch `n` of a load is always its rows
@@ -13,8 +12,8 @@ import java.util.Optional;
 /// @param period the days that it owns: no other load of its partition has any of them in its own.
 ///   It has no row outside them, unless it is `late`
 /// @param late whether it may also have rows from before its period
-/// @param onlyIfFirst whether a partition that has another load refuses to begin it. Only an opening
-///   in the log has this
+/// @param onlyIfFirst whether a partition that has another load refuses to begin it. Only an
+///   opening in the log has this
 public record LoadManifest(
     String id,
     long rows,

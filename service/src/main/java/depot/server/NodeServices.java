@@ -37,7 +37,6 @@ import depot.server.api.ExpiryRoutes;
 import depot.server.api.ExportRoutes;
 import depot.server.api.GrowthRoutes;
 import depot.server.api.LoadRoutes;
-import depot.server.api.LoadSampleCheck;
 import depot.server.api.PartitionRoutes;
 import depot.server.api.ProbeRoutes;
 import depot.server.api.RecordRoutes;
@@ -133,13 +132,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             planning.records()::objectionTo);
     allowedAreaDigest = policy.allowedAreaDigest();
     loadRoutes =
-        new LoadRoutes(
-            topology,
-            partitions.leaders(),
-            partitionRoutes,
-            exportRoutes,
-            recordRoutes,
-            new LoadSampleCheck(planning::drops));
+        new LoadRoutes(topology, partitions.leaders(), partitionRoutes, exportRoutes, recordRoutes);
     LossCheck.serve(peers, partitions);
     policy.planRetention().ifPresent(retention -> planning.expireNamedPlans(retention));
     policy

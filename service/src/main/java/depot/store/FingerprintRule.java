@@ -4,7 +4,6 @@ import static depot.load.LoadManifest.PLACES_HEX_DIGITS;
 
 import depot.load.Load;
 import depot.load.LoadManifest;
-import depot.load.StoredFingerprints;
 import java.util.List;
 
 /// The openings that releases before 0.4.0 refused for their [StoredFingerprints]. A log must

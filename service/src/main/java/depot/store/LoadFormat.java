@@ -1,11 +1,11 @@
 package depot.store;
 
-import depot.load.StoredFingerprints;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.load.LoadPeriod;
+import depot.load.StoredFingerprints;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -100,9 +100,12 @@ public final class LoadFormat {
                 ((manifest.restore() ? RESTORE : 0)
                     | (manifest.period().isPresent() ? HAS_PERIOD : 0)
                     | (manifest.fingerprints().parts().isEmpty() ? 0 : HAS_PARTS)
-                    | (manifest.fingerprints().readings().isEmpty() ? 0 : HAS_FINGERPRINTS) | (manifest.late() ? LATE : 0) | (manifest.onlyIfFirst() ? ONLY_IF_FIRST : 0)));
+                    | (manifest.fingerprints().readings().isEmpty() ? 0 : HAS_FINGERPRINTS)
+                    | (manifest.late() ? LATE : 0)
+                    | (manifest.onlyIfFirst() ? ONLY_IF_FIRST : 0)));
     manifest.period().ifPresent(period -> bytes.putInt(period.first()).putInt(period.last()));
-    for (List<String> ids : List.of(manifest.fingerprints().parts(), manifest.fingerprints().readings())) {
+    for (List<String> ids :
+        List.of(manifest.fingerprints().parts(), manifest.fingerprints().readings())) {
       if (!ids.isEmpty()) {
         bytes.putShort((short) ids.size());
         ids.forEach(id -> bytes.put(HexFormat.of().parseHex(id)));
@@ -127,8 +130,11 @@ public final class LoadFormat {
         (flags & HAS_PERIOD) == 0
             ? Optional.empty()
             : Optional.of(new LoadPeriod(bytes.getInt(), bytes.getInt())),
-(flags & LATE) != 0, (flags & ONLY_IF_FIRST) != 0, new StoredFingerprints((flags & HAS_PARTS) == 0 ? List.of() : readParts(bytes),
-        (flags & HAS_FINGERPRINTS) == 0 ? List.of() : readParts(bytes)));
+        (flags & LATE) != 0,
+        (flags & ONLY_IF_FIRST) != 0,
+        new StoredFingerprints(
+            (flags & HAS_PARTS) == 0 ? List.of() : readParts(bytes),
+            (flags & HAS_FINGERPRINTS) == 0 ? List.of() : readParts(bytes)));
   }
 
   private static List<String> readParts(ByteBuffer bytes) {

@@ -111,8 +111,8 @@ final class LoadTable {
           "partition %s has other drops or loads; restore into a new cluster".formatted(partition));
     }
     requireNoRestore();
-    if (manifest.onlyIfFirst() && (known == null || !known.claimsRows())) {
-      all.values().forEach(other -> other.objectionToUnnamed().ifPresent(LoadTable::refuse));
+    if (manifest.onlyIfFirst()) {
+      Load.objectionToUnnamed(manifest.id(), all.values()).ifPresent(LoadTable::refuse);
     }
     requireNoOverlap(known == null ? manifest : known.manifest());
     if (open.size() >= MAX_OPEN_LOADS) {
@@ -127,7 +127,8 @@ final class LoadTable {
     }
     return put(
         known == null
-            ? new Load(partition, manifest.withOnlyIfFirst(false), State.OPEN, 0, new LinkedHashMap<>())
+            ? new Load(
+                partition, manifest.withOnlyIfFirst(false), State.OPEN, 0, new LinkedHashMap<>())
             : inState(known, State.OPEN));
   }
 
@@ -294,6 +295,10 @@ final class LoadTable {
           "it is being restored from a backup; if that was interrupted, run 'depot restore --resume'",
           true);
     }
+  }
+
+  boolean has(String id) {
+    return all.containsKey(id);
   }
 
   Optional<Load> findOpen(String id) {

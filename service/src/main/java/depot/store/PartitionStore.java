@@ -349,6 +349,13 @@ public final class PartitionStore implements AutoCloseable {
   ///
   /// @throws RefusedException if the id belongs to other rows, or there are too many loads
   public synchronized Load openLoad(LoadManifest manifest, EntryRules rules) {
+    if (manifest.onlyIfFirst()
+        && !contents.loads.has(manifest.id())
+        && (contents.has(RestoreGap.LOADS) || contents.has(RestoreGap.BATCH_IDS))) {
+      throw new RefusedException(
+          "partition %s kept the drops of an abandoned restore, but not their loads. If these rows are not among them, give a new id with --load"
+              .formatted(partition));
+    }
     return contents.loads.open(manifest, contents.version(), rules);
   }
 

@@ -97,12 +97,19 @@ class DisclosuresIT {
 
   @Test
   void noReplyHasTheHashOfASmallLoad() throws Exception {
-    node.ingest(1, "lat,lon\n40.5,-74.25", "--period=2026-01-01..2026-01-31").exits(0);
-    node.ingest(1, "lat,lon\n41.5,-74.25", "--load=monday").exits(0);
     String open = hashOf(42.5, -74.25);
     assertThat(open(1, open.substring(0, 32), 1, open).statusCode()).isEqualTo(200);
+    node.ingest(
+            1,
+            "lat,lon\n40.5,-74.25",
+            "--period=2026-01-01..2026-01-31",
+            "--load=" + "c".repeat(32))
+        .exits(0);
+    node.ingest(1, "lat,lon\n41.5,-74.25", "--load=monday").exits(0);
     List<String> hashes = List.of(hashOf(40.5, -74.25), hashOf(41.5, -74.25), open);
-    List<String> ids = hashes.stream().map(hash -> hash.substring(0, 32)).toList();
+    List<String> ids =
+        Stream.concat(hashes.stream().map(hash -> hash.substring(0, 32)), Stream.of("c".repeat(32)))
+            .toList();
     assertThat(node.get("secret", "/v1/loads").body()).contains(ids);
 
     var replies = new ArrayList<HttpResponse<String>>();
@@ -135,7 +142,8 @@ class DisclosuresIT {
     }
     assertThat(replies).allSatisfy(reply -> assertThat(reply.body()).doesNotContain(ids));
 
-    for (String guess : List.of("id=" + ids.getFirst(), "sha256=" + hashes.get(1))) {
+    for (String guess :
+        List.of("id=" + ids.getLast(), "id=" + ids.get(2), "sha256=" + hashes.get(1))) {
       assertThat(json(node.get("read", "/v1/loads?" + guess)).path("loads")).as(guess).isEmpty();
     }
   }
@@ -168,7 +176,7 @@ class DisclosuresIT {
     String rows = "lat,lon,kg\n1,1,5\n2,2,5";
     open(2, "monday", 2, hashOf(1, 1, 2, 2));
     node.send("ingest", "PUT", "/v1/partitions/2/loads/monday/batches/0", "[[1,1]]");
-    assertThat(node.ingest(2, rows + "\n3,3,5").exits(1).err()).contains("begins with the 2 rows");
+    assertThat(node.ingest(2, rows + "\n3,3,5").exits(1).err()).contains("'monday' already");
     assertThat(node.ingest(2, rows, "--load=monday").exits(0).out()).contains("Saved 1 new row");
     assertThat(node.ingest(2, rows, "--load=monday").exits(0).out()).contains("No row was new");
     assertThat(node.ingest(2, rows, "--load=monday", "--weight-column=kg").exits(1).err())
@@ -177,18 +185,20 @@ class DisclosuresIT {
         .contains("other rows");
 
     node.ingest(3, rows).exits(0);
-    assertThat(node.ingest(3, rows).exits(0).out()).contains("No row was new");
+    assertThat(node.ingest(3, rows).exits(1).err()).contains("saved already");
     Path second = Files.writeString(directory.resolve("second.csv"), "lat,lon,kg\n5,6,1\n");
     assertThat(
             node.ingest(3, rows, second.toString(), "--period=2026-12-01..2026-12-31")
                 .exits(1)
                 .err())
-        .contains("a load of its own already");
+        .contains("has other rows");
 
     String grown = hashOf(8, 8, 9, 9);
     open(4, grown.substring(0, 32), 2, grown);
     assertThat(node.ingest(4, "lat,lon\n8,8\n9,9\n3,3").exits(1).err())
-        .contains("--load '" + grown.substring(0, 32));
+        .contains("only its first load")
+        .doesNotContain(grown.substring(0, 32));
+    assertThat(node.ingest(4, "lat,lon\n8,8\n9,9").exits(0).out()).contains("Saved 2 new rows");
   }
 
   private static HttpResponse<String> open(int partition, String id, int rows, String hash) {

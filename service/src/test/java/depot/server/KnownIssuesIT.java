@@ -3,7 +3,6 @@ package depot.server;
 import static depot.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.cli.CommandRun;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
@@ -23,63 +22,6 @@ class KnownIssuesIT {
   @AfterAll
   static void stop() {
     node.close();
-  }
-
-  /// The same two files could as well be two deliveries to one place.
-  @Test
-  void aRowOfTwoOverlappingExportsCountsOnce() throws IOException {
-    node.ingest(1, "lat,lon\n1,1\n2,2").exits(0);
-
-    String said = node.ingest(1, "lat,lon\n2,2\n3,3").exits(0).out();
-
-    expectFailure("KL5a", "Saved 2 new rows", () -> assertThat(said).contains("Saved 1 new row"));
-  }
-
-  /// The same two files could as well be one that is sent again.
-  @Test
-  void aSecondDayWithTheSameRowsCounts() throws IOException {
-    node.ingest(2, "lat,lon\n1,1\n2,2").exits(0);
-
-    CommandRun second = node.ingest(2, "lat,lon\n1,1\n2,2").exits(0);
-
-    expectFailure(
-        "K7",
-        "No row was new",
-        () -> assertThat(second.out() + second.err()).contains("Saved 2 new rows"));
-  }
-
-  @Test
-  void aNewRowWithinAFloatOfAnEarlierFileIsSaved() throws IOException {
-    node.ingest(7, "lat,lon\n50.0000001,2").exits(0);
-
-    CommandRun second = node.ingest(7, "lat,lon\n50.0000016,2");
-
-    assertThat(second.exits(0).out()).contains("Saved 1 new row");
-  }
-
-  @Test
-  void soIsOneWithOtherDecimals() throws IOException {
-    node.ingest(7, "lat,lon\n51.0000001,3").exits(0);
-
-    int code = node.ingest(7, "lat,lon\n51.00000162,3").code();
-
-    expectFailure("TG8", "but was: 1", () -> assertThat(code).isZero());
-  }
-
-  /// The first load is opened as release 0.2.0 did, and the second has another parser's last bit.
-  @Test
-  void aLoadWithoutFingerprintsIsFoundToOtherDigitsWithTheIngestToken() throws IOException {
-    String load = "/v1/partitions/4/loads/" + "ab".repeat(16);
-    String manifest = "{\"rows\": 1, \"sha256\": \"%s\"}".formatted("ab".repeat(32));
-    assertThat(node.send("ingest", "PUT", load, manifest).statusCode()).isEqualTo(200);
-    assertThat(
-            node.send("ingest", "PUT", load + "/batches/0", "[[%s,2]]".formatted(100.0 / 3))
-                .statusCode())
-        .isEqualTo(200);
-
-    String said = node.ingest(4, "lat,lon\n%s,2".formatted(Math.nextUp(100.0 / 3))).out();
-
-    expectFailure("TG4b", "Saved 1 new row", () -> assertThat(said).doesNotContain("Saved 1"));
   }
 
   /// A body with no digest is taken only on loopback.

@@ -8,6 +8,7 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.load.Load;
 import depot.load.LoadManifest;
+import depot.load.StoredFingerprints;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -44,6 +45,53 @@ class LoadsInStoreTest {
       assertThat(rig.store.openLoad(DAY).state()).isEqualTo(Load.State.COMPLETE);
       assertThat(rig.store.statistics().drops()).isEqualTo(3);
     }
+  }
+
+  @Test
+  void onlyAFirstLoadMayBeUnnamedAndItCanAlwaysBeResumed() throws IOException {
+    LoadManifest unnamed = DAY.withId(LoadManifest.UNNAMED).withOnlyIfFirst(true);
+    try (var first = new StoreFixture(Space.GEO, StoreFixture.TINY);
+        var later = new StoreFixture(Space.GEO, StoreFixture.TINY)) {
+      later.store.openLoad(DAY);
+      assertThatThrownBy(() -> later.store.openLoad(unnamed)).hasMessageContaining("'day' already");
+      later.store.closeLoad("day", EntryRules.STRICT);
+      assertThat(later.store.openLoad(unnamed).isOpen()).as("after an empty load").isTrue();
+      later.store.closeLoad(unnamed.id(), EntryRules.STRICT);
+      later.store.openLoad(DAY);
+      assertThatThrownBy(() -> later.store.openLoad(unnamed)).hasMessageContaining("'day' already");
+
+      first.store.openLoad(unnamed);
+      save(first, unnamed, 0);
+      first.store.closeLoad(unnamed.id(), EntryRules.STRICT);
+      first.store.openLoad(DAY);
+      assertThat(first.store.openLoad(unnamed).isOpen()).isTrue();
+    }
+  }
+
+  @Test
+  void theOpeningsOfAnOldLogAreStillComparedByTheirFingerprints() throws IOException {
+    try (var rig = new StoreFixture(Space.GEO, StoreFixture.TINY)) {
+      rig.store.openLoad(fingerprinted("1", "e"));
+      rig.restore(rig.checkpoint());
+
+      assertThatThrownBy(() -> rig.store.openLoad(fingerprinted("2", "e")))
+          .hasMessageContaining("count twice");
+      assertThat(rig.store.openLoad(fingerprinted("3", "d")).isOpen()).isTrue();
+      assertThat(rig.store.openLoad(DAY.withId("e".repeat(32))).isOpen()).isTrue();
+    }
+  }
+
+  private static LoadManifest fingerprinted(String digit, String fingerprintDigit) {
+    return new LoadManifest(
+        digit.repeat(32),
+        3,
+        1,
+        digit.repeat(64),
+        false,
+        Optional.empty(),
+        false,
+        false,
+        new StoredFingerprints(List.of(), List.of(fingerprintDigit.repeat(32))));
   }
 
   @Test

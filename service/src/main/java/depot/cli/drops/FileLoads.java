@@ -1,6 +1,5 @@
 package depot.cli.drops;
 
-import java.util.function.Consumer;
 import depot.cli.common.FileOptions;
 import depot.cli.common.ParallelTasks;
 import depot.cli.common.Terminal;
@@ -25,6 +24,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
@@ -70,8 +70,7 @@ final class FileLoads {
   /// The first reading. Call it once, before all else.
   ///
   /// @param inspector sees each chunk
-  void scan(Consumer<DropFiles.Chunk> inspector, LoadClient client)
-      throws IOException {
+  void scan(Consumer<DropFiles.Chunk> inspector, LoadClient client) throws IOException {
     var scans = new ConcurrentHashMap<DropFile, FileScan>();
     var ofAll = new FileScan(first());
     reading.scan(

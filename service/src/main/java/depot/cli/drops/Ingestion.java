@@ -8,26 +8,15 @@ import depot.cli.common.Terminal;
 import depot.cli.drops.FileLoads.FilePart;
 import depot.client.ClusterException;
 import depot.client.LoadClient;
-import depot.client.RowHasher;
 import depot.files.DropFile;
-import depot.geometry.Drops;
 import depot.load.Load;
 import depot.load.LoadManifest;
 import java.io.IOException;
-import java.time.LocalDate;
-import java.time.YearMonth;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.OptionalInt;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BiConsumer;
-import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 
 /// One run of `depot ingest`. It reads every file to make its manifests, checks them against the
@@ -146,7 +135,9 @@ final class Ingestion {
             return;
           }
           LoadManifest manifest =
-              check.sameId().isEmpty() ? check.manifest() : files.terms().resuming(check.manifest());
+              check.sameId().isEmpty()
+                  ? check.manifest()
+                  : files.terms().resuming(check.manifest());
           try {
             opened.put(
                 part, client.open(part.partition(), manifest, files.shareOf(part).thousandths()));

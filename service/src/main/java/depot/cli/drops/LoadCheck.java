@@ -43,10 +43,9 @@ record LoadCheck(
                 : client.listOpen(partition))
             .stream().filter(load -> !load.id().equals(manifest.id())).toList();
     Optional<String> objection =
-        others.stream()
-            .flatMap(
-                load -> (unnamed ? load.objectionToUnnamed() : load.overlapWith(manifest)).stream())
-            .findFirst();
+        unnamed
+            ? Load.objectionToUnnamed(manifest.id(), others)
+            : others.stream().flatMap(load -> load.overlapWith(manifest).stream()).findFirst();
     return new LoadCheck(
         part,
         manifest,

@@ -1,8 +1,5 @@
 package depot.cli.drops;
 
-import java.util.HashSet;
-import java.util.Collection;
-import depot.load.LoadTerms;
 import depot.cli.common.FileOptions;
 import depot.cli.common.PipeSpool;
 import depot.cli.common.Terminal;
@@ -18,11 +15,14 @@ import depot.geometry.Space;
 import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.load.LoadPeriod;
+import depot.load.LoadTerms;
 import depot.spatial.Area;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -162,7 +162,8 @@ final class LoadOptions {
 
   private boolean maySharePartitions(DropFiles files) {
     Collection<DropFile> all = files.byPartition().values();
-    return all.size() > (hasPartitionColumn() ? 1 : all.stream().map(this::partitionOf).distinct().count());
+    return all.size()
+        > (hasPartitionColumn() ? 1 : all.stream().map(this::partitionOf).distinct().count());
   }
 
   /// The loads under the given id that a file with no good row stands for: those in its partition,

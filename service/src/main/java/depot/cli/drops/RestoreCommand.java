@@ -245,18 +245,14 @@ public final class RestoreCommand implements Callable<Integer> {
     var page = new ArrayList<Load>();
     var ids = new TreeSet<String>();
     int batches = 0;
-    int parts = 0;
     for (String line : Files.readAllLines(BackupManifest.loadsOf(directory, restore.partition()))) {
       Load load = LoadJson.read(JsonMapper.shared().readTree(line));
       batches += load.manifest().batches();
-      parts += load.manifest().parts().size();
       if (page.size() == LoadQuery.MAX_LOADS_PER_PAGE
-          || parts > LoadManifest.MAX_PARTS
           || batches > LoadManifest.MAX_BATCHES) {
         client.restoreLoads(restore.partition(), restore.id(), page);
         page.clear();
         batches = load.manifest().batches();
-        parts = load.manifest().parts().size();
       }
       page.add(load);
       ids.add(load.id());

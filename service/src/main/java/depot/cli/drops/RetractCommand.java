@@ -1,6 +1,5 @@
 package depot.cli.drops;
 
-import java.util.stream.Collectors;
 import static depot.cli.drops.FileLoads.CALLS_AT_ONCE;
 
 import depot.cli.common.ClusterOptions;
@@ -30,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -180,7 +180,9 @@ public final class RetractCommand implements Callable<Integer> {
         CALLS_AT_ONCE,
         part -> {
           try {
-            found.put(part, client.openToRetract(part.partition(), files.manifestOf(part).withoutPeriod()));
+            found.put(
+                part,
+                client.openToRetract(part.partition(), files.manifestOf(part).withoutPeriod()));
           } catch (ClusterException problem) {
             // What refuses this opening refuses the ingestion's too.
             if (problem.status() != 409) {

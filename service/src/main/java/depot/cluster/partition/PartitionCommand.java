@@ -324,7 +324,9 @@ sealed interface PartitionCommand {
 
     @Override
     public int formatLevel() {
-      if (!manifest.fingerprints().isEmpty()) {
+      if (manifest.late() || manifest.onlyIfFirst()) {
+        return FormatLevels.RELEASE_0_4;
+      } else if (!manifest.fingerprints().readings().isEmpty()) {
         return FormatLevels.RELEASE_0_3;
       } else if (manifest.period().isPresent()) {
         return FormatLevels.RELEASE_0_2;
@@ -376,7 +378,10 @@ sealed interface PartitionCommand {
 
     @Override
     public int formatLevel() {
-      if (loads.stream().anyMatch(load -> !load.manifest().fingerprints().isEmpty())) {
+      if (loads.stream().anyMatch(load -> load.manifest().late())) {
+        return FormatLevels.RELEASE_0_4;
+      } else if (loads.stream()
+          .anyMatch(it -> !it.manifest().fingerprints().readings().isEmpty())) {
         return FormatLevels.RELEASE_0_3;
       } else if (loads.stream().anyMatch(load -> load.manifest().period().isPresent())) {
         return FormatLevels.RELEASE_0_2;

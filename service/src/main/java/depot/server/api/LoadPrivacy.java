@@ -18,8 +18,8 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.databind.json.JsonMapper;
 
 /// What one caller may learn of loads. The rows of a small load can be guessed from its hashes, of
-/// which the default id of earlier releases is one. So a caller that may not see drops gets those hashes only if it has
-/// stated one of them, and otherwise an alias for the id.
+/// which the default id of earlier releases is one. So a caller that may not see drops gets those
+/// hashes only if it has stated one of them, and otherwise an alias for the id.
 ///
 /// @param aliases empty if the caller may see everything
 /// @param sendsRows whether it may ask if a load has a hash, as it must for rows to count once

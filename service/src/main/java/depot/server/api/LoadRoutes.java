@@ -12,7 +12,6 @@ import depot.formats.LoadJson;
 import depot.geometry.Weights;
 import depot.load.Load;
 import depot.load.LoadManifest;
-import depot.load.LoadSample;
 import depot.runtime.Timing;
 import depot.server.http.HttpCall;
 import depot.server.http.HttpReply;
@@ -62,16 +61,13 @@ public final class LoadRoutes {
   private final PartitionRoutes batches;
   private final ExportRoutes exports;
   private final RecordRoutes records;
-  private final LoadSampleCheck samples;
 
   public LoadRoutes(
       Topology topology,
       PartitionLeaders leaders,
       PartitionRoutes batches,
       ExportRoutes exports,
-      RecordRoutes records,
-      LoadSampleCheck samples) {
-    this.samples = samples;
+      RecordRoutes records) {
     this.records = records;
     this.topology = topology;
     this.leaders = leaders;
@@ -94,12 +90,8 @@ public final class LoadRoutes {
     int partition = batches.partition(call);
     call.requireOnlyParameters();
     JsonNode opening = parse(() -> json(call, MAX_MANIFEST_BYTES));
-    LoadManifest manifest =
-        fingerprinted(parse(() -> LoadJson.readOpening(idOrAliased(call), opening)));
+    LoadManifest manifest = parse(() -> LoadJson.readOpening(idOrAliased(call), opening));
     requireRoom(partition, manifest.id(), parse(() -> LoadJson.readThousandths(opening)));
-    parse(() -> LoadJson.readSample(opening, topology.map().space()))
-        .filter(_ -> call.aliases().isEmpty())
-        .ifPresent(sample -> requireNoRepeat(call, partition, manifest, sample));
     if (manifest.restore()) {
       requireAdministrator(call);
     }
@@ -112,8 +104,10 @@ public final class LoadRoutes {
         && page(call, partition, new LoadQuery("", manifest.id(), "", "")).isEmpty()) {
       records.skipIds();
     }
+    LoadManifest entry =
+        LoadJson.isUnnamed(manifest, opening) ? asFirst(call, partition, manifest) : manifest;
     PartitionReply answer =
-        leaders.openLoad(partition, manifest, Revisions.expectedBy(call), Timing.CLIENT_COMMIT);
+        leaders.openLoad(partition, entry, Revisions.expectedBy(call), Timing.CLIENT_COMMIT);
     if (answer.kind() == PartitionReply.Kind.REJECTED
         || answer.kind() == PartitionReply.Kind.CONFLICT) {
       throw new ProblemException(409, LoadPrivacy.of(call).shownRefusal(answer.text(), id(call)));
@@ -137,38 +131,24 @@ public final class LoadRoutes {
     }
   }
 
-  /// A load that has been opened before keeps its answer.
-  private void requireNoRepeat(
-      HttpCall call, int partition, LoadManifest manifest, LoadSample sample) {
-    Optional<Load> earlier;
-    List<Load> page = List.of();
-    do {
-      page =
-          page(
-              call,
-              partition,
-              new LoadQuery("", "", "", page.isEmpty() ? "" : page.getLast().id()));
-      earlier =
-          page.stream()
-              .filter(sample::mayBeOf)
-              .filter(it -> !it.manifest().hasSamePlacesAs(manifest))
-              .findFirst();
-    } while (earlier.isEmpty() && !page.isEmpty());
-    Optional<String> objection = earlier.flatMap(load -> samples.objection(sample, load));
-    if (objection.isPresent()
-        && page(call, partition, new LoadQuery("", manifest.id(), "", "")).isEmpty()) {
-      throw new ProblemException(409, objection.get());
+  /// Below format level 7 the log cannot check that an unnamed load is the first. It still lets
+  /// only one file have the id, and a named load that overtakes this one could as well have
+  /// followed it.
+  private LoadManifest asFirst(HttpCall call, int partition, LoadManifest manifest) {
+    if (topology.map().formatLevel() >= FormatLevels.RELEASE_0_4) {
+      return manifest.withOnlyIfFirst(true);
     }
-  }
-
-  /// A load that is named by its hash is compared with the others, whichever client opens it.
-  private LoadManifest fingerprinted(LoadManifest manifest) {
-    if (topology.map().formatLevel() < FormatLevels.RELEASE_0_3) {
-      return manifest.withFingerprints(List.of());
+    var loads = new ArrayList<Load>();
+    for (String after = ""; ; after = loads.getLast().id()) {
+      if (!loads.addAll(page(call, partition, new LoadQuery("", "", "", after)))) {
+        break;
+      }
     }
-    return manifest.isNamedByHash() && manifest.fingerprints().isEmpty()
-        ? manifest.withFingerprints(List.of(manifest.id()))
-        : manifest;
+    Load.objectionToUnnamed(manifest.id(), loads)
+        .ifPresent(reason -> {
+          throw new ProblemException(409, LoadPrivacy.of(call).shownRefusal(reason, id(call)));
+        });
+    return manifest;
   }
 
   private HttpReply save(HttpCall call) throws InterruptedException {
@@ -285,7 +265,11 @@ public final class LoadRoutes {
         gather(
             first,
             end,
-            partition -> page(call, partition, partition == first ? firstQuery : laterQuery));
+            // A client tells a full page by the records that it can see.
+            partition ->
+                page(call, partition, partition == first ? firstQuery : laterQuery).stream()
+                    .map(Load::withoutFingerprints)
+                    .toList());
     HttpReply reply =
         HttpReply.json(
             200,

@@ -6,11 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import depot.KnownBug;
 import depot.cli.CommandRun;
 import depot.cli.Shell;
 import depot.client.ClusterConnection;
-import depot.client.ClusterException;
 import depot.client.LoadClient;
 import depot.client.PartitionClient;
 import depot.client.RowHasher;
@@ -18,10 +16,11 @@ import depot.cluster.TestCluster;
 import depot.formats.DropCsv;
 import depot.formats.LoadJson;
 import depot.formats.RequestIntegrity;
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.load.Decimals;
 import depot.load.LoadManifest;
+import depot.load.LoadTerms;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -32,11 +31,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalInt;
-import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.DoubleUnaryOperator;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
@@ -44,7 +40,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
@@ -82,7 +77,7 @@ class CountsOnceIT {
     Path area = Files.writeString(root.resolve("area.geojson"), box(-180, 0, 180, 80));
     cluster =
         TestCluster.up(
-            root.resolve("cluster"), 1, 86, "--single-copy", "--", "--allowed-area=" + area);
+            root.resolve("cluster"), 1, 40, "--single-copy", "--", "--allowed-area=" + area);
     connection = cluster.connect();
   }
 
@@ -94,35 +89,67 @@ class CountsOnceIT {
 
   @ParameterizedTest
   @EnumSource
-  void everyClientSavesTheSameRowsOnce(Client client) throws Exception {
+  void noClientBeginsANamedLoadAgainWithoutItsName(Client client) throws Exception {
     interrupt("monday", ROWS);
     assertThat(send(client, ROWS)).as("beside their unfinished load").contains("'monday'");
     assertThat(held()).isOne();
-
-    Points exact = ROWS.select(2, 1);
-    send(Client.COMMAND, exact);
-    send(client, exact);
-    double[] floats = Arrays.stream(exact.coordinates()).map(it -> (float) it).toArray();
-    assertThat(send(client, new Points(Space.GEO, floats))).contains("would count twice");
-    assertThat(held()).isEqualTo(3);
-
-    send(client, ROWS.select(1, 2));
-    assertThat(held()).as("after other rows").isEqualTo(5);
   }
 
-  /// Only these two have all the rows before they send any, and choose an id.
+  @ParameterizedTest
+  @EnumSource
+  void afterTheFirstLoadNoClientSavesRowsWithoutAName(Client client) throws Exception {
+    send(client, ROWS);
+    assertThat(send(Client.COMMAND, ROWS)).contains("saved already");
+    assertThat(send(client, ROWS)).containsPattern("already|\"state\": ?\"complete");
+
+    for (Points other : List.of(mapped(ROWS, it -> (float) it), ROWS.select(1, 2))) {
+      assertThat(send(client, other)).contains("other rows");
+    }
+    assertThat(held()).isEqualTo(3);
+  }
+
+  /// Releases before 0.4.0 gave such an id to a load that had no name.
+  @ParameterizedTest
+  @EnumSource(names = {"COMMAND", "PYTHON", "JAVA"})
+  void aLoadUnderItsHashIsResumedAndCountsOnce(Client client) throws Exception {
+    interrupt(manifestOf(ROWS).sha256().substring(0, 32), ROWS);
+
+    send(client, ROWS);
+
+    assertThat(held()).isEqualTo(3);
+    assertThat(send(client, ROWS)).contains("already");
+    assertThat(send(client, mapped(ROWS, Math::nextUp))).contains("only its first load");
+    assertThat(held()).isEqualTo(3);
+    run("retract", new String(DropCsv.write(ROWS), UTF_8), "--partition=" + partition).exits(0);
+    assertThat(held()).isZero();
+  }
+
+  @Test
+  void anIdThatIsOnlyAHashIsNoName() throws Exception {
+    send(Client.COMMAND, ROWS);
+    LoadManifest manifest = manifestOf(ROWS);
+    String fingerprinted =
+        LoadJson.write(manifest)
+            .set("fingerprints", JsonMapper.shared().createArrayNode().add("a".repeat(32)))
+            .toString();
+
+    assertThat(
+            put("loads/" + manifest.sha256().substring(0, 32), LoadJson.write(manifest).toString())
+                .body())
+        .contains("409", "only its first load");
+    assertThat(put("loads/" + "b".repeat(32), fingerprinted).body())
+        .contains("409", "only its first load");
+  }
+
+  /// Only these two have all the rows before they send any, and know the allowed area.
   @ParameterizedTest
   @EnumSource(names = {"COMMAND", "PYTHON"})
   void aClientThatHasAllTheRowsChecksThemFirst(Client client) throws Exception {
     interrupt(manifestOf(ROWS).id(), ROWS);
-    assertThat(send(client, ROWS.concat(ROWS.select(0)))).contains("with the 3 rows");
+    assertThat(send(client, ROWS.concat(ROWS.select(0)))).contains("other rows");
     Points stray = ROWS.select(new int[70_000]).concat(Points.of(Space.GEO, -5, 0));
     assertThat(send(client, stray)).contains("allowed area");
     assertThat(held()).isOne();
-
-    send(Client.COMMAND, Points.of(Space.GEO, 100.0 / 3, 10));
-    assertThat(send(client, Points.of(Space.GEO, Math.nextUp(100.0 / 3), 10))).contains("twice");
-    assertThat(held()).isEqualTo(2);
   }
 
   @ParameterizedTest
@@ -135,286 +162,22 @@ class CountsOnceIT {
       })
   void aFileCountsOnceThoughAnOptionChangesItsRows(String options) throws IOException {
     ingest(ODD_ROWS).exits(0);
-    assertThat(ingest(ODD_ROWS, options.split(" ", -1)).exits(1).err()).contains("count twice");
+    assertThat(ingest(ODD_ROWS, options.split(" ", -1)).exits(1).err()).contains("other rows");
     assertThat(held()).isEqualTo(4);
-
-    String other = ODD_ROWS.replace("40.1", "50.1");
-    ingest(other, options.split(" ", -1)).exits(0);
-    long once = held();
-    assertThat(ingest(other).exits(1).err()).contains("count twice");
-    assertThat(ingest(other, options.split(" ", -1)).exits(0).out()).contains("No row was new");
-    assertThat(held()).isEqualTo(once);
-  }
-
-  /// The default id of a file of two partitions, given by hand, makes a load without fingerprints.
-  @Test
-  void aLoadWithoutFingerprintsIsFoundThoughItsOptionsSetRowsAside() throws IOException {
-    int other = NEXT_PARTITION.getAndIncrement();
-    String good =
-        "lat,lon,kg,day,p\n1,2,5,2026-12-05,%s\n3,4,5,2026-12-05,%s\n".formatted(partition, other);
-    String all = good + "5,6,0,2026-12-05,%1$s\n7,8,5,1900-01-01,%1$s\n".formatted(partition);
-    String id = defaultId(good, "--partition-column=p");
-    run(
-            "ingest",
-            all,
-            "--partition-column=p",
-            "--weight-column=kg",
-            "--date-column=day",
-            "--load=" + id)
-        .exits(0);
-
-    assertThat(run("ingest", all, "--partition-column=p").exits(1).err()).contains("count twice");
-    assertThat(held()).isOne();
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 2, 500})
-  void aLoadWithoutFingerprintsIsFoundThoughItHadCounts(int count) throws IOException {
-    int other = NEXT_PARTITION.getAndIncrement();
-    String text =
-        "lat,lon,order,n,p\n1,2,999999999,%1$s,%2$s\n5,6,999999998,1,%2$s\n3,4,7,1,%3$s\n"
-            .formatted(count, partition, other);
-    String[] options = {"--partition-column=p", "--count-column=n"};
-    run("ingest", text, options[0], options[1], "--load=" + defaultId(text, options)).exits(0);
-    assertThat(run("ingest", text, options[0]).exits(1).err()).contains("count twice");
-    assertThat(held()).isEqualTo(count + 1);
-  }
-
-  /// Nothing in such a load shows which of the file's rows it has.
-  @Test
-  void aLoadWithoutFingerprintsIsFoundThoughItsDateFormatSetRowsAside() throws IOException {
-    int other = NEXT_PARTITION.getAndIncrement();
-    String good = "lat,lon,on,p\n1,2,05|12|26,%s\n3,4,05|12|26,%s\n".formatted(partition, other);
-    String all = good + "5,6,45|12|26,%s\n".formatted(partition);
-    String byColumn = "--partition-column=p";
-    run(
-            "ingest",
-            all,
-            byColumn,
-            "--date-column=on",
-            "--date-format=dd|MM|yy",
-            "--load=" + defaultId(good, byColumn))
-        .exits(0);
-    assertThat(run("ingest", all, byColumn).exits(1).err()).contains("count twice");
-    assertThat(held()).isOne();
-  }
-
-  /// The Java client opens a load as release 0.2.0 did.
-  @ParameterizedTest
-  @EnumSource(names = {"COMMAND", "PYTHON"})
-  void aLoadWithoutFingerprintsIsFoundToOtherDigits(Client client) throws Exception {
-    double[] exact = new Random(3).doubles(200, 10, 60).toArray();
-    exact[1] = 180;
-    var saved = new Points(Space.GEO, exact);
-    send(Client.JAVA, saved);
-    double[] parsed = exact.clone();
-    Arrays.setAll(parsed, i -> i % 5 == 0 ? Math.nextUp(exact[i]) : exact[i]);
-
-    assertThat(send(client, new Points(Space.GEO, parsed))).contains("to other digits");
-    assertThat(held()).isEqualTo(100);
-
-    send(client, saved.select(new Random(4).ints(100, 0, 100).toArray()));
-    send(client, new Points(Space.GEO, new Random(5).doubles(200, 10, 60).toArray()));
-    assertThat(held()).as("after returning customers, and new ones").isEqualTo(300);
-  }
-
-  /// Rounding the first latitude to ten decimals moves it by a micrometre, and to another float.
-  @ParameterizedTest
-  @EnumSource(names = {"COMMAND", "PYTHON"})
-  void rowsThatAreRoundedToTenDecimalsCountOnce(Client client) throws Exception {
-    double[] exact = new Random(7).doubles(140_000, 10, 60).toArray();
-    exact[0] = 1.00000005961;
-    send(Client.COMMAND, new Points(Space.GEO, exact));
-    double[] rounded = Arrays.stream(exact).map(it -> Math.rint(it * 1e10) / 1e10).toArray();
-    assertThat(send(client, new Points(Space.GEO, rounded))).contains("would count twice");
-    double[] moved = Arrays.stream(exact).map(it -> it + 1e-5).toArray();
-    send(client, new Points(Space.GEO, moved));
-    assertThat(held()).isEqualTo(140_000);
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"COMMAND", "PYTHON"})
+  @EnumSource(names = {"COMMAND", "PYTHON", "JAVA"})
   void aLoadThatItsPartitionCannotTakeIsNotOpened(Client client) throws Exception {
-    ingest("lat,lon,kg\n1,1,399999932000\n", "--weight-column=kg").exits(0);
+    put("batches/heavy?weightColumn=kg", "lat,lon,kg\n1,1,399999932000\n", NAMED_CSV);
 
     assertThat(send(client, ROWS.select(new int[70_000]))).contains("was not opened");
     assertThat(new LoadClient(connection).listOpen(OptionalInt.of(partition))).isEmpty();
     assertThat(held()).isOne();
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"COMMAND", "PYTHON"})
-  void aRowWithinAFloatOfAnotherIsNewUnlessRoundingExplainsIt(Client client) throws Exception {
-    send(Client.COMMAND, Points.of(Space.GEO, 50.0000011, 2));
-    assertThat(send(client, Points.of(Space.GEO, 50.000001, 2))).contains("twice");
-    assertThat(send(client, Points.of(Space.GEO, 50, 2))).contains("twice");
-
-    send(client, Points.of(Space.GEO, 50.0000001, 2));
-    assertThat(held()).isEqualTo(2);
-  }
-
-  /// WL1. A float is printed with as few digits as tell it from the next.
-  @ParameterizedTest
-  @EnumSource(names = {"COMMAND", "PYTHON"})
-  void aTinyFileCountsOnceThoughSomeOrAllOfItBecomesFloats(Client client) throws Exception {
-    send(Client.COMMAND, Points.of(Space.GEO, 40.712802, -74.006013));
-
-    assertThat(send(client, Points.of(Space.GEO, 40.712803, -74.00601))).contains("twice");
-    assertThat(send(client, Points.of(Space.GEO, 40.712803, -74.006013))).contains("twice");
-    assertThat(held()).isOne();
-  }
-
-  /// WL2.
-  @ParameterizedTest
-  @EnumSource(names = {"COMMAND", "PYTHON"})
-  void andThoughItIsPartitionedOtherwise(Client client) throws Exception {
-    String text =
-        "lat,lon,p\n40.712801,-74.006013,%s\n41.712801,-75.006013,%s\n"
-            .formatted(partition, NEXT_PARTITION.getAndIncrement());
-    run("ingest", text, "--partition-column=p").exits(0);
-
-    assertThat(send(client, Points.of(Space.GEO, 40.712801, -74.006013, 41.712801, -75.006013)))
-        .contains("twice");
-    assertThat(held()).isOne();
-  }
-
-  /// WL3. Each scan is within a metre or two of one locker.
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void newScansOfAnOldPlaceAreNoRepeatButTheirRoundingsAre(boolean oldAreFloats) throws Exception {
-    var random = new Random(6);
-    Supplier<Points> day =
-        () ->
-            new Points(
-                Space.GEO,
-                IntStream.range(0, 200)
-                    .mapToDouble(i -> ((i % 2 == 0 ? 40e6 : -100e6) + random.nextInt(60)) / 1e6)
-                    .toArray());
-    Points exact = day.get();
-    Points floats = mapped(exact, it -> Double.parseDouble(Float.toString((float) it)));
-    send(Client.JAVA, oldAreFloats ? floats : exact);
-
-    assertThat(send(Client.COMMAND, oldAreFloats ? exact : floats)).contains("to other digits");
-    assertThat(held()).isEqualTo(100);
-
-    String said = send(Client.COMMAND, day.get());
-
-    KnownBug.expectFailure(
-        "WL3", "to other digits", () -> assertThat(said).doesNotContain("twice"));
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void soAreRoundingsToDecimals(boolean oldAreRounded) throws Exception {
-    var exact = new Points(Space.GEO, new Random(8).doubles(200, 10, 60).toArray());
-    Points rounded = mapped(exact, it -> Math.rint(it * 1e6) / 1e6);
-    send(Client.JAVA, oldAreRounded ? rounded : exact);
-
-    assertThat(send(Client.COMMAND, oldAreRounded ? exact : rounded)).contains("to other digits");
-    assertThat(held()).isEqualTo(100);
-  }
-
-  /// WL6. One row in a hundred has all its digits, and the others have five or twelve decimals.
-  @ParameterizedTest
-  @CsvSource({"COMMAND, 5", "PYTHON, 5", "COMMAND, 12", "PYTHON, 12"})
-  void aFewLongRowsShowThatALoadWithoutFingerprintsComesAgain(Client client, int decimals)
-      throws Exception {
-    double[] exact = new Random(9).doubles(2_000, 10, 60).toArray();
-    double[] again = exact.clone();
-    for (int i = 0; i < exact.length; i++) {
-      if (i % 200 < 198) {
-        exact[i] = Decimals.round(exact[i], decimals);
-        again[i] = exact[i];
-      } else {
-        again[i] = decimals == 5 ? Decimals.round(exact[i], 9) : Math.nextUp(exact[i]);
-      }
-    }
-    send(Client.JAVA, new Points(Space.GEO, exact));
-
-    assertThat(send(client, new Points(Space.GEO, again))).contains("to other digits");
-    assertThat(held()).isEqualTo(1_000);
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"COMMAND", "PYTHON"})
-  void soDoItsLaterRowsIfItsFirstHaveBeenErased(Client client) throws Exception {
-    double[] exact = new Random(10).doubles(2_000, 10, 60).toArray();
-    IntStream.range(0, 20).forEach(row -> exact[2 * row + 1] += 100);
-    var saved = new Points(Space.GEO, exact);
-    send(Client.JAVA, saved);
-    put("erasures/e", box(100, 0, 170, 70));
-
-    assertThat(send(client, mapped(saved, Math::nextUp))).contains("to other digits");
-    assertThat(held()).isEqualTo(980);
-  }
-
-  /// WH7.
-  @ParameterizedTest
-  @EnumSource(names = {"COMMAND", "PYTHON"})
-  void andItsShorterRowsIfItsLongestHaveBeenErased(Client client) throws Exception {
-    double[] exact = new Random(13).doubles(2_000, 35, 60).toArray();
-    IntStream.range(0, 40).forEach(row -> exact[2 * row + 1] += 100);
-    Arrays.setAll(exact, i -> Decimals.round(exact[i], i < 80 ? 7 : 6));
-    var again = new Points(Space.GEO, exact);
-    send(Client.JAVA, mapped(again, it -> Double.parseDouble(Float.toString((float) it))));
-    put("erasures/e", box(100, 0, 170, 70));
-
-    assertThat(send(client, again)).contains("to other digits");
-    assertThat(held()).isEqualTo(960);
-  }
-
-  /// Nothing in the second file shows which of its rows had more digits.
-  @Test
-  void andOneWhoseOnlyLongRowComesAgainAsShortAsTheRest() throws Exception {
-    Points shortened =
-        mapped(
-            new Points(Space.GEO, new Random(11).doubles(2_000, 10, 60).toArray()),
-            it -> Decimals.round(it, 4));
-    double[] saved = shortened.coordinates().clone();
-    saved[1_000] = Math.nextUp(saved[1_000]);
-    send(Client.JAVA, new Points(Space.GEO, saved));
-
-    send(Client.COMMAND, shortened);
-
-    long drops = held();
-    KnownBug.expectFailure("WL6", "but was: 2000", () -> assertThat(drops).isEqualTo(1_000));
-  }
-
-  /// WL11.
-  @ParameterizedTest
-  @EnumSource
-  void aPartitionsShareDoesNotCountAgainAsFloats(Client client) throws Exception {
-    var share = new Points(Space.GEO, new Random(12).doubles(100, 10, 60).toArray());
-    var text = new StringBuilder("lat,lon,p\n5,6,%s\n".formatted(NEXT_PARTITION.getAndIncrement()));
-    for (int row = 0; row < share.size(); row++) {
-      text.append(
-          "%s,%s,%s\n".formatted(share.coordinate(row, 0), share.coordinate(row, 1), partition));
-    }
-    run("ingest", text.toString(), "--partition-column=p").exits(0);
-
-    assertThat(send(client, mapped(share, it -> (float) it))).contains("count twice");
-    assertThat(held()).isEqualTo(50);
-  }
-
   private static Points mapped(Points places, DoubleUnaryOperator change) {
     return new Points(places.space(), Arrays.stream(places.coordinates()).map(change).toArray());
-  }
-
-  private static String defaultId(String text, String... options) throws IOException {
-    return run("retract", text, options).err().replaceAll("(?s).*no load '(\\w+)'.*", "$1");
-  }
-
-  /// Without its weights, the file makes the very load that release 0.2 saved with them.
-  @Test
-  void aLoadThatWasWeighedByItsCountsCanBeRetracted() throws IOException {
-    String text = "lat,lon,n,kg\n1,2,3,1\n3,4,2,1\n";
-    String[] options = {"--count-column=n", "--weight-column=kg", "--partition=" + partition};
-    ingest(text, options[0]).exits(0);
-    assertThat(run("retract", text, options).exits(0).out()).contains("Retracted 5 drops");
-
-    String later = text.replace("1,2,3", "5,6,3");
-    run("ingest", later, options).exits(0);
-    assertThat(run("retract", later, options).exits(0).out()).contains("Retracted 5 drops");
   }
 
   @Test
@@ -423,38 +186,8 @@ class CountsOnceIT {
     String text = "lat,lon,p\n1,2,%1$s\n3,4,%1$s\n5,6,%2$s\n".formatted(partition, other);
     run("ingest", text, "--partition-column=p").exits(0);
 
-    assertThat(send(Client.HTTP, Points.of(Space.GEO, 1, 2, 3, 4))).contains("count twice");
+    assertThat(send(Client.HTTP, Points.of(Space.GEO, 1, 2, 3, 4))).contains("complete");
     assertThat(held()).isEqualTo(2);
-  }
-
-  /// UB1 and UF4.
-  @Test
-  void norDoesItWithoutItsCountsAndToOtherDigits() throws Exception {
-    double[] exact = new Random(5).doubles(60, 10, 60).toArray();
-    var text =
-        new StringBuilder("lat,lon,n,p\n5,6,1,%s\n".formatted(NEXT_PARTITION.getAndIncrement()));
-    for (int i = 0; i < exact.length; i += 2) {
-      text.append("%s,%s,2,%s\n".formatted(exact[i], exact[i + 1], partition));
-    }
-    run("ingest", text.toString(), "--partition-column=p", "--count-column=n").exits(0);
-    var share = new Points(Space.GEO, Arrays.stream(exact).map(Math::nextUp).toArray());
-    assertThat(send(Client.PYTHON, share)).contains("count twice");
-    assertThat(held()).isEqualTo(60);
-    String nextDay = text.toString().replace("\n5,6,", "\n7,8,");
-    run("ingest", nextDay, "--partition-column=p", "--count-column=n").exits(0);
-    assertThat(held()).as("after another file with the same share").isEqualTo(120);
-  }
-
-  /// UB2. Plain files of the rows that release 0.2 read make the very load that it saved.
-  @Test
-  void anExportOfSeveralPartsThatIsNowRefusedCanBeRetracted() throws IOException {
-    Path second = Files.writeString(root.resolve("second.csv"), "lat,lon\n5,6\n");
-    String[] options = {
-      second.toString(), "--period=2026-12-01..2026-12-31", "--partition=" + partition
-    };
-    String cut = "lat,lon\n1,-74.1\n1,-74.25\n1,-74.5\n1,-74.0";
-    run("ingest", cut + "\n", options).exits(0);
-    assertThat(run("retract", cut, options).exits(0).out()).contains("Retracted 5 drops");
   }
 
   @Test
@@ -462,7 +195,7 @@ class CountsOnceIT {
     Path second = Files.writeString(root.resolve("second.csv"), "lat,lon\n5,6\n");
     ingest("lat,lon\n1.1,2.2\n", second.toString(), "--period=2026-12-01..2026-12-31").exits(0);
 
-    assertThat(ingest("lat,lon\n1.1000000000001,2.2\n").exits(1).err()).contains("a part of load");
+    assertThat(ingest("lat,lon\n1.1000000000001,2.2\n").exits(1).err()).contains("other rows");
     assertThat(held()).isEqualTo(2);
   }
 
@@ -489,35 +222,6 @@ class CountsOnceIT {
     String text = "lat,lon,p\n1,2,%s\n1,2,%s\n".formatted(partition, other);
     run("retract", text, "--partition-column=p", "--load=wrong").exits(0);
     assertThatThrownBy(() -> loads.open(other, manifest)).hasMessageContaining("was retracted");
-  }
-
-  /// The two systems differ by some metres, far more than processors do.
-  @Test
-  void convertedPositionsAreKnownByWhatTheFileHas() throws IOException {
-    ingest("geom\nSRID=32632;POINT(555776 6651833)\n").exits(0);
-
-    assertThat(ingest("geom\nSRID=32232;POINT(555776 6651833)\n").exits(1).err()).contains("twice");
-  }
-
-  /// A plain file of the rows that release 0.2 read makes the very load that it saved.
-  @Test
-  void aFileThatIsNowRefusedOrReadOtherwiseKeepsItsLoad() throws IOException {
-    String cut = "lat,lon\n1,-74.1\n1,-74.25\n1,-74.5\n1,-74.0";
-    Map<String, String> asRead =
-        Map.of(
-            cut,
-            cut + "\n",
-            "geom\nSRID=3857;POINT(25000000 0)\n",
-            "lat,lon\n0,180\n",
-            "geom\nPOINT (3 4)\n0104000000010000000101000000000000000000F03F0000000000000040\n",
-            "lat,lon\n4,3\n");
-    for (Map.Entry<String, String> file : asRead.entrySet()) {
-      ingest(file.getValue()).exits(0);
-
-      assertThat(ingest(file.getKey()).exits(0).out()).contains("No row was new");
-      run("retract", file.getKey(), "--partition=" + partition).exits(0);
-      assertThat(held()).isZero();
-    }
   }
 
   @Test
@@ -592,7 +296,7 @@ class CountsOnceIT {
     assertThat(held()).isEqualTo(2);
   }
 
-  /// Sends rows under their default id, and returns what the client says of a refusal.
+  /// Sends rows with no name, and returns what the client says of a refusal.
   private String send(Client client, Points rows) throws Exception {
     String csv = new String(DropCsv.write(rows), UTF_8);
     LoadManifest manifest = manifestOf(rows);
@@ -600,11 +304,10 @@ class CountsOnceIT {
       case COMMAND -> ingest(csv).err();
       case PYTHON -> python(csv);
       case JAVA -> {
-        var loads = new LoadClient(connection);
         try {
-          loads.open(partition, manifest);
-          yield loads.save(partition, manifest.id(), 0, rows).toString();
-        } catch (ClusterException refusal) {
+          yield ""
+              + new LoadClient(connection).ingest(partition, Drops.of(rows), LoadTerms.UNNAMED);
+        } catch (IOException refusal) {
           yield refusal.toString();
         }
       }
@@ -640,7 +343,7 @@ class CountsOnceIT {
     hasher.add(rows);
     String hash = hasher.finish();
     return new LoadManifest(
-        hash.substring(0, 32), rows.size(), LoadManifest.MAX_BATCH_ROWS, hash, false);
+        LoadManifest.UNNAMED, rows.size(), LoadManifest.MAX_BATCH_ROWS, hash, false);
   }
 
   /// Leaves a load with only its first row saved.

@@ -74,7 +74,7 @@ class IngestIT {
       throws IOException {
     Points first = rows(1000);
     Points more = rows(10);
-    String id = interrupt(hash(first).substring(0, 32), first, 0, 3);
+    String id = interrupt(LoadManifest.UNNAMED, first, 0, 3);
     var open = new OpenLoad(partition, id, 1000, 200);
     assertThat(cluster.status().openLoads()).contains(open);
     assertThat(CommandRun.depot("status", "--url", cluster.url()).out())
@@ -83,12 +83,12 @@ class IngestIT {
 
     for (String option : List.of("--parallel=2", "--load=" + id)) {
       assertThat(ingest(first.concat(more), option).exits(ExitCode.FAILED).err())
-          .contains("begins with the 1,000 rows", "Finish that load first", id);
+          .contains("has other rows", "Only the file as it was can finish", id);
     }
     assertThat(held()).isEqualTo(200);
 
-    assertThat(ingest(first, "--load=" + id).exits(0).out()).contains("Saved 800 new rows");
-    assertThat(ingest(more).exits(0).out()).contains("Saved 10 new rows");
+    assertThat(ingest(first).exits(0).out()).contains("Saved 800 new rows");
+    assertThat(ingest(more, "--load=more").exits(0).out()).contains("Saved 10 new rows");
     assertThat(plan()).returns(1010L, Coverage::drops).returns(List.of(), Coverage::openLoads);
     assertThat(cluster.status().openLoads()).noneMatch(load -> load.partition() == partition);
   }
@@ -98,7 +98,7 @@ class IngestIT {
     Points standing = rows(16);
     for (Points day :
         List.of(standing.select(0), standing.concat(rows(500)), standing.concat(rows(500)))) {
-      assertThat(newRows(ingest(day).exits(0))).isEqualTo(day.size());
+      assertThat(newRows(ingest(day, "--load=" + hash(day)).exits(0))).isEqualTo(day.size());
     }
     assertThat(held()).isEqualTo(1 + 2 * 516);
   }
@@ -120,16 +120,15 @@ class IngestIT {
     assertThat(run.out()).contains("Saved 70 new rows from 1 file");
     assertThat(held()).isEqualTo(50);
     CommandRun.depot("ingest", night, "--load=x", "--partition", partition, "--url", cluster.url())
-        .complains("one at a time");
+        .exits(0);
+    assertThat(loads.find(partition, "x")).map(Load::savedRows).contains(120L);
   }
 
   @Test
   void theSameRoundOnTwoDaysCountsOnceUntilItIsGivenAnId() throws IOException {
     Points round = rows(500);
     assertThat(ingest(round).exits(0).out()).contains("Saved 500 new rows");
-    assertThat(ingest(round).exits(0).out())
-        .contains("No row was new", "--load")
-        .doesNotContain("Saved");
+    assertThat(ingest(round).exits(ExitCode.FAILED).err()).contains("saved already", "--load");
     assertThat(held()).isEqualTo(500);
 
     CommandRun tuesday = ingest(round, "--load=tuesday").exits(0);
@@ -152,27 +151,30 @@ class IngestIT {
                 .err())
         .contains("has other rows than", "A saved load cannot be changed");
     assertThat(ingest(day.concat(rows(5)), "--load=mon day/é?").exits(ExitCode.FAILED).err())
-        .contains("begins with the 300 rows", "only the rows after those");
+        .contains("has other rows than", "under a new id every row counts");
     assertThat(held()).isEqualTo(300);
   }
 
   /// As docs/reference/formats.md says: nothing tells these rows from new deliveries to the same
   /// places.
   @Test
-  void exportsThatOverlapAlwaysCountInFull() throws IOException {
+  void undatedExportsThatOverlapCountInFullUnderANewId() throws IOException {
     Points hour = rows(100);
     ingest(rows(2300).concat(hour)).exits(0);
-    assertThat(newRows(ingest(hour.concat(rows(2300))).exits(0))).isEqualTo(2400);
+    Points next = hour.concat(rows(2300));
+    ingest(next).exits(ExitCode.FAILED);
+    assertThat(newRows(ingest(next, "--load=next").exits(0))).isEqualTo(2400);
     assertThat(held()).isEqualTo(4800);
   }
 
   @Test
-  void anInterruptedLoadIsNotBegunAgainUnderItsHash() throws IOException {
+  void anInterruptedLoadIsNotBegunAgainWithoutItsName() throws IOException {
     Points day = rows(300);
     interrupt("monday", day, 1);
 
-    assertThat(ingest(day).exits(ExitCode.FAILED).err()).contains("give --load 'monday'");
-    assertThat(ingest(rows(400)).exits(0).err()).contains("'monday'", "is unfinished");
+    assertThat(ingest(day).exits(ExitCode.FAILED).err()).contains("has load 'monday' already");
+    assertThat(ingest(rows(400), "--load=tuesday").exits(0).err())
+        .contains("'monday'", "is unfinished");
     assertThat(ingest(day, "--load=monday").exits(0).out()).contains("Saved 200 new rows");
     assertThat(held()).isEqualTo(700);
   }
@@ -237,7 +239,13 @@ class IngestIT {
               "lat,lon,region\n40,-74,%s\n4%s,-80,%s\n".formatted(partition, night, other));
       for (long expected : List.of(2L, 0L)) {
         CommandRun run =
-            CommandRun.depot("ingest", file, "--partition-column=region", "--url", cluster.url());
+            CommandRun.depot(
+                "ingest",
+                file,
+                "--partition-column=region",
+                "--load=" + night,
+                "--url",
+                cluster.url());
         assertThat(newRows(run.exits(0))).isEqualTo(expected);
       }
     }
@@ -245,7 +253,7 @@ class IngestIT {
   }
 
   @Test
-  void aGrownFileMustFirstFinishItsLoadsInEveryPartition() throws IOException {
+  void aGrownFileIsRefusedInEveryPartition() throws IOException {
     int other = NEXT_PARTITION.getAndIncrement();
     ingest(Points.of(Space.GEO, 40, -74), "--load=night").exits(0);
     loads.open(other, new LoadManifest("night", 1, 1, hash(Points.of(Space.GEO, 41, -75)), false));
@@ -259,7 +267,8 @@ class IngestIT {
         CommandRun.depot(
             "ingest", grown, "--partition-column=region", "--load=night", "--url", cluster.url());
 
-    assertThat(run.exits(ExitCode.FAILED).err()).contains("Finish that load first");
+    assertThat(run.exits(ExitCode.FAILED).err()).contains("has other rows");
+    assertThat(loads.find(other, "night")).map(Load::savedRows).contains(0L);
   }
 
   @Test

@@ -126,6 +126,24 @@ class InputFormatsIT {
     }
   }
 
+  @Test
+  void aEuclideanClusterTakesProjectedFilesInTheirOwnUnits() throws IOException {
+    Path mercator =
+        Path.of(
+            System.getProperty("depot.root"),
+            "service/src/test/resources/planner/mercator.parquet");
+    Path degrees = Files.writeString(root.resolve("degrees.csv"), "x,y\n10.5,60.5\n");
+    try (var plane =
+        TestCluster.up(root.resolve("plane"), 1, 2, "--single-copy", "--space=euclidean:2")) {
+      String url = "--url=" + plane.url();
+      CommandRun.depot("ingest", mercator, url, "--partition=0").exits(0);
+      CommandRun.depot("ingest", degrees, url, "--partition=1").exits(0);
+
+      assertThat(CommandRun.depot("score", mercator, url, "--only=0").exits(0).out())
+          .containsPattern("radius +0(\\.0+)? ");
+    }
+  }
+
   private ProcessBuilder process(Object... arguments) {
     return new ProcessBuilder(
             TestCluster.command(Stream.of(arguments).map(String::valueOf).toArray(String[]::new)))
