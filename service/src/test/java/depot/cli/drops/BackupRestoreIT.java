@@ -146,8 +146,8 @@ class BackupRestoreIT {
         var client = new PartitionClient(connection);
         assertThat(client.save(0, "batch", REPEATED).drops()).isEqualTo(2);
         assertThatThrownBy(() -> client.save(0, "batch", MANY)).hasMessageContaining("HTTP 409");
-        assertThat(CommandRun.depot("ingest", file, "--url", fresh.url()).exits(0).out())
-            .contains("No row was new");
+        assertThat(CommandRun.depot("ingest", file, "--url", fresh.url()).exits(1).err())
+            .contains("saved already");
         Path half = Files.write(directory.resolve("half.csv"), DropCsv.write(REPEATED));
         assertThat(
                 CommandRun.depot(

@@ -50,10 +50,10 @@ class DatesIT {
     try (var old = TestCluster.up(directory.resolve("old"), 3, 2)) {
       run(old, "ingest", plain);
       assertThat(refusal(old, "ingest", plain, DAY)).contains("dates", "retract");
-      run(old, "ingest", first, "--partition=1", DAY);
-      run(old, "ingest", second, "--partition=1", "--date=2024-02-20");
-      assertThat(run(old, "ingest", first, "--partition=1", DAY)).contains("0 new rows");
-      assertThat(refusal(old, "retract", first, "--partition=1")).contains("dates");
+      run(old, "ingest", first, "--load=first", "--partition=1", DAY);
+      run(old, "ingest", second, "--load=second", "--partition=1", "--date=2024-02-20");
+      assertThat(run(old, "ingest", first, "--load=first", "--partition=1", DAY)).contains("0 new rows");
+      assertThat(refusal(old, "retract", first, "--load=first", "--partition=1")).contains("dates");
       assertThat(refusal(old, "plan", "-k=1", "--months=2", "--out", out()))
           .contains("3 drops have no date");
       assertThat(verified(old, "--months=2", "--undated=exclude").coverage().drops()).isEqualTo(3);
@@ -74,10 +74,10 @@ class DatesIT {
 
     try (var fresh = TestCluster.up(directory.resolve("new"), 1, 2, "--single-copy")) {
       run(fresh, "restore", backup);
-      assertThat(run(fresh, "ingest", first, "--partition=1", DAY)).contains("0 new rows");
+      assertThat(run(fresh, "ingest", first, "--load=first", "--partition=1", DAY)).contains("0 new rows");
       assertThat(verified(fresh, "--until=2024-02-06", "--undated=exclude").coverage().drops())
           .isEqualTo(2);
-      assertThat(run(fresh, "retract", first, "--partition=1", DAY)).contains("Retracted 3 drops");
+      assertThat(run(fresh, "retract", first, "--load=first", "--partition=1", DAY)).contains("Retracted 3 drops");
       assertThat(send(fresh, "GET", "1/drops", "", "").body())
           .isEqualTo("lat,lon,drops,date\n10.0,10.0,1,2024-02-20\n");
     }
@@ -198,13 +198,13 @@ class DatesIT {
                   .err())
           .contains("b.csv:2", "outside the period");
       assertThat(run(cluster, "ingest", a, b, region, DAY, january)).contains("3 new rows");
-      assertThat(run(cluster, "ingest", b, a, region, DAY, january)).contains("0 new rows");
+      assertThat(refusal(cluster, "ingest", b, a, region, DAY, january)).contains("saved already");
       assertThat(refusal(cluster, "ingest", a, b, region, DAY))
-          .contains("a.csv", "b.csv", "would count twice");
-      assertThat(refusal(cluster, "ingest", b, region)).contains("would count twice");
-      assertThat(refusal(cluster, "ingest", late, region, DAY, "--period=2024-01-31..2024-02-29"))
+          .contains("a.csv", "saved already");
+      assertThat(refusal(cluster, "ingest", b, region)).contains("has other rows");
+      assertThat(refusal(cluster, "ingest", late, "--load=late", region, DAY, "--period=2024-01-31..2024-02-29"))
           .contains("overlaps 2024-01-01..2024-01-31");
-      assertThat(run(cluster, "ingest", late, region, DAY)).contains("1 new row");
+      assertThat(run(cluster, "ingest", late, "--load=late", "--late", region, DAY)).contains("1 new row");
 
       String manifest =
           "{\"rows\": 1, \"sha256\": \"" + "0".repeat(64) + "\", \"period\": \"%s..2024-02-29\"}";
@@ -218,7 +218,7 @@ class DatesIT {
 
       assertThat(run(cluster, "retract", a, b, region, DAY, january)).contains("Retracted 3 drops");
       assertThat(refusal(cluster, "ingest", a, late, region, DAY, january))
-          .contains("would count twice");
+          .contains("was retracted");
       assertThat(run(cluster, "ingest", a, b, region, DAY, january, "--load=again"))
           .contains("3 new rows");
       assertThat(verified(cluster).coverage().drops()).isEqualTo(4);
@@ -226,7 +226,7 @@ class DatesIT {
     }
     try (var fresh = TestCluster.up(directory.resolve("new"), 1, 2, "--single-copy")) {
       run(fresh, "restore", directory.resolve("backup"));
-      assertThat(refusal(fresh, "ingest", a, region, DAY)).contains("a part of load 'again'");
+      assertThat(refusal(fresh, "ingest", a, "--load=part", region, DAY)).contains("overlaps", "'again'");
     }
   }
 
@@ -239,14 +239,14 @@ class DatesIT {
             "lat,lon,day\n1,1,2020-01-31\n2,2,2020-02-01\n3,3,\n4,4,%s\n".formatted(today));
     Path backup = directory.resolve("backup");
     try (var old = TestCluster.up(directory.resolve("old"), 1, 2, "--single-copy")) {
-      run(old, "ingest", file, DAY);
+      run(old, "ingest", file, "--load=all", DAY);
       assertThat(verified(old).coverage().drops()).isEqualTo(4);
       assertThat(send(old, "PUT", "0/expiries/2099-01", "", "").body())
           .contains("400", "months that have ended");
       assertThat(run(old, "expire", "--before=2020-03", "--dry-run"))
           .contains("Would expire 2 drops");
       assertThat(run(old, "expire", "--before=2020-02")).contains("Expired 1 drop");
-      assertThat(run(old, "ingest", file, DAY)).contains("0 new rows");
+      assertThat(run(old, "ingest", file, "--load=all", DAY)).contains("0 new rows");
       assertThat(verified(old).coverage().drops()).isEqualTo(3);
       send(
           old, "PUT", "0/loads/stale", "", "{\"rows\": 1, \"sha256\": \"" + "0".repeat(64) + "\"}");
@@ -261,14 +261,14 @@ class DatesIT {
         TestCluster.up(
             directory.resolve("new"), 1, 2, "--single-copy", "--", "--drop-retention-months=12")) {
       run(fresh, "restore", backup);
-      assertThat(refusal(fresh, "ingest", file, DAY, "--partition=1")).contains("have expired");
+      assertThat(refusal(fresh, "ingest", file, "--load=all", DAY, "--partition=1")).contains("have expired");
       assertThat(
               send(fresh, "PUT", "0/batches/new?date=2020-01-01", "json", "[[1,1]]").statusCode())
           .isEqualTo(409);
       Awaitility.await()
           .atMost(TestCluster.TIMEOUT)
           .until(() -> !send(fresh, "GET", "0/drops", "", "").body().contains("2020"));
-      assertThat(run(fresh, "retract", file, DAY)).contains("Retracted 2 drops");
+      assertThat(run(fresh, "retract", file, "--load=all", DAY)).contains("Retracted 2 drops");
     }
   }
 

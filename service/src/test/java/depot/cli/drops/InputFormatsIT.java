@@ -62,28 +62,25 @@ class InputFormatsIT {
       CommandRun.depot("ingest", csv, dealt, "--partition=1", url).complains("--partition");
       assertThat(held(cluster)).isZero();
 
-      Process first = process("ingest", csv, parquet, dealt, rejects, url, "--parallel=1").start();
+      String night = "--load=night";
+      Process first = process("ingest", csv, night, dealt, rejects, url, "--parallel=1").start();
       try {
         Awaitility.await().atMost(TestCluster.TIMEOUT).until(() -> held(cluster) > 0);
       } finally {
         first.destroyForcibly().waitFor();
       }
       Path gzipped = Files.write(root.resolve("night.csv.gz"), gzip(rows));
-      assertThat(CommandRun.depot("ingest", parquet, gzipped, dealt, rejects, url).exits(0).out())
+      assertThat(CommandRun.depot("ingest", gzipped, night, dealt, rejects, url).exits(0).out())
           .contains("Set 1 bad row aside", "saved before");
+      CommandRun.depot("ingest", parquet, "--load=groups", dealt, rejects, url).exits(0);
       assertThat(held(cluster)).isEqualTo(600_039);
 
       // A longer bad row moves every later row into another block of the file, but not of its load.
-      assertThat(piped(rows("oops".repeat(50)), "ingest", "-", dealt, rejects, url).exits(0).out())
+      assertThat(piped(rows("oops".repeat(50)), "ingest", "-", night, dealt, rejects, url).exits(0).out())
           .contains("No row was new");
       Files.write(csv, rows("40.5"));
-      String id =
-          cluster
-              .send(cluster.nodes().getFirst(), "GET", "/v1/loads?partition=2", "")
-              .body()
-              .replaceAll(".*\"id\":\"(\\w+)\",\"state\":\"complete\",\"rows\":200000,.*", "$1");
       assertThat(
-              CommandRun.depot("ingest", csv, dealt, url, "--load", id)
+              CommandRun.depot("ingest", csv, dealt, url, night)
                   .exits(ExitCode.FAILED)
                   .err())
           .contains("has other rows than load");

@@ -54,17 +54,17 @@ class RemovalsIT {
     Path bad = file("bad.csv", usual(2).concat(STRAYS));
     try (var cluster = TestCluster.up(directory.resolve("cluster"), 3, 2)) {
       run(cluster, "ingest", good, "--partition=0");
-      run(cluster, "ingest", bad, "--partition=0");
+      run(cluster, "ingest", bad, "--load=bad", "--partition=0");
       Plan before = verifiedPlan(cluster, "before", 0.5);
 
-      assertThat(run(cluster, "retract", bad, "--partition=0", "--dry-run"))
+      assertThat(run(cluster, "retract", bad, "--load=bad", "--partition=0", "--dry-run"))
           .contains("Would retract 70,004 drops");
       assertThat(cluster.status().partitions().getFirst().version()).contains(4L);
-      CommandRun.depot("retract", bad, "--partition=1", "--url", cluster.url()).exits(1);
-      assertThat(run(cluster, "retract", bad, "--partition=0")).contains("Retracted 70,004 drops");
-      assertThat(run(cluster, "retract", bad, "--partition=0")).contains("Nothing to do");
+      CommandRun.depot("retract", bad, "--load=bad", "--partition=1", "--url", cluster.url()).exits(1);
+      assertThat(run(cluster, "retract", bad, "--load=bad", "--partition=0")).contains("Retracted 70,004 drops");
+      assertThat(run(cluster, "retract", bad, "--load=bad", "--partition=0")).contains("Nothing to do");
       assertThat(
-              CommandRun.depot("ingest", bad, "--partition=0", "--url", cluster.url())
+              CommandRun.depot("ingest", bad, "--load=bad", "--partition=0", "--url", cluster.url())
                   .exits(1)
                   .err())
           .contains("retracted", "--load");
@@ -369,7 +369,7 @@ class RemovalsIT {
     try (var old = TestCluster.up(directory.resolve("old"), 1, 1, "--single-copy");
         ClusterConnection connection = old.connect()) {
       new PartitionClient(connection).save(0, "a", STRAYS);
-      run(old, "ingest", strays);
+      run(old, "ingest", strays, "--load=strays");
       run(old, "backup", "--out", backup);
     }
     try (var fresh =
@@ -379,7 +379,7 @@ class RemovalsIT {
       run(fresh, "restore", backup);
       var client = new PartitionClient(connection);
       assertThat(client.save(0, "a", STRAYS).drops()).isEqualTo(4);
-      assertThat(run(fresh, "ingest", strays)).contains("No row was new");
+      assertThat(run(fresh, "ingest", strays, "--load=strays")).contains("No row was new");
       assertThatThrownBy(() -> client.save(0, "b", STRAYS)).hasMessageContainingAll("400", "row 3");
       assertThat(drops(connection)).isEqualTo(8);
     }

@@ -43,7 +43,7 @@ class AddPartitionsIT {
 
       assertThat(depot(stale, "erase", "--within", write("south.json", SOUTH)).exits(0).out())
           .contains("2 drops in 2 partitions");
-      assertThat(depot(stale, "ingest", old, added).exits(0).out()).contains("0 new rows");
+      assertThat(depot(stale, "ingest", old, added).exits(1).err()).contains("saved already");
       depot(stale, "verify", before).exits(0);
       assertThat(depot(stale, "backup", "--out", directory.resolve("backup")).exits(0).out())
           .contains("3 drops");
