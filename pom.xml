@@ -43,6 +43,13 @@
       <version>6.1.3</version>
       <scope>test</scope>
     </dependency>
+    <!-- For tools/whole-check. -->
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-console</artifactId>
+      <version>6.1.3</version>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
