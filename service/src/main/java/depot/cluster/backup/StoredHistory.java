@@ -4,12 +4,12 @@ import depot.cluster.objectstore.ObjectStore;
 import depot.store.BatchKey;
 import depot.store.RunChanges;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /// The changes that led to a [StoredPartition], read from the store as they are needed. For one
@@ -18,8 +18,8 @@ final class StoredHistory {
   private final ObjectStore store;
   private final StoredPartition image;
 
-  /// The digest of each version in a run, by the run's last version.
-  private final Map<Long, long[]> digestsByRun = new HashMap<>();
+  /// The digests that were asked for and lie inside a run. Each costs a pass over its receipts.
+  private final Map<Long, Long> digestsByVersion = new HashMap<>();
 
   StoredHistory(ObjectStore store, StoredPartition image) {
     this.store = store;
@@ -89,16 +89,24 @@ final class StoredHistory {
     return erased;
   }
 
+  /// A version at which they agree, and after which they part or one of them ends.
   private long lastCommonVersion(StoredHistory other) throws IOException {
     long common = 0;
+    long parted = Math.min(image.version(), other.image.version()) + 1;
     for (StoredPartition.Run run : other.image.runs().reversed()) {
       if (agreesWith(other, run.to())) {
         common = run.to();
         break;
       }
+      parted = Math.min(parted, run.to());
     }
-    while (agreesWith(other, common + 1)) {
-      common++;
+    while (parted - common > 1) {
+      long middle = (common + parted) >>> 1;
+      if (agreesWith(other, middle)) {
+        common = middle;
+      } else {
+        parted = middle;
+      }
     }
     return common;
   }
@@ -123,25 +131,28 @@ final class StoredHistory {
       if (version == run.to()) {
         return run.digest();
       } else if (from < version && version < run.to()) {
-        return digestsIn(run, from)[(int) (version - from)];
+        return digestInside(run, version);
       }
       from = run.to();
     }
     return 0;
   }
 
-  private long[] digestsIn(StoredPartition.Run run, long from) throws IOException {
-    long[] known = digestsByRun.get(run.to());
+  private long digestInside(StoredPartition.Run run, long version) throws IOException {
+    Long known = digestsByVersion.get(version);
     if (known != null) {
       return known;
     }
-    var digests = new long[Math.toIntExact(run.to() - from + 1)];
-    digests[0] = digestAt(from);
+    var digest = new AtomicLong(run.digest());
     forEachChangeIn(
-        run, change -> digests[(int) (change.version() - from)] += change.shareOfDigest());
-    Arrays.parallelPrefix(digests, Long::sum);
-    digestsByRun.put(run.to(), digests);
-    return digests;
+        run,
+        change -> {
+          if (change.version() > version) {
+            digest.addAndGet(-change.shareOfDigest());
+          }
+        });
+    digestsByVersion.put(version, digest.get());
+    return digest.get();
   }
 
   private void forEachChangeIn(StoredPartition.Run run, Consumer<RunChanges.Change> sink)
