@@ -158,7 +158,7 @@ public final class Node implements AutoCloseable {
   /// cluster, with which the level is raised. Returns false if it is displaced or closed meanwhile.
   private boolean awaitServedLevel(MapCache cache) throws InterruptedException {
     FormatLevels.notServed(cache.map().formatLevel()).ifPresent(log::info);
-    while (cache.map().formatLevel() < FormatLevels.OLDEST_SERVED) {
+    while (!cache.isServed()) {
       if (displaced.isDone() || opened.isEmpty()) {
         return false;
       }

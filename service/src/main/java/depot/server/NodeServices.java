@@ -1,6 +1,5 @@
 package depot.server;
 
-import depot.cluster.archive.LossCheck;
 import depot.cluster.archive.PlanChain;
 import depot.cluster.archive.RecordAdministration;
 import depot.cluster.backup.Backups;
@@ -9,6 +8,7 @@ import depot.cluster.catalog.CatalogTable;
 import depot.cluster.catalog.DiskLevel;
 import depot.cluster.catalog.FenceTable;
 import depot.cluster.catalog.MapCache;
+import depot.cluster.catalog.Topology;
 import depot.cluster.jobs.NightlySchedule;
 import depot.cluster.jobs.NightlyScheduler;
 import depot.cluster.membership.MissingPartitions;
@@ -25,7 +25,6 @@ import depot.cluster.roads.ClusterRoads;
 import depot.cluster.roads.RoadMapTable;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcEndpoint;
-import depot.geometry.Space;
 import depot.raft.Replica;
 import depot.raft.StateMachine;
 import depot.raft.WitnessRecord;
@@ -85,7 +84,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   private final Backups backups;
   private final JitWarmUp warmUp;
   private final String allowedAreaDigest;
-  private final Supplier<Space> space;
+  private final Topology topology;
   private final Path scratch;
 
   NodeServices(
@@ -97,7 +96,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
       Path directory,
       DataPolicy policy)
       throws IOException {
-    space = () -> topology.map().space();
+    this.topology = topology;
     scratch = directory.resolve("partitions");
     partitions = new PartitionHost(topology, peers, scratch, steadyClock());
     partitions.keepSummariesIn(directory.resolve(NodeDirectory.SUMMARIES));
@@ -140,8 +139,8 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             exportRoutes,
             recordRoutes,
             new LoadSampleCheck(planning::drops));
-    LossCheck.serve(peers, partitions);
-    policy.planRetention().ifPresent(retention -> planning.expireNamedPlans(retention));
+
+    policy.planRetention().ifPresent(retention -> planning.expireNamedPlans(topology, retention));
     policy
         .dropRetentionMonths()
         .ifPresent(months -> planning.expireOldDrops(topology, partitions.leaders(), months));
@@ -239,7 +238,8 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
 
   @Override
   public PlanCopies countPlanCopies(Set<String> nodes) throws IOException {
-    return planning.archive().countCopies(nodes).withRoadMapsLacking(roads.lackingCopies(nodes));
+    PlanCopies copies = planning.archive().countCopies(nodes);
+    return topology.isServed() ? copies.withRoadMapsLacking(roads.lackingCopies(nodes)) : copies;
   }
 
   @Override
@@ -264,7 +264,8 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
 
   @Override
   public StoredLoads storedLoads(int partition, Replica waiting) throws IOException {
-    var end = ReplayedPartition.read(partition, waiting, space.get(), scratch, steadyClock());
+    var end =
+        ReplayedPartition.read(partition, waiting, topology.map().space(), scratch, steadyClock());
     return new StoredLoads(
         partition, end.contents().version(), end.lastIndex(), end.contents().openLoads());
   }

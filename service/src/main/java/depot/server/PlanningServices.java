@@ -132,7 +132,7 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
                 Timing.Planning.BUSY_SURVEY_DELAY,
                 Timing.Planning.BUSY_SURVEY_DELAY,
                 () -> {
-                  if (!tree.isRecovering()) {
+                  if (topology.isServed() && !tree.isRecovering()) {
                     planner.step();
                   }
                 }));
@@ -156,13 +156,19 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
             this::checkReach);
     planRepair =
         new PeriodicTask(
-            "repairing-plans", Timing.Membership.RECONCILE_PERIOD, archive::maintainIfDue);
+            "repairing-plans",
+            Timing.Membership.RECONCILE_PERIOD,
+            topology.onceServed(archive::maintainIfDue));
     recording =
         new PeriodicTask(
-            "recording-versions", Timing.Archive.RECORD_PERIOD, () -> recordVersions(topology));
+            "recording-versions",
+            Timing.Archive.RECORD_PERIOD,
+            topology.onceServed(() -> recordVersions(topology)));
     catalogWatch =
         new PeriodicTask(
-            "catalog-clock", Timing.Archive.LEADER_CLOCK_PERIOD, () -> watchCatalog(topology));
+            "catalog-clock",
+            Timing.Archive.LEADER_CLOCK_PERIOD,
+            topology.onceServed(() -> watchCatalog(topology)));
   }
 
   /// Every member of the catalog does it, so one does whenever the catalog can take it.
@@ -202,7 +208,7 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
     try {
       if (archive.leaderTime(Timing.CLIENT_READ).isPresent()
           && topology.self().has(NodeRole.PLANNER)) {
-        var _ = archive.beginLevel3IfReached();
+        archive.beginLevel3();
       }
     } catch (ArchiveUnavailableException e) {
       log.debug("The chain of plans does not know of format level 3 yet: {}", e.getMessage());
@@ -326,7 +332,7 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
 
   /// Starts to delete the named plans that are older than the retention period. Every planner does
   /// it, since the map may never learn that one without replicas has died.
-  void expireNamedPlans(Duration retention) {
+  void expireNamedPlans(Topology topology, Duration retention) {
     Duration delay = Timing.Archive.expiryDelay(retention);
     planExpiry =
         Optional.of(
@@ -335,7 +341,7 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
                 delay,
                 delay,
                 () -> {
-                  if (membership.isConfirmedMember()) {
+                  if (topology.isServed() && membership.isConfirmedMember()) {
                     archive
                         .expireNamed(retention)
                         .forEach(
@@ -362,7 +368,9 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
                 Timing.Planning.RETENTION_CHECK_DELAY,
                 Timing.Planning.RETENTION_CHECK_DELAY,
                 () -> {
-                  if (membership.isPlanningMember() && calendar.now().isPresent()) {
+                  if (topology.isServed()
+                      && membership.isPlanningMember()
+                      && calendar.now().isPresent()) {
                     retention.expireIfDue(LocalDate.ofInstant(calendar.instant(), ZoneOffset.UTC));
                   }
                 }));

@@ -41,7 +41,7 @@ class StoredSamplesIT {
   @TempDir private Path directory;
 
   static IntStream releasedLevels() {
-    return IntStream.rangeClosed(FormatLevels.FIRST, FormatLevels.RELEASE_0_2);
+    return IntStream.rangeClosed(FormatLevels.FIRST, FormatLevels.RELEASE_0_3);
   }
 
   @BeforeEach

@@ -6,7 +6,6 @@ import depot.cli.common.PartitionRanges;
 import depot.client.ApiRequest;
 import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.membership.ClusterStatus;
 import depot.cluster.membership.MissingPartitions;
 import depot.cluster.membership.NodeAdministration;
@@ -216,10 +215,6 @@ public final class AdminCommand implements Callable<Integer> {
     List<Integer> unfinished = status.missingFor(MissingPartitions.Cause.RESTORE);
     if (unfinished.isEmpty()) {
       return nothingToDo("no unfinished restore", status);
-    } else if (status.formatLevel() < FormatLevels.RELEASE_0_3) {
-      // A node of release 0.2.0 would take the half-restored partitions for complete.
-      throw new IOException(
-          FormatLevels.notReached(FormatLevels.RELEASE_0_3, status.formatLevel()));
     } else if (!acceptRisk) {
       return onlyWarn(
           ("A restore has not finished partitions %s. They will take batches, and stay"

@@ -257,8 +257,7 @@ public final class ArchivePublisher implements PlanPublisher {
       failed.addAll(overlooked);
     }
     if (failed.isEmpty()) {
-      boolean belowLevel5 = found.records().equals(PartitionRecords.Snapshot.NONE);
-      return publish(plan, current, belowLevel5 ? null : found.advance());
+      return publish(plan, current, found.advance());
     }
     return fail(
         found.causesAmong(failed).stream()

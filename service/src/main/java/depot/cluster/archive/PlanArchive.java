@@ -1,7 +1,6 @@
 package depot.cluster.archive;
 
 import depot.cluster.catalog.Catalog;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.LeaderTime;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
@@ -85,7 +84,7 @@ public final class PlanArchive {
     this.topology = topology;
     this.chain = new PlanChainClient(catalog);
     this.bodies = new PlanBodyClient(store, topology, peers);
-    this.unlisted = new UnlistedBodies(topology, peers, chain, store);
+    this.unlisted = new UnlistedBodies(peers, chain, store);
     this.repair = new PlanRepair(topology, chain, store, bodies, unlisted, System::nanoTime);
     this.unnamedLimitBytes = unnamedLimitBytes;
     this.peers = peers;
@@ -141,11 +140,9 @@ public final class PlanArchive {
 
   /// Deletes the named plans that were listed longer ago than the retention period, and returns
   /// their ids. Only the chain's own clock counts, which cannot jump, and stands still while the
-  /// catalog is down. Below format level 3 the chain has no such record, and nothing is deleted.
+  /// catalog is down.
   public List<Long> expireNamed(Duration retention) throws ArchiveUnavailableException {
-    if (!beginLevel3IfReached()) {
-      return List.of();
-    }
+    beginLevel3();
     long seconds = retention.plusNanos(999_999_999).toSeconds();
     var expired = new ArrayList<Long>();
     for (PlanListing listing :
@@ -160,13 +157,12 @@ public final class PlanArchive {
     return expired;
   }
 
-  /// Tells the chain once that the cluster is at that level, if it is. Returns whether it knows.
-  public boolean beginLevel3IfReached() throws ArchiveUnavailableException {
-    if (!level3Begun && topology.map().formatLevel() >= FormatLevels.STRICT_ENTRIES) {
+  /// Tells the chain once to apply the rules of format level 3, which a new chain lacks too.
+  public void beginLevel3() throws ArchiveUnavailableException {
+    if (!level3Begun) {
       chain.submit(new PlanChainCommand.BeginLevel3(), Timing.CLIENT_COMMIT);
       level3Begun = true;
     }
-    return level3Begun;
   }
 
   /// Writes enough to the catalog's log for every replica to begin a new file of it.
@@ -183,9 +179,7 @@ public final class PlanArchive {
   /// Takes the questions out of the notes on all requests but these.
   public void forgetQuestions(List<String> running) throws ArchiveUnavailableException {
     chain.submit(new PlanChainCommand.ForgetQuestions(running), Timing.CLIENT_COMMIT);
-    if (topology.map().formatLevel() >= FormatLevels.RELEASE_0_3) {
-      chain.submit(new PlanChainCommand.ForgetPositions(), Timing.CLIENT_COMMIT);
-    }
+    chain.submit(new PlanChainCommand.ForgetPositions(), Timing.CLIENT_COMMIT);
   }
 
   /// The newest plan first.
@@ -212,9 +206,7 @@ public final class PlanArchive {
 
   /// From now on, no user's plan for this request is published under that name.
   public void refuseName(String request, String name) throws ArchiveUnavailableException {
-    if (topology.map().formatLevel() >= FormatLevels.RELEASE_0_3) {
-      chain.submit(new PlanChainCommand.RefuseName(request, name), Timing.CLIENT_COMMIT);
-    }
+    chain.submit(new PlanChainCommand.RefuseName(request, name), Timing.CLIENT_COMMIT);
   }
 
   /// Up to `limit` plans with ids below `id`, the newest first.

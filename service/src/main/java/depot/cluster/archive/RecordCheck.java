@@ -1,7 +1,6 @@
 package depot.cluster.archive;
 
 import depot.cluster.archive.PartitionRecords.Snapshot;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.cluster.membership.MissingPartitions;
 import depot.cluster.partition.Marks;
@@ -37,8 +36,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Compares partitions with the catalog's [PartitionRecords], from any node. Below format level 5
-/// there are none, and every partition passes.
+/// Compares partitions with the catalog's [PartitionRecords], from any node.
 public final class RecordCheck implements CompleteCuts {
   private static final Logger log = LoggerFactory.getLogger(RecordCheck.class);
 
@@ -61,11 +59,6 @@ public final class RecordCheck implements CompleteCuts {
     this.tree = tree;
   }
 
-  /// Whether the cluster keeps records.
-  public boolean isActive() {
-    return topology.map().formatLevel() >= FormatLevels.RELEASE_0_2;
-  }
-
   Snapshot submit(RecordCommand command, Duration timeout) throws ArchiveUnavailableException {
     return Objects.requireNonNull(
         chain.submit(new PlanChainCommand.OnRecords(command), timeout).records());
@@ -76,7 +69,7 @@ public final class RecordCheck implements CompleteCuts {
   }
 
   Snapshot read(Duration timeout) throws ArchiveUnavailableException {
-    return isActive() ? submit(new RecordCommand.Read(null), timeout) : Snapshot.NONE;
+    return submit(new RecordCommand.Read(null), timeout);
   }
 
   /// This node's plans and exports must also descend from these versions, which are known from
@@ -201,16 +194,14 @@ public final class RecordCheck implements CompleteCuts {
       throw new IOException("the catalog does not answer; see 'depot status'");
     }
     DropSource drops = tree.drops();
-    Snapshot records = Snapshot.NONE;
-    if (isActive()) {
-      // A caller that keeps trying through an outage then leaves no pins.
-      Comparison leaders = survey(drops.partitions(), Timing.CLIENT_READ);
-      requireWhole(leaders, unusable, drops);
-      requireNoneBeyond(drops.partitions().size(), leaders.records());
-      records = leaders.records();
-    }
+    // A caller that keeps trying through an outage then leaves no pins.
+    Comparison leaders = survey(drops.partitions(), Timing.CLIENT_READ);
+    requireWhole(leaders, unusable, drops);
+    requireNoneBeyond(drops.partitions().size(), leaders.records());
+
     Coverage pinned = drops.pin(Timeouts.after(Timing.CLIENT_COMMIT));
-    requireWhole(compare(pinned, records, Timeouts.after(Timing.CLIENT_READ)), unusable, drops);
+    requireWhole(
+        compare(pinned, leaders.records(), Timeouts.after(Timing.CLIENT_READ)), unusable, drops);
     Deadline queries = Timeouts.after(queryTimeout);
     return new Cut(drops, pinned, queries, queries.secondsLeft());
   }
@@ -245,9 +236,6 @@ public final class RecordCheck implements CompleteCuts {
 
   /// Records each sound partition's version, as a plan does.
   public void recordAll() throws ArchiveUnavailableException {
-    if (!isActive()) {
-      return;
-    }
     Comparison found = noted(survey(partitions(_ -> true), Timing.CLIENT_COMMIT));
     found.causesAmong(found.lacking().partitions()).forEach(it -> log.warn("{}", it.detail()));
     RecordCommand.Advance advance = found.advance();
@@ -310,12 +298,9 @@ public final class RecordCheck implements CompleteCuts {
             .toList());
   }
 
-  /// The versions to disown: those of some lost marks, and the lost ones that listed plans cover.
-  /// None below format level 6. A plan that cannot be read in time is passed over.
+  /// The versions to disown: those of some lost marks, and the lost ones that listed plans cover. A
+  /// plan that cannot be read in time is passed over.
   Marks lostVersions(Marks recorded) throws ArchiveUnavailableException {
-    if (topology.map().formatLevel() < FormatLevels.RELEASE_0_3) {
-      return Marks.NONE;
-    }
     var lost = new HashSet<>(recorded.list());
     lost.removeIf(Mark::standsForLoss);
     SortedSet<Integer> doubted = recorded.partitions();
@@ -350,9 +335,6 @@ public final class RecordCheck implements CompleteCuts {
   /// @throws ArchiveUnavailableException unless it is known whether any is missing
   public List<MissingPartitions> missing(IntPredicate hasLeader)
       throws ArchiveUnavailableException {
-    if (!isActive()) {
-      return List.of();
-    }
     int open = topology.map().partitions();
     SortedSet<Integer> asked = partitions(hasLeader);
     Comparison found = withUnopened(noted(survey(asked, Timing.Archive.COUNT_TIMEOUT)));
@@ -377,13 +359,10 @@ public final class RecordCheck implements CompleteCuts {
       throws ArchiveUnavailableException {
     Snapshot records = Snapshot.NONE;
     try {
-      if (isActive()) {
-        int partition = pinned.partitions().first();
-        records =
-            withUnrecorded(
-                submit(new RecordCommand.Read(partition), Timing.CLIENT_READ),
-                it -> it == partition);
-      }
+      int partition = pinned.partitions().first();
+      records =
+          withUnrecorded(
+              submit(new RecordCommand.Read(partition), Timing.CLIENT_READ), it -> it == partition);
     } catch (ArchiveUnavailableException e) {
       log.warn("An export was not compared with the catalog's record: {}", e.getMessage());
       onUnchecked.run();

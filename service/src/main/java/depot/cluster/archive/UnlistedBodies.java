@@ -1,8 +1,6 @@
 package depot.cluster.archive;
 
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.LeaderTime;
-import depot.cluster.catalog.Topology;
 import depot.cluster.membership.BoundedFanOut;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
@@ -17,12 +15,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Gatherers;
 
 /// Deletes this node's bodies of plans that the chain does not list and never will: those that were
-/// deleted, have expired or were refused. It needs format level 5.
+/// deleted, have expired or were refused.
 public final class UnlistedBodies {
   private static final RpcMethod<String, RpcMethod.Empty> DELETE =
       RpcMethod.of("archive.delete-body", String.class, RpcMethod.Empty.class);
 
-  private final Topology topology;
   private final Peers peers;
   private final PlanChainClient chain;
   private final PlanBodyStore store;
@@ -34,8 +31,8 @@ public final class UnlistedBodies {
   /// The bodies of deleted plans that this node's last list of its plans may still have.
   private final Set<String> deleted = ConcurrentHashMap.newKeySet();
 
-  UnlistedBodies(Topology topology, Peers peers, PlanChainClient chain, PlanBodyStore store) {
-    this.topology = topology;
+  UnlistedBodies(Peers peers, PlanChainClient chain, PlanBodyStore store) {
+
     this.peers = peers;
     this.chain = chain;
     this.store = store;
@@ -65,19 +62,14 @@ public final class UnlistedBodies {
   /// Has the holders of a deleted plan delete its body now. One that misses this does so when it
   /// next [sweeps][#sweep].
   void deleteEverywhere(PlanListing plan) {
-    if (isSupported()) {
-      BoundedFanOut.map(
-          peers.detector().unsuspected(plan.holders()),
-          node -> peers.tryCall(node, DELETE, plan.header().body(), Timeouts.SUSPECT_AFTER));
-    }
+    BoundedFanOut.map(
+        peers.detector().unsuspected(plan.holders()),
+        node -> peers.tryCall(node, DELETE, plan.header().body(), Timeouts.SUSPECT_AFTER));
   }
 
   /// Deletes those of some bodies on this node that can never be listed. Returns the unlisted ones
   /// that may yet be published; ask about them again.
   public Set<String> sweep(Set<String> keys) throws IOException {
-    if (!isSupported()) {
-      return keys;
-    }
     var undecided = new HashSet<String>();
     for (List<String> page :
         keys.stream().gather(Gatherers.windowFixed(PlanChainClient.PAGE_PLANS)).toList()) {
@@ -104,9 +96,5 @@ public final class UnlistedBodies {
 
   static boolean isTooOld(LeaderTime stored, LeaderTime now) {
     return now.since(stored).map(age -> age.compareTo(PlanChain.MAX_CUT_AGE) > 0).orElse(true);
-  }
-
-  private boolean isSupported() {
-    return topology.map().formatLevel() >= FormatLevels.RELEASE_0_2;
   }
 }

@@ -5,7 +5,6 @@ import depot.cluster.archive.RecordCheck;
 import depot.cluster.catalog.BackupStoreMark;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.ExpectedRevision;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Topology;
 import depot.cluster.jobs.ClusterCalendar;
@@ -60,7 +59,7 @@ record BackupSources(
   }
 
   /// The store's [last change][BackupIndex#lastChange] that the catalog has recorded. Empty if it
-  /// has no record of this store, as below format level 6.
+  /// has no record of this store.
   Optional<Long> seenClaim() {
     return Optional.of(topology.map().backupStore())
         .filter(it -> it.location().equals(store.toString()))
@@ -118,8 +117,7 @@ record BackupSources(
   /// From now on, no node concludes from a few others that the cluster keeps no backups. Returns
   /// false if the catalog does not answer.
   boolean recordStore() {
-    return formatLevel() < FormatLevels.RELEASE_0_3
-        || topology.map().backupStore().hasReached(BackupStoreMark.UNREAD)
+    return topology.map().backupStore().hasReached(BackupStoreMark.UNREAD)
         || catalog.confirmAndRefresh(
             new MapChange.RecordBackupStore(BackupStoreMark.UNREAD), Timing.CLIENT_COMMIT);
   }

@@ -6,7 +6,6 @@ import depot.cluster.archive.RecordCheck;
 import depot.cluster.catalog.BackupStoreMark;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.ExpectedRevision;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.LeaderTime;
 import depot.cluster.catalog.MapChange;
@@ -43,7 +42,7 @@ public final class Backups implements AutoCloseable {
   private static final RpcMethod<RpcMethod.Empty, TaskState> SCHEDULE =
       RpcMethod.of("backup.schedule", TaskState.class);
 
-  /// See [RollbackCheck#uncompared]. A node without a store has none. From format level 6.
+  /// See [RollbackCheck#uncompared]. A node without a store has none.
   private static final RpcMethod<RpcMethod.Empty, Marks> UNCOMPARED =
       RpcMethod.of("backup.uncompared", Marks.class);
 
@@ -138,7 +137,7 @@ public final class Backups implements AutoCloseable {
               Threads.daemon("backup-schedule"),
               BackupTiming.CHECK_DELAY,
               BackupTiming.CHECK_DELAY,
-              () -> keepSchedule(cluster, own));
+              topology.onceServed(() -> keepSchedule(cluster, own)));
     } else {
       uncompared = this::uncomparedElsewhere;
       coordinator = Optional.empty();
@@ -148,7 +147,7 @@ public final class Backups implements AutoCloseable {
               Threads.virtual("backup-store-survey"),
               BackupTiming.CHECK_DELAY,
               BackupTiming.CHECK_DELAY,
-              () -> recordIfThereIsNoStore(catalog));
+              topology.onceServed(() -> recordIfThereIsNoStore(catalog)));
     }
     records.alsoHoldPlansTo(new VersionsAtStart(uncompared, () -> leaderOf(catalog)));
     peers.serve(
@@ -204,7 +203,6 @@ public final class Backups implements AutoCloseable {
     List<String> members = candidates();
     int rank = members.indexOf(topology.self().id());
     if (rank >= 0
-        && isAtFormatLevel()
         && members.subList(0, rank).stream()
             .noneMatch(node -> ask(node, SCHEDULE, new RpcMethod.Empty(), _ -> {}).isPresent())) {
       own.runIfDue();
@@ -243,13 +241,6 @@ public final class Backups implements AutoCloseable {
   /// @throws IOException if no coordinator answers, though there may be one
   public Optional<JobStatus> poll(String id, BackupJob job, ExpectedRevision expected)
       throws IOException, JobFailedException {
-    if (!isAtFormatLevel()) {
-      // Only this node's map may be behind.
-      topology.refreshPartitions();
-      if (!isAtFormatLevel()) {
-        return Optional.empty();
-      }
-    }
     var withoutStore = new HashSet<String>();
     var request =
         new Request(
@@ -281,8 +272,6 @@ public final class Backups implements AutoCloseable {
   private boolean keepsNoBackups(Set<String> withoutStore) {
     if (store.isPresent()) {
       return false;
-    } else if (topology.map().formatLevel() < FormatLevels.RELEASE_0_3) {
-      return withoutStore.containsAll(candidates());
     } else if (2 * withoutStore.size() >= candidates().size()
         && topology.confirmPartitions()
         && topology.map().backupStore().equals(BackupStoreMark.NONE)) {
@@ -306,15 +295,11 @@ public final class Backups implements AutoCloseable {
         .formatted(candidates());
   }
 
-  private boolean isAtFormatLevel() {
-    return topology.map().formatLevel() >= FormatLevels.RELEASE_0_2;
-  }
-
   private <Q> Optional<TaskState> askCoordinator(
       RpcMethod<Q, TaskState> method, Q request, Consumer<String> onNoStore) {
-    return isAtFormatLevel()
-        ? peers.select(this::candidates).firstAnswer(node -> ask(node, method, request, onNoStore))
-        : Optional.empty();
+    return peers
+        .select(this::candidates)
+        .firstAnswer(node -> ask(node, method, request, onNoStore));
   }
 
   private <Q> Optional<TaskState> ask(

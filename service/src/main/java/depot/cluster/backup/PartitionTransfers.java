@@ -1,7 +1,6 @@
 package depot.cluster.backup;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
@@ -53,8 +52,7 @@ final class PartitionTransfers {
   private static final String BEHIND = "its replica is behind, or does not run";
 
   /// @param pinned the image descends from it
-  /// @param logIndex the image has the log up to here, since a change of a load may make no
-  ///   version. From format level 6
+  /// @param logIndex the image has the log up to here, since a change of a load may make no version
   record Upload(
       Claim claim,
       Marks.Mark pinned,
@@ -122,11 +120,9 @@ final class PartitionTransfers {
     return greatestAmongReplicas(partition, LAST_REMOVAL, new Marks.Mark(partition, 0, 0));
   }
 
-  /// How many loads a partition has retracted; 0 below format level 6.
+  /// How many loads a partition has retracted.
   long retractedLoads(int partition) {
-    return topology.map().formatLevel() < FormatLevels.RELEASE_0_3
-        ? 0
-        : greatestAmongReplicas(partition, RETRACTED_LOADS, partition);
+    return greatestAmongReplicas(partition, RETRACTED_LOADS, partition);
   }
 
   private <Q> long greatestAmongReplicas(int partition, RpcMethod<Q, Long> method, Q request) {
@@ -137,24 +133,20 @@ final class PartitionTransfers {
 
   /// Whether the partition is known to have reached the mark's version by another history.
   boolean hasPartedFrom(Marks.Mark mark) {
-    return topology.map().formatLevel() >= FormatLevels.RELEASE_0_3
-        && peers
-            .select(() -> replicas(mark.partition(), ""))
-            .firstAnswer(node -> peers.tryCall(node, HAS_PARTED, mark, Timeouts.CALL))
-            .orElse(false);
+    return peers
+        .select(() -> replicas(mark.partition(), ""))
+        .firstAnswer(node -> peers.tryCall(node, HAS_PARTED, mark, Timeouts.CALL))
+        .orElse(false);
   }
 
   StoredPartition upload(Claim claim, Marks.Mark pinned, Optional<StoredPartition> earlier)
       throws IOException, InterruptedException {
-    var request = new Upload(claim, pinned, earlier, readIndex(pinned.partition()));
+    var request = new Upload(claim, pinned, earlier, Optional.of(readIndex(pinned.partition())));
     String preferred = earlier.map(StoredPartition::node).orElse("");
     return run(pinned.partition(), preferred, UPLOAD, request).image().orElseThrow();
   }
 
-  private Optional<Long> readIndex(int partition) throws IOException, InterruptedException {
-    if (topology.map().formatLevel() < FormatLevels.RELEASE_0_3) {
-      return Optional.empty();
-    }
+  private long readIndex(int partition) throws IOException, InterruptedException {
     for (int round = 0; round < BackupTiming.TRANSFER_ROUNDS; round++) {
       Optional<Long> index =
           peers
@@ -164,7 +156,7 @@ final class PartitionTransfers {
                       .tryCall(node, READ_INDEX, partition, BackupTiming.POLL_TIMEOUT)
                       .filter(it -> it >= 0));
       if (index.isPresent()) {
-        return index;
+        return index.get();
       }
       topology.doubt();
       Thread.sleep(BackupTiming.RETRY_PAUSE);

@@ -28,9 +28,7 @@ final class RemovalPropagation {
   /// What becomes of a partition that lacks only [EmptyRemovals].
   enum OnEmptyRemovals {
     REPLACE,
-    APPEND,
-    /// A job at format level 6 appends them.
-    WAIT
+    APPEND
   }
 
   private final ObjectStore store;
@@ -81,7 +79,6 @@ final class RemovalPropagation {
     return switch (onEmpty) {
       case REPLACE -> new Outcome.Becomes(image);
       case APPEND -> new Outcome.Becomes(withEmptyRemovals(stored).orElse(image));
-      case WAIT -> new Outcome.Stays();
     };
   }
 

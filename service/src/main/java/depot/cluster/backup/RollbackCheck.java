@@ -1,7 +1,6 @@
 package depot.cluster.backup;
 
 import depot.cluster.catalog.BackupStoreMark;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.partition.Marks;
 import depot.runtime.Timing;
@@ -30,7 +29,7 @@ final class RollbackCheck implements BackupSchedule.Duty {
 
   private final BackupSources cluster;
 
-  /// By this process. Stands in for the catalog's mark below format level 6.
+  /// By this process.
   private volatile long comparedClaim = -1;
 
   RollbackCheck(BackupSources cluster) {
@@ -54,7 +53,7 @@ final class RollbackCheck implements BackupSchedule.Duty {
     }
     comparedClaim = unseen.get().claim();
     var mark = new BackupStoreMark(cluster.store().toString(), unseen.get().claim());
-    return !keepsMark() || commit(new MapChange.RecordBackupStore(mark));
+    return commit(new MapChange.RecordBackupStore(mark));
   }
 
   /// The stored versions that have yet to be compared. It waits for no partition, unless the map
@@ -68,18 +67,13 @@ final class RollbackCheck implements BackupSchedule.Duty {
     return versions;
   }
 
-  private boolean keepsMark() {
-    return cluster.formatLevel() >= FormatLevels.RELEASE_0_3;
-  }
-
   /// By the newest backup that can be read. The mark stays before a newer one, which may be put
   /// back.
   ///
   /// @param doubted picks from the versions that the mark covers
   private Optional<Unseen> unseen(VersionFilter doubted) throws IOException {
     BackupIndex index = cluster.ownIndex();
-    long compared =
-        keepsMark() ? Math.min(cluster.seenClaim().orElse(-1L), comparedClaim) : comparedClaim;
+    long compared = Math.min(cluster.seenClaim().orElse(-1L), comparedClaim);
     long claim = index.lastChange();
     for (BackupIndex.Entry backup : index.backups().reversed()) {
       if (claim <= compared) {

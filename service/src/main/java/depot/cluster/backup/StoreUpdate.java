@@ -2,7 +2,6 @@ package depot.cluster.backup;
 
 import depot.cluster.archive.ArchiveBackup;
 import depot.cluster.archive.PlanListing;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.objectstore.ObjectStore;
 import depot.cluster.partition.Marks;
 import depot.plan.Coverage;
@@ -58,9 +57,7 @@ final class StoreUpdate {
   /// Every date that can be the schedule's latest at a time, in any time zone.
   private List<LocalDate> nightsAround(Instant time) {
     LocalDate today = LocalDate.ofInstant(time, ZoneOffset.UTC);
-    return cluster.formatLevel() < FormatLevels.RELEASE_0_3
-        ? List.of()
-        : today.minusDays(2).datesUntil(today.plusDays(2)).toList();
+    return today.minusDays(2).datesUntil(today.plusDays(2)).toList();
   }
 
   private BackupContents storeCut(boolean full, Instant takenAt) throws IOException {

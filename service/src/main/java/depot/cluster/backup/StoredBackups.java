@@ -2,7 +2,6 @@ package depot.cluster.backup;
 
 import depot.cluster.backup.RemovalPropagation.OnEmptyRemovals;
 import depot.cluster.backup.RemovalPropagation.Outcome;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.objectstore.ObjectStore;
 import depot.cluster.rpc.JsonCodec;
 import depot.geometry.Polygon;
@@ -158,7 +157,7 @@ final class StoredBackups {
   private List<Outcome> outcomesOf(int partition, StoredPartition image) throws IOException {
     var removals =
         new RemovalPropagation(store, files, image, area -> mayHaveDrops.test(partition, area));
-    boolean atLevel6 = formatLevel.getAsInt() >= FormatLevels.RELEASE_0_3;
+
     var outcomes = new ArrayList<Outcome>();
     for (Backup backup : backups) {
       Optional<StoredPartition> stored = backup.contents().flatMap(it -> it.partition(partition));
@@ -167,17 +166,12 @@ final class StoredBackups {
         outcomes.add(removals.anyRemoval() ? new Outcome.LacksRemoval() : new Outcome.Stays());
       } else if (stored.isEmpty()) {
         outcomes.add(
-            noted || removals.anyRemoval() || (!atLevel6 && backup.equals(backups.getLast()))
-                ? new Outcome.Becomes(image)
-                : new Outcome.Stays());
+            noted || removals.anyRemoval() ? new Outcome.Becomes(image) : new Outcome.Stays());
       } else if (backup.equals(backups.getLast())) {
-        // The image of a node of release 0.2.0 does not show an empty removal.
-        outcomes.add(
-            removals.outcomeFor(stored.get(), noted || !atLevel6, OnEmptyRemovals.REPLACE));
+
+        outcomes.add(removals.outcomeFor(stored.get(), noted, OnEmptyRemovals.REPLACE));
       } else {
-        outcomes.add(
-            removals.outcomeFor(
-                stored.get(), noted, atLevel6 ? OnEmptyRemovals.APPEND : OnEmptyRemovals.WAIT));
+        outcomes.add(removals.outcomeFor(stored.get(), noted, OnEmptyRemovals.APPEND));
       }
     }
     return outcomes;
@@ -272,12 +266,11 @@ final class StoredBackups {
   ///
   /// @param owner the cluster whose store it is from now on
   void commit(String owner, Optional<BackupIndex.FinishedJob> job) throws IOException {
-    boolean keepsNotes = formatLevel.getAsInt() >= FormatLevels.RELEASE_0_3;
     Map<String, Long> sizes = store.list(Claim.DATA);
     var entries = new ArrayList<BackupIndex.Entry>();
     for (Backup backup : backups) {
       var defects = new BackupDefects(isDamaged(backup, sizes), backup.defects().lacksRemovalsIn());
-      entries.add(backup.with(keepsNotes ? defects : BackupDefects.NONE).entry());
+      entries.add(backup.with(defects).entry());
     }
     if (!Claim.readIndex(store).equals(index)) {
       throw new IOException(
@@ -285,13 +278,10 @@ final class StoredBackups {
     }
     var next =
         new BackupIndex(
-            owner,
-            entries,
-            index.finishedJobs(),
-            restoredPlanId.filter(_ -> keepsNotes).or(index::restoredPlanId));
+            owner, entries, index.finishedJobs(), restoredPlanId.or(index::restoredPlanId));
     claim.commit(
         store,
-        job.filter(_ -> keepsNotes).map(next::with).orElse(next),
+        job.map(next::with).orElse(next),
         backups.stream().flatMap(Backup::knownFiles).toList());
   }
 

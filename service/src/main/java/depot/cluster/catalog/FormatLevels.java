@@ -29,7 +29,7 @@ public record FormatLevels(int oldest, int newest) {
   public static final int RELEASE_0_4 = 7;
 
   /// A cluster at a lower level is opened and raised, and takes no request for its data until then.
-  public static final int OLDEST_SERVED = RELEASE_0_2;
+  public static final int OLDEST_SERVED = RELEASE_0_3;
 
   public FormatLevels {
     if (oldest < FIRST || newest < oldest) {

@@ -1,5 +1,6 @@
 package depot.cluster.catalog;
 
+import depot.runtime.PeriodicTask;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -47,6 +48,21 @@ public interface Topology {
     }
     doubt();
     return Optional.of(FormatLevels.notReached(needed, level));
+  }
+
+  /// Whether the cluster has reached [FormatLevels#OLDEST_SERVED].
+  default boolean isServed() {
+    return FormatLevels.notServed(map().formatLevel()).isEmpty();
+  }
+
+  /// Background work on the cluster's data, which like a request waits until that [is
+  /// served][#isServed].
+  default PeriodicTask.Round onceServed(PeriodicTask.Round round) {
+    return () -> {
+      if (isServed()) {
+        round.run();
+      }
+    };
   }
 
   /// The zone of a node, or this node's own if the map does not know it.

@@ -3,7 +3,6 @@ package depot.cluster.jobs;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.PlanListing;
 import depot.cluster.archive.Requester;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.partition.Marks;
 import depot.cluster.rpc.Timeouts;
 import depot.cluster.tree.AggregationTree;
@@ -24,12 +23,8 @@ record BackgroundCluster(
     AggregationTree tree, PlanArchive archive, PlannerClient planners, BooleanSupplier busyHere)
     implements BackgroundPlanner.Cluster {
 
-  /// Nodes of an earlier release can be neither surveyed nor asked at a low priority.
   @Override
   public Optional<Coverage> survey() {
-    if (planners.topology().map().formatLevel() < FormatLevels.RELEASE_0_2) {
-      return Optional.empty();
-    }
     SortedSet<Integer> all = tree.drops().partitions();
     return Optional.of(
             tree.compareLeaders(all, Marks.NONE, Timeouts.after(Timeouts.CALL)).coverage())

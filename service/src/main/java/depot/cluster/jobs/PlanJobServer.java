@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.cluster.archive.PlanListing;
 import depot.cluster.archive.Requester;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.cluster.rpc.HeaderAndPayload;
 import depot.cluster.rpc.MessageCodec;
@@ -315,9 +314,7 @@ public final class PlanJobServer {
 
   /// Should this process end now, the others can tell that from a kill.
   private void warnOfHeap(String request) {
-    if (planners.topology().map().formatLevel() >= FormatLevels.RELEASE_0_3) {
-      planners.announce(Takeovers.WARN_OF_HEAP, new Takeovers.Takeover(request, List.of(node)));
-    }
+    planners.announce(Takeovers.WARN_OF_HEAP, new Takeovers.Takeover(request, List.of(node)));
   }
 
   /// A node that is shutting down fails its plans. From now on it answers that it knows no request,

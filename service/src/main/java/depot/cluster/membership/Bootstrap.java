@@ -212,7 +212,7 @@ public final class Bootstrap {
             .filter(newest -> newest < FormatLevels.OLDEST_SERVED);
     if (level.isPresent() && !outdatedPeers.isEmpty()) {
       throw new IllegalArgumentException(
-          ("the cluster is at format level %s, and a version of depot from before 0.2.0 still runs"
+          ("the cluster is at format level %s, and a version of depot from before 0.3.0 still runs"
                   + " at %s. This version cannot run beside it, and has changed nothing. Stop every"
                   + " node, and then start them all with this version")
               .formatted(level.get(), String.join(", ", outdatedPeers)));

@@ -237,6 +237,9 @@ public final class NodeReporter {
   }
 
   private ClusterStatus.Records records(CatalogMap map, ReplicaCopies copies, Deadline limit) {
+    if (!cache.isServed()) {
+      return new ClusterStatus.Records(List.of(), FormatLevels.notServed(map.formatLevel()));
+    }
     try {
       return new ClusterStatus.Records(
           within(

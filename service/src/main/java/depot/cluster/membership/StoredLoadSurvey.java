@@ -1,7 +1,6 @@
 package depot.cluster.membership;
 
 import depot.cluster.catalog.CatalogMap;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Member;
 import depot.cluster.rpc.RpcEndpoint;
@@ -79,9 +78,6 @@ final class StoredLoadSurvey {
   /// The open loads of each partition that has no leader, and a waiting replica that has answered.
   Map<Integer, List<OpenLoad>> run(
       CatalogMap map, ReplicaCopies copies, Function<Member, RpcEndpoint> endpoints) {
-    if (map.formatLevel() < FormatLevels.RELEASE_0_3) {
-      return Map.of();
-    }
     return choose(
         BoundedFanOut.map(
                 map.members(),

@@ -3,7 +3,6 @@ package depot.cluster.partition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.cluster.catalog.ExpectedRevision;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.cluster.rpc.Peers;
@@ -59,13 +58,6 @@ public final class PartitionLeaders {
     this.quorumPins = new QuorumPins(topology, peers, local);
   }
 
-  /// A removal, with a record of its places.
-  private PartitionCommand recorded(PartitionCommand removal) {
-    return topology.map().formatLevel() >= FormatLevels.RELEASE_0_3
-        ? new PartitionCommand.Ordered(removal)
-        : new PartitionCommand.Recorded(removal);
-  }
-
   /// The refusal that a batch would get now, if any, so that it need not be parsed first.
   public Optional<PartitionReply> earlyRefusal(int partition) {
     return admission.hasRoom(partition) ? Optional.empty() : Optional.of(NO_ROOM);
@@ -106,7 +98,8 @@ public final class PartitionLeaders {
       throws InterruptedException {
     List<PartitionCommand> parts =
         parts(partition, inLoad.map(batch::in).orElse(batch), inLoad).stream()
-            .map(part -> recorded(new PartitionCommand.Retract(dryRun, part)))
+            .<PartitionCommand>map(
+                part -> new PartitionCommand.Ordered(new PartitionCommand.Retract(dryRun, part)))
             .toList();
     return dryRun ? sumOf(parts, timeout) : submitParts(parts, timeout);
   }
@@ -126,18 +119,14 @@ public final class PartitionLeaders {
     Digest digest = Digest.of(List.of(id.getBytes(UTF_8)));
     var erase = new PartitionCommand.Erase(partition, dryRun, digest, polygons);
     Deadline deadline = Timeouts.after(timeout);
-    return topology.map().formatLevel() >= FormatLevels.RELEASE_0_3
-        ? new ScopedErasures(topology, forwarder, id, expected).submit(erase, deadline)
-        : forwarder.submit(recorded(erase), deadline);
+    return new ScopedErasures(topology, forwarder, id, expected).submit(erase, deadline);
   }
 
   /// Has the partition's leader remove the dated drops before a month, from any node.
   public PartitionReply expire(int partition, YearMonth before, boolean dryRun, Duration timeout)
       throws InterruptedException {
     var expire = new PartitionCommand.Expire(partition, dryRun, Days.monthOf(before));
-    return forwarder.submit(
-        topology.map().formatLevel() >= FormatLevels.RELEASE_0_3 ? recorded(expire) : expire,
-        Timeouts.after(timeout));
+    return forwarder.submit(new PartitionCommand.Ordered(expire), Timeouts.after(timeout));
   }
 
   /// The answer's `drops` is the month of the partition's latest expiry, or [Days#NONE].
@@ -145,8 +134,7 @@ public final class PartitionLeaders {
     return listLoads(partition, NO_LOAD, timeout);
   }
 
-  /// Begins to purge a partition, from any node. Empty if it has no leader that takes the entries,
-  /// or if some member runs a version whose purge passes over removed drops.
+  /// Begins to purge a partition, from any node. Empty if it has no leader that takes the entries.
   public Optional<PurgePoint> beginPurge(int partition, Duration timeout)
       throws InterruptedException {
     PartitionReply begun =
@@ -268,17 +256,13 @@ public final class PartitionLeaders {
     return changeLoad(new PartitionCommand.CloseLoad(partition, id), expected, timeout);
   }
 
-  /// Below format level 6 a load has no revision.
   private PartitionReply changeLoad(
       PartitionCommand change, ExpectedRevision expected, Duration timeout)
       throws InterruptedException {
     var strict = new PartitionCommand.Strict(change);
     PartitionReply reply =
         forwarder.submit(
-            topology.map().formatLevel() >= FormatLevels.RELEASE_0_3
-                ? new PartitionCommand.AtRevision(expected, strict)
-                : strict,
-            Timeouts.after(timeout));
+            new PartitionCommand.AtRevision(expected, strict), Timeouts.after(timeout));
     if (reply.kind() == Kind.CONFLICT) {
       expected.require(reply.version(), false);
     }

@@ -1,6 +1,5 @@
 package depot.cluster.partition;
 
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.index.Segment;
 import depot.query.PartitionSnapshot;
@@ -38,7 +37,8 @@ final class SummaryUpkeep implements AutoCloseable {
     this.summaries = new KeptSummaries(directory, KeptSummaries.MIN_DROPS);
     Duration delay = Timing.Planning.SUMMARY_UPKEEP_DELAY;
     this.task =
-        PeriodicTask.withFixedDelay(Threads.daemon("summaries"), delay, delay, this::update);
+        PeriodicTask.withFixedDelay(
+            Threads.daemon("summaries"), delay, delay, topology.onceServed(this::update));
   }
 
   KeptSummaries summaries() {
@@ -51,18 +51,15 @@ final class SummaryUpkeep implements AutoCloseable {
     task.close();
   }
 
-  /// The purge of an earlier release, to which this node might yet return, knows no such files.
   private void update() throws IOException {
-    if (topology.map().formatLevel() >= FormatLevels.RELEASE_0_2) {
-      summaries.update(
-          hosted.entrySet().stream()
-              .filter(here -> here.getValue().replica().status().phase().running())
-              .map(here -> sourceOf(here.getKey(), here.getValue()))
-              .toList(),
-          partition ->
-              topology.map().replicas(partition).stream()
-                  .anyMatch(node -> node.id().equals(topology.self().id())));
-    }
+    summaries.update(
+        hosted.entrySet().stream()
+            .filter(here -> here.getValue().replica().status().phase().running())
+            .map(here -> sourceOf(here.getKey(), here.getValue()))
+            .toList(),
+        partition ->
+            topology.map().replicas(partition).stream()
+                .anyMatch(node -> node.id().equals(topology.self().id())));
   }
 
   private KeptSummaries.Source sourceOf(int partition, HostedPartition here) {

@@ -1,7 +1,6 @@
 package depot.cluster.purge;
 
 import depot.cluster.archive.CompleteCuts;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionReply;
 import depot.cut.Cut;
@@ -57,7 +56,7 @@ public final class DropRetention {
 
   public void expireIfDue(LocalDate today) throws InterruptedException {
     int current = Days.isDay(today.toEpochDay()) ? Days.monthOf(Days.of(today)) : Days.NONE;
-    if (topology.map().formatLevel() < FormatLevels.RELEASE_0_2 || current == Days.NONE) {
+    if (current == Days.NONE) {
       return;
     }
     callsInMonth = current == lastMonth ? callsInMonth + 1 : 1;

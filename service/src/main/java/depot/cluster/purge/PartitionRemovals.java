@@ -1,6 +1,5 @@
 package depot.cluster.purge;
 
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.membership.BoundedFanOut;
@@ -30,7 +29,7 @@ final class PartitionRemovals implements PlanPurge.Removals {
                   RemovedPlaces::encode, bytes -> RemovedPlaces.read(ByteBuffer.wrap(bytes)))
               .optional());
 
-  /// The reply is -1 if the replica has not reached the version. From format level 6.
+  /// The reply is -1 if the replica has not reached the version.
   private static final RpcMethod<Request, Long> UNRECORDED_EXPIRY =
       RpcMethod.of("purge.unrecorded-expiry", Request.class, Long.class);
 
@@ -74,16 +73,14 @@ final class PartitionRemovals implements PlanPurge.Removals {
           fromAnyReplica(
               partition,
               node -> peers.tryCall(node, READ, request, READ_TIMEOUT).flatMap(it -> it)));
-      if (topology.map().formatLevel() >= FormatLevels.RELEASE_0_3) {
-        found.addUnrecordedExpiry(
-            partition,
-            fromAnyReplica(
-                partition,
-                node ->
-                    peers
-                        .tryCall(node, UNRECORDED_EXPIRY, request, Timeouts.SLOW_CALL)
-                        .filter(it -> it >= 0)));
-      }
+      found.addUnrecordedExpiry(
+          partition,
+          fromAnyReplica(
+              partition,
+              node ->
+                  peers
+                      .tryCall(node, UNRECORDED_EXPIRY, request, Timeouts.SLOW_CALL)
+                      .filter(it -> it >= 0)));
     }
     return seals;
   }

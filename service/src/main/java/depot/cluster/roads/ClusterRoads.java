@@ -52,14 +52,15 @@ public final class ClusterRoads implements AutoCloseable {
     this.peers = peers;
     var files =
         new BlockFiles(directory, () -> partitions.diskLevel() != DiskLevel.FULL, System::nanoTime);
-    list = new MapList(topology, catalog);
+    list = new MapList(catalog);
     blocks = new BlockExchange(topology, peers, files);
     preparer = new MapPreparer(topology, peers, files, blocks, loaded);
     snapper = new NodeSnapper(topology, partitions, list, blocks);
     partitions.answerAlsoFrom(snapper);
     upkeep = new MapUpkeep(list, files, blocks, this::getReady, System::nanoTime);
     upkeepTask =
-        new PeriodicTask("road-maps", Timing.Membership.RECONCILE_PERIOD, upkeep::runIfDue);
+        new PeriodicTask(
+            "road-maps", Timing.Membership.RECONCILE_PERIOD, topology.onceServed(upkeep::runIfDue));
     peers.serve(
         CHANGED,
         (_, _) -> {

@@ -2,8 +2,6 @@ package depot.cluster.roads;
 
 import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.ExpectedRevision;
-import depot.cluster.catalog.FormatLevels;
-import depot.cluster.catalog.Topology;
 import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.Timeouts;
 import depot.formats.RoadMapListing;
@@ -13,12 +11,12 @@ import java.util.function.Predicate;
 
 /// Reads and changes the [RoadMapTable], and remembers the newest list that it has seen.
 final class MapList {
-  private final Topology topology;
+
   private final Catalog catalog;
   private RoadMapTable.State newest = RoadMapTable.State.FIRST;
 
-  MapList(Topology topology, Catalog catalog) {
-    this.topology = topology;
+  MapList(Catalog catalog) {
+
     this.catalog = catalog;
   }
 
@@ -28,9 +26,7 @@ final class MapList {
   }
 
   List<RoadMapListing> current() throws IOException {
-    return topology.map().formatLevel() < FormatLevels.RELEASE_0_2
-        ? List.of()
-        : submit(RoadMapTable.Command.READ).maps();
+    return submit(RoadMapTable.Command.READ).maps();
   }
 
   /// The list's revision is one more than the number of its changes.
@@ -42,8 +38,6 @@ final class MapList {
     }
   }
 
-  /// Below format level 6 the catalog cannot check the revision, so call [#require] first.
-  ///
   /// @param isMade whether a list has the change
   List<RoadMapListing> change(
       RoadMapTable.Command command,
@@ -52,7 +46,7 @@ final class MapList {
       throws IOException {
     RoadMapTable.State after =
         submit(
-            expected.isGiven() && topology.map().formatLevel() >= FormatLevels.RELEASE_0_3
+            expected.isGiven()
                 ? new RoadMapTable.Command(command.add(), command.remove(), expected.revision() - 1)
                 : command);
     if (!isMade.test(after.maps())) {

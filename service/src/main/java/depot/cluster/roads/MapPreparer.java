@@ -1,7 +1,6 @@
 package depot.cluster.roads;
 
 import depot.RoadMaps;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
@@ -146,10 +145,7 @@ final class MapPreparer {
         loaded.lease(file, bytes, loader(file, bytes), 1, 0, Timeouts.after(COPY_TIMEOUT))) {
       RoadMap map = lease.map();
       int shorePages = map.stopIndex().shorePages();
-      Optional<String> tooOld = topology.objectionToFormatLevel(FormatLevels.RELEASE_0_3);
-      if (shorePages > 0 && tooOld.isPresent()) {
-        throw new IllegalArgumentException("this map has shores; " + tooOld.get());
-      }
+
       var pages = new ArrayList<MapManifest.Page>();
       for (StopPages.Page page : map.stopIndex().pages()) {
         pages.add(new MapManifest.Page(files.put(page.encode()), page.box()));

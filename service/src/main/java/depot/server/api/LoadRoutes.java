@@ -3,7 +3,6 @@ package depot.server.api;
 import static depot.server.api.Revisions.orStale;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.Batch;
 import depot.cluster.partition.PartitionLeaders;
@@ -163,9 +162,6 @@ public final class LoadRoutes {
 
   /// A load that is named by its hash is compared with the others, whichever client opens it.
   private LoadManifest fingerprinted(LoadManifest manifest) {
-    if (topology.map().formatLevel() < FormatLevels.RELEASE_0_3) {
-      return manifest.withFingerprints(List.of());
-    }
     return manifest.isNamedByHash() && manifest.fingerprints().isEmpty()
         ? manifest.withFingerprints(List.of(manifest.id()))
         : manifest;

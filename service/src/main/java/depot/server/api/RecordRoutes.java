@@ -6,7 +6,6 @@ import static depot.server.api.Revisions.orStale;
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.RecordAdministration;
 import depot.cluster.archive.RecordAdministration.RestoredDrops;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.server.http.HttpCall;
 import depot.server.http.HttpReply;
@@ -72,11 +71,7 @@ public record RecordRoutes(Topology topology, RecordAdministration administratio
           case "discard" -> RestoredDrops.DISCARD;
           default -> throw new ProblemException(400, "restoredDrops is keep or discard");
         };
-    topology
-        .objectionToFormatLevel(FormatLevels.RELEASE_0_3)
-        .ifPresent(reason -> {
-          throw new ProblemException(409, reason);
-        });
+
     try {
       return listing(administration.abandonRestore(Revisions.expectedBy(call), drops));
     } catch (RecordAdministration.AbandonRefusedException refusal) {

@@ -2,7 +2,6 @@ package depot.server.api;
 
 import depot.client.RemovalAcknowledgment;
 import depot.cluster.catalog.ExpectedRevision;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionLeaders;
 import depot.cluster.partition.PartitionReply;
@@ -109,13 +108,11 @@ public final class RemovalRoutes {
     List<Polygon> polygons = parsing.parse(call.body(MAX_BODY_BYTES), this::polygons);
     boolean dryRun = isDryRun(call, "dryRun");
     ExpectedRevision expected = Revisions.expectedBy(call);
-    // A receipt holds the hash of its polygons, to which no node added seams below level 6.
-    List<Polygon> whole =
-        topology.map().formatLevel() < FormatLevels.RELEASE_0_3
-            ? polygons
-            : Polygon.withSeams(topology.map().space(), polygons);
+
+    List<Polygon> whole = Polygon.withSeams(topology.map().space(), polygons);
     PartitionReply outcome =
         leaders.erase(partition, id, whole, dryRun, expected, Timing.CLIENT_COMMIT);
+    // A receipt holds the hash of its polygons, which lack the seams if release 0.2.0 stored it.
     if (outcome.kind() == PartitionReply.Kind.CONFLICT && whole.size() > polygons.size()) {
       outcome = leaders.erase(partition, id, polygons, dryRun, expected, Timing.CLIENT_COMMIT);
     }
@@ -155,11 +152,7 @@ public final class RemovalRoutes {
     if (request == null) {
       throw new ProblemException(400, "the body is null");
     }
-    ExpectedRevision expected =
-        topology.map().formatLevel() >= FormatLevels.RELEASE_0_3
-            ? Revisions.expectedBy(call)
-            : ExpectedRevision.ANY;
-    return HttpReply.json(200, purge.ask(node, request, expected));
+    return HttpReply.json(200, purge.ask(node, request, Revisions.expectedBy(call)));
   }
 
   private List<Polygon> polygons(byte[] body) {

@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 
 import depot.KnownBug;
 import depot.cluster.FakeNetwork;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -266,7 +265,7 @@ class SiteIdsTest {
     Question question = only(1, 2).withName("nightly");
     Question other = only(0, 33).withName("nightly");
     assertThat(Level4Subject.of(question)).isEqualTo(Level4Subject.of(other));
-    network.setFormatLevel(FormatLevels.RELEASE_0_2);
+
     Plan first = begunAtLevel4 ? planOfLevel4(question) : plan(question);
     Plan second = begunAtLevel4 ? planOfLevel4(other) : plan(other);
 
@@ -285,7 +284,7 @@ class SiteIdsTest {
 
   @Test
   void afterAnUpgradeNoIdOfAnOlderPlanIsGivenAgain() throws IOException {
-    network.setFormatLevel(FormatLevels.RELEASE_0_2);
+
     Plan old = planOfLevel4(only(0));
     archives.getFirst().delete(old.id());
     archives.getFirst().close("\0site ids of 2 Anywhere[] 7840", "1 2");
@@ -299,7 +298,7 @@ class SiteIdsTest {
   void norAreThoseThatAnOlderSeriesCountedOnFromAUsersId() throws IOException {
     Question given = scoreWithId("5000000001");
     Question question = only(1).withFixed(given.fixed()).withColumns(given.columns());
-    network.setFormatLevel(FormatLevels.RELEASE_0_2);
+
     Plan old = planOfLevel4(question);
     archives.getFirst().delete(old.id());
 

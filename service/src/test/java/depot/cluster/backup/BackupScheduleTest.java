@@ -7,7 +7,6 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.syntax.ArchRuleDefinition;
 import depot.cluster.FakeNetwork;
-import depot.cluster.catalog.FormatLevels;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -38,7 +37,7 @@ class BackupScheduleTest {
   @SuppressWarnings("NullAway") // It gets no further than the map.
   void aFormerMemberClaimsNoStore() {
     var network = new FakeNetwork(3, 1);
-    network.setFormatLevel(FormatLevels.RELEASE_0_2);
+
     var store = new MemoryStore();
     var former =
         new BackupSources(

@@ -3,7 +3,6 @@ package depot.cluster.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import depot.cluster.catalog.FormatLevels;
 import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.geometry.Points;
@@ -227,21 +226,6 @@ class StoredBackupsTest {
   }
 
   @Test
-  void theOlderBackupsOfLevel5KeepTheirDropsAndGainEmptyRemovalsAtLevel6() throws IOException {
-    cluster.formatLevel = FormatLevels.RELEASE_0_2;
-    BackupIndex.Entry oldest = cluster.entry(1);
-    erase(7);
-    assertThat(cluster.entry(1)).isEqualTo(oldest);
-
-    cluster.formatLevel = FormatLevels.RELEASE_0_3;
-    cluster.take(8);
-    cluster.restore(1);
-    save(0, 7);
-    erase(7);
-    assertThat(cluster.drops()).containsExactly(1.0, 2.0, 7.0);
-  }
-
-  @Test
   void aLateJobForRemovalsChangesNoBackup() throws IOException {
     erase(2);
     BackupIndex before = Claim.readIndex(store);
@@ -251,14 +235,6 @@ class StoredBackupsTest {
     cluster.storeRemovals();
 
     assertThat(Claim.readIndex(store)).isEqualTo(before);
-  }
-
-  @Test
-  void belowLevel6TheIndexHasNoNewField() throws IOException {
-    cluster.formatLevel = FormatLevels.RELEASE_0_2;
-    store.objects.remove(lastBlockOf(2));
-    cluster.take(8);
-    assertThat(defects()).containsExactly(SOUND, SOUND, SOUND);
   }
 
   @Test

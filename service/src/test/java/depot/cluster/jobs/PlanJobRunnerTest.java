@@ -247,7 +247,7 @@ class PlanJobRunnerTest {
 
   @Test
   void plansGoOnBesideARestoreFromFiles() throws Exception {
-    assertThat(archives.getFirst().beginLevel3IfReached()).isTrue();
+    archives.getFirst().beginLevel3();
     beginRestoreOfAnotherPartition();
     archives.getFirst().backup().restore(IDS_OF_A_BACKUP, 0);
     Question scoped = QUICK.withScope(new Scope(List.of(0), List.of(), List.of()));
@@ -265,7 +265,7 @@ class PlanJobRunnerTest {
     await().until(() -> network.underWay.get() == 0);
     catalog = new FakeCatalog();
     startNodes();
-    assertThat(archives.getFirst().beginLevel3IfReached()).isTrue();
+    archives.getFirst().beginLevel3();
     beginRestoreOfAnotherPartition();
     var entry = new ArchiveBackup.Entry(LARGE_ID, old.publishedAt(), "old", old.header().body());
     archives.getFirst().backup().restore(entry, body);
@@ -630,7 +630,7 @@ class PlanJobRunnerTest {
   }
 
   private PlanRequests node() throws Exception {
-    assertThat(archives.getFirst().beginLevel3IfReached()).isTrue();
+    archives.getFirst().beginLevel3();
     var capacity = new PlannerCapacity(1, 1 << 30);
     new PlanJobServer(
             network.topologyOf("n0"),

@@ -101,7 +101,7 @@ class BootstrapTest {
 
     assertThatIllegalArgumentException()
         .isThrownBy(answerGreetings(joiner, old)::identify)
-        .withMessageContainingAll("format level 4", "before 0.2.0", "Stop every node");
+        .withMessageContainingAll("format level 4", "before 0.3.0", "Stop every node");
   }
 
   @Test

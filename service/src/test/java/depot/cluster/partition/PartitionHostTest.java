@@ -299,7 +299,7 @@ class PartitionHostTest {
     assertThat(outsider().leaders().save(0, batch, TIMEOUT).text())
         .contains("needs format level 5");
     assertThat(outsider().leaders().retract(0, batch, Optional.empty(), false, TIMEOUT).text())
-        .contains("needs format level 5");
+        .contains("needs format level 6");
 
     network.setFormatLevel(FormatLevels.RELEASE_0_2);
     assertThat(outsider().leaders().save(0, batch, TIMEOUT).version()).isEqualTo(1);
@@ -610,14 +610,6 @@ class PartitionHostTest {
         new Peers(
             "n3", transport, id -> network.member(id).map(Member::endpoint), () -> {}, () -> 0);
     return new DropExporter(network.topologyOf("n3"), peers, outsider());
-  }
-
-  @Test
-  void noPurgeBeginsWhileAMemberMayPassOverRemovedDrops() throws Exception {
-    network.setFormatLevel(FormatLevels.FULLER_RECORDS);
-    assertThat(outsider().leaders().beginPurge(0, TIMEOUT)).isEmpty();
-    network.setFormatLevel(FormatLevels.RELEASE_0_2);
-    assertThat(outsider().leaders().beginPurge(0, TIMEOUT)).isPresent();
   }
 
   private PartitionHost outsider() {

@@ -16,7 +16,6 @@ import depot.cluster.archive.RecordAdministration.RestoredDrops;
 import depot.cluster.archive.RecordCheck;
 import depot.cluster.archive.Requester;
 import depot.cluster.catalog.ExpectedRevision;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.PartitionGrowth;
 import depot.cluster.jobs.PlanJobRunner;
@@ -72,6 +71,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /// Real stores, planners and a plan chain, over groups whose disks the test puts back.
 @Timeout(120)
@@ -96,6 +97,7 @@ class RecordedCutsTest {
   private final List<RecordCheck> checks = new ArrayList<>();
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private volatile Consumer<String> beforeCommit = _ -> {};
+  private volatile boolean asLevel4;
 
   @BeforeEach
   void start() throws IOException {
@@ -119,7 +121,7 @@ class RecordedCutsTest {
       var watched =
           catalog.withLog((table, command, timeout) -> {
             beforeCommit.accept(new String(command, UTF_8));
-            return catalog.submit(table, command, timeout);
+            return catalog.submit(table, asLevel4 ? withoutRecords(command) : command, timeout);
           });
       var archive = new PlanArchive(topology, peers, watched, root.resolve(node + "p"), 1 << 30);
       var tree = new AggregationTree(topology, peers, host, threads, 1, 2, System::nanoTime);
@@ -543,19 +545,21 @@ class RecordedCutsTest {
     assertThat(plan(SEARCHED).complete()).isTrue();
   }
 
+  private static byte[] withoutRecords(byte[] command) {
+    var entry = (ObjectNode) JsonMapper.shared().readTree(command);
+    entry.remove("compared");
+    return JsonMapper.shared().writeValueAsBytes(entry);
+  }
+
   @Test
-  void plansOfLevel4NeedNoRecordsAndTheirVersionsCountAfterTheUpgrade() throws Exception {
-    network.setFormatLevel(FormatLevels.FULLER_RECORDS);
-    beforeCommit = command -> assertThat(command).doesNotContain("records", "compared");
+  void theVersionsOfAPlanOfLevel4CountAfterTheUpgrade() throws Exception {
+    asLevel4 = true;
     Path old = saveFirstBatches();
     save(0, 3);
-    records().recordAll();
     plan(SEARCHED);
+    asLevel4 = false;
     assertThat(missing()).isEmpty();
 
-    beforeCommit = _ -> {};
-    network.setFormatLevel(FormatLevels.RELEASE_0_2);
-    assertThat(missing()).isEmpty();
     groups.getFirst().putBack(old);
     assertRefused(UNSEARCHED, "version 2 of partition 0 is gone", 0);
   }
