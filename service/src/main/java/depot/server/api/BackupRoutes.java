@@ -65,6 +65,6 @@ public record BackupRoutes(Backups backups) {
 
   private static ProblemException noStore() {
     return new ProblemException(
-        404, "this cluster keeps no backups: that needs  --backup-store on every node");
+        404, "this cluster keeps no backups: that needs --backup-store on every node");
   }
 }
