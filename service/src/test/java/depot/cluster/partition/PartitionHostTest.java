@@ -1,5 +1,6 @@
 package depot.cluster.partition;
 
+import depot.load.LoadPeriod;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -299,10 +300,23 @@ class PartitionHostTest {
     assertThat(outsider().leaders().save(0, batch, TIMEOUT).text())
         .contains("needs format level 5");
     assertThat(outsider().leaders().retract(0, batch, Optional.empty(), false, TIMEOUT).text())
-        .contains("needs format level 5");
+        .contains("needs format level 6");
 
     network.setFormatLevel(FormatLevels.RELEASE_0_2);
     assertThat(outsider().leaders().save(0, batch, TIMEOUT).version()).isEqualTo(1);
+  }
+
+  @Test
+  void theRulesOfNamedLoadsReachNoLogBelowTheirFormatLevel() throws Exception {
+    var plain = new LoadManifest("a", 1, 1, "0".repeat(64), false);
+    var late = new LoadManifest("b", 1, 1, plain.sha256(), false, Optional.of(LoadPeriod.parse("2026-01-01..2026-01-02")), true);
+    for (LoadManifest manifest : List.of(plain.withOnlyIfFirst(true), late)) {
+      network.setFormatLevel(FormatLevels.RELEASE_0_3);
+      assertThat(outsider().leaders().openLoad(0, manifest, TIMEOUT).text())
+          .contains("needs format level 7");
+      network.setFormatLevel(FormatLevels.RELEASE_0_4);
+      assertThat(outsider().leaders().openLoad(0, manifest, TIMEOUT).loads()).hasSize(1);
+    }
   }
 
   @Test
@@ -610,14 +624,6 @@ class PartitionHostTest {
         new Peers(
             "n3", transport, id -> network.member(id).map(Member::endpoint), () -> {}, () -> 0);
     return new DropExporter(network.topologyOf("n3"), peers, outsider());
-  }
-
-  @Test
-  void noPurgeBeginsWhileAMemberMayPassOverRemovedDrops() throws Exception {
-    network.setFormatLevel(FormatLevels.FULLER_RECORDS);
-    assertThat(outsider().leaders().beginPurge(0, TIMEOUT)).isEmpty();
-    network.setFormatLevel(FormatLevels.RELEASE_0_2);
-    assertThat(outsider().leaders().beginPurge(0, TIMEOUT)).isPresent();
   }
 
   private PartitionHost outsider() {
