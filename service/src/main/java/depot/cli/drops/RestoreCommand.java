@@ -248,8 +248,7 @@ public final class RestoreCommand implements Callable<Integer> {
     for (String line : Files.readAllLines(BackupManifest.loadsOf(directory, restore.partition()))) {
       Load load = LoadJson.read(JsonMapper.shared().readTree(line));
       batches += load.manifest().batches();
-      if (page.size() == LoadQuery.MAX_LOADS_PER_PAGE
-          || batches > LoadManifest.MAX_BATCHES) {
+      if (page.size() == LoadQuery.MAX_LOADS_PER_PAGE || batches > LoadManifest.MAX_BATCHES) {
         client.restoreLoads(restore.partition(), restore.id(), page);
         page.clear();
         batches = load.manifest().batches();

@@ -1,9 +1,9 @@
 package depot.server.api;
 
-import depot.cluster.catalog.FormatLevels;
 import static depot.server.api.Revisions.orStale;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.Batch;
 import depot.cluster.partition.PartitionLeaders;

@@ -63,7 +63,12 @@ class ClusterBackupsIT {
         Files.writeString(
             directory.resolve("1.csv"), "lat,lon,kg,day\n5,5,2.5,2026-03-01\n6,6,4,2026-03-31\n");
     Object[] ingestDated = {
-      "ingest", dated, "--load=march", "--weight-column=kg", "--date-column=day", "--period=2026-03-01..2026-03-31"
+      "ingest",
+      dated,
+      "--load=march",
+      "--weight-column=kg",
+      "--date-column=day",
+      "--period=2026-03-01..2026-03-31"
     };
     try (var s3 = new SeaweedFs(directory.resolve("s3"));
         var cluster =

@@ -52,7 +52,8 @@ class DatesIT {
       assertThat(refusal(old, "ingest", plain, DAY)).contains("dates", "retract");
       run(old, "ingest", first, "--load=first", "--partition=1", DAY);
       run(old, "ingest", second, "--load=second", "--partition=1", "--date=2024-02-20");
-      assertThat(run(old, "ingest", first, "--load=first", "--partition=1", DAY)).contains("0 new rows");
+      assertThat(run(old, "ingest", first, "--load=first", "--partition=1", DAY))
+          .contains("0 new rows");
       assertThat(refusal(old, "retract", first, "--load=first", "--partition=1")).contains("dates");
       assertThat(refusal(old, "plan", "-k=1", "--months=2", "--out", out()))
           .contains("3 drops have no date");
@@ -74,10 +75,12 @@ class DatesIT {
 
     try (var fresh = TestCluster.up(directory.resolve("new"), 1, 2, "--single-copy")) {
       run(fresh, "restore", backup);
-      assertThat(run(fresh, "ingest", first, "--load=first", "--partition=1", DAY)).contains("0 new rows");
+      assertThat(run(fresh, "ingest", first, "--load=first", "--partition=1", DAY))
+          .contains("0 new rows");
       assertThat(verified(fresh, "--until=2024-02-06", "--undated=exclude").coverage().drops())
           .isEqualTo(2);
-      assertThat(run(fresh, "retract", first, "--load=first", "--partition=1", DAY)).contains("Retracted 3 drops");
+      assertThat(run(fresh, "retract", first, "--load=first", "--partition=1", DAY))
+          .contains("Retracted 3 drops");
       assertThat(send(fresh, "GET", "1/drops", "", "").body())
           .isEqualTo("lat,lon,drops,date\n10.0,10.0,1,2024-02-20\n");
     }
@@ -199,12 +202,20 @@ class DatesIT {
           .contains("b.csv:2", "outside the period");
       assertThat(run(cluster, "ingest", a, b, region, DAY, january)).contains("3 new rows");
       assertThat(refusal(cluster, "ingest", b, a, region, DAY, january)).contains("saved already");
-      assertThat(refusal(cluster, "ingest", a, b, region, DAY))
-          .contains("a.csv", "saved already");
+      assertThat(refusal(cluster, "ingest", a, b, region, DAY)).contains("a.csv", "saved already");
       assertThat(refusal(cluster, "ingest", b, region)).contains("has other rows");
-      assertThat(refusal(cluster, "ingest", late, "--load=late", region, DAY, "--period=2024-01-31..2024-02-29"))
+      assertThat(
+              refusal(
+                  cluster,
+                  "ingest",
+                  late,
+                  "--load=late",
+                  region,
+                  DAY,
+                  "--period=2024-01-31..2024-02-29"))
           .contains("overlaps 2024-01-01..2024-01-31");
-      assertThat(run(cluster, "ingest", late, "--load=late", "--late", region, DAY)).contains("1 new row");
+      assertThat(run(cluster, "ingest", late, "--load=late", "--late", region, DAY))
+          .contains("1 new row");
 
       String manifest =
           "{\"rows\": 1, \"sha256\": \"" + "0".repeat(64) + "\", \"period\": \"%s..2024-02-29\"}";
@@ -226,7 +237,8 @@ class DatesIT {
     }
     try (var fresh = TestCluster.up(directory.resolve("new"), 1, 2, "--single-copy")) {
       run(fresh, "restore", directory.resolve("backup"));
-      assertThat(refusal(fresh, "ingest", a, "--load=part", region, DAY)).contains("overlaps", "'again'");
+      assertThat(refusal(fresh, "ingest", a, "--load=part", region, DAY))
+          .contains("overlaps", "'again'");
     }
   }
 
@@ -261,7 +273,8 @@ class DatesIT {
         TestCluster.up(
             directory.resolve("new"), 1, 2, "--single-copy", "--", "--drop-retention-months=12")) {
       run(fresh, "restore", backup);
-      assertThat(refusal(fresh, "ingest", file, "--load=all", DAY, "--partition=1")).contains("have expired");
+      assertThat(refusal(fresh, "ingest", file, "--load=all", DAY, "--partition=1"))
+          .contains("have expired");
       assertThat(
               send(fresh, "PUT", "0/batches/new?date=2020-01-01", "json", "[[1,1]]").statusCode())
           .isEqualTo(409);

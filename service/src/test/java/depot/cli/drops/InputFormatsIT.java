@@ -76,13 +76,13 @@ class InputFormatsIT {
       assertThat(held(cluster)).isEqualTo(600_039);
 
       // A longer bad row moves every later row into another block of the file, but not of its load.
-      assertThat(piped(rows("oops".repeat(50)), "ingest", "-", night, dealt, rejects, url).exits(0).out())
+      assertThat(
+              piped(rows("oops".repeat(50)), "ingest", "-", night, dealt, rejects, url)
+                  .exits(0)
+                  .out())
           .contains("No row was new");
       Files.write(csv, rows("40.5"));
-      assertThat(
-              CommandRun.depot("ingest", csv, dealt, url, night)
-                  .exits(ExitCode.FAILED)
-                  .err())
+      assertThat(CommandRun.depot("ingest", csv, dealt, url, night).exits(ExitCode.FAILED).err())
           .contains("has other rows than load");
       for (int run = 0; run < 2; run++) {
         piped(

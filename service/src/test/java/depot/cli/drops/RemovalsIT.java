@@ -60,9 +60,12 @@ class RemovalsIT {
       assertThat(run(cluster, "retract", bad, "--load=bad", "--partition=0", "--dry-run"))
           .contains("Would retract 70,004 drops");
       assertThat(cluster.status().partitions().getFirst().version()).contains(4L);
-      CommandRun.depot("retract", bad, "--load=bad", "--partition=1", "--url", cluster.url()).exits(1);
-      assertThat(run(cluster, "retract", bad, "--load=bad", "--partition=0")).contains("Retracted 70,004 drops");
-      assertThat(run(cluster, "retract", bad, "--load=bad", "--partition=0")).contains("Nothing to do");
+      CommandRun.depot("retract", bad, "--load=bad", "--partition=1", "--url", cluster.url())
+          .exits(1);
+      assertThat(run(cluster, "retract", bad, "--load=bad", "--partition=0"))
+          .contains("Retracted 70,004 drops");
+      assertThat(run(cluster, "retract", bad, "--load=bad", "--partition=0"))
+          .contains("Nothing to do");
       assertThat(
               CommandRun.depot("ingest", bad, "--load=bad", "--partition=0", "--url", cluster.url())
                   .exits(1)

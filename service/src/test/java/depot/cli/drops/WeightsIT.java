@@ -46,9 +46,12 @@ class WeightsIT {
           .contains("400,000,000,000", "nothing was sent");
       run(old, "ingest", first, "--partition=1", "--count-column=n", KG);
       run(old, "ingest", second, "--load=second", "--partition=1", KG);
-      assertThat(run(old, "ingest", second, "--load=second", "--partition=1", KG)).contains("0 new rows");
-      assertThat(refusal(old, "ingest", second, "--load=second", "--partition=1")).contains("other weights");
-      assertThat(refusal(old, "retract", second, "--load=second", "--partition=1")).contains("other weights");
+      assertThat(run(old, "ingest", second, "--load=second", "--partition=1", KG))
+          .contains("0 new rows");
+      assertThat(refusal(old, "ingest", second, "--load=second", "--partition=1"))
+          .contains("other weights");
+      assertThat(refusal(old, "retract", second, "--load=second", "--partition=1"))
+          .contains("other weights");
       assertThat(verifiedWeight(old)).contains(new BigDecimal("140055.75"));
       Path south = write("south.json", SOUTH);
       assertThat(verifiedWeight(old, "--within", south)).contains(new BigDecimal("50"));
@@ -69,7 +72,8 @@ class WeightsIT {
         .exits(0);
     try (var fresh = TestCluster.up(directory.resolve("new"), 1, 2, "--single-copy")) {
       run(fresh, "restore", backup);
-      assertThat(run(fresh, "ingest", second, "--load=second", "--partition=1", KG)).contains("0 new rows");
+      assertThat(run(fresh, "ingest", second, "--load=second", "--partition=1", KG))
+          .contains("0 new rows");
       assertThat(verifiedWeight(fresh)).contains(new BigDecimal("140005.75"));
       run(fresh, "retract", first, "--partition=1", "--count-column=n", KG);
       assertThat(verifiedWeight(fresh)).contains(new BigDecimal("4.25"));
@@ -102,7 +106,16 @@ class WeightsIT {
     assertThat(PlanFiles.read(overFiles).weight()).contains(new BigDecimal("2"));
     try (var old = TestCluster.up(directory.resolve("old"), 1, 1, options)) {
       run(old, "ingest", halves, "--partition=0", KG, dated);
-      run(old, "ingest", stops, "--load=stops", "--late", "--partition=0", "--count-column=n", KG, dated);
+      run(
+          old,
+          "ingest",
+          stops,
+          "--load=stops",
+          "--late",
+          "--partition=0",
+          "--count-column=n",
+          KG,
+          dated);
       assertThat(send(old, "GET", "0/drops", "").body()).isEqualTo(header + all);
       assertThat(verifiedWeight(old)).contains(new BigDecimal("4"));
       run(old, "backup", "--out", backup);

@@ -1,6 +1,5 @@
 package depot.cluster.partition;
 
-import depot.load.LoadPeriod;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -23,6 +22,7 @@ import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.load.LoadManifest;
+import depot.load.LoadPeriod;
 import depot.plan.Coverage;
 import depot.query.PartitionSnapshot;
 import depot.raft.RaftReply;
@@ -309,7 +309,15 @@ class PartitionHostTest {
   @Test
   void theRulesOfNamedLoadsReachNoLogBelowTheirFormatLevel() throws Exception {
     var plain = new LoadManifest("a", 1, 1, "0".repeat(64), false);
-    var late = new LoadManifest("b", 1, 1, plain.sha256(), false, Optional.of(LoadPeriod.parse("2026-01-01..2026-01-02")), true);
+    var late =
+        new LoadManifest(
+            "b",
+            1,
+            1,
+            plain.sha256(),
+            false,
+            Optional.of(LoadPeriod.parse("2026-01-01..2026-01-02")),
+            true);
     for (LoadManifest manifest : List.of(plain.withOnlyIfFirst(true), late)) {
       network.setFormatLevel(FormatLevels.RELEASE_0_3);
       assertThat(outsider().leaders().openLoad(0, manifest, TIMEOUT).text())
