@@ -34,6 +34,7 @@ The old parsers of files went. A load whose file now reads otherwise cannot coun
 - A refused file did not stop the others. With one partition added, an unnamed night would save that one file, ask for `--load`, and then count it again under the name. Unnamed files are now sent all or none.
 - A complete load beside one that is not open yet cannot be an interrupted command, since all are opened before any row is sent. `ingest` refuses that. So does `retract`, which would have taken the first load for another file's equal share.
 - A resumed load must not state its default period: it may have been opened with a wider one, or none.
+- `AtRevision` reported level 6 whatever it wrapped, so a late load would have reached a log of level 6. Its test found that.
 - An abandoned restore of 0.3.0 may have kept drops without their loads. Such a partition takes no unnamed load.
 
 **Two readings.** Parts of an export were read once each, and again as one. Now files that may share a partition are read in turn, and hashed both ways at once. That costs a second hash, and gzipped parts are no longer unpacked side by side; it was not timed.

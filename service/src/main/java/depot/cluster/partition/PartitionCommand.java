@@ -256,7 +256,7 @@ sealed interface PartitionCommand {
 
     @Override
     public int formatLevel() {
-      return FormatLevels.RELEASE_0_3;
+      return Math.max(FormatLevels.RELEASE_0_3, entry.formatLevel());
     }
 
     @Override
