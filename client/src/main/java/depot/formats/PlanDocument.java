@@ -48,6 +48,7 @@ record PlanDocument(
     long id,
     Instant issuedAt,
     Optional<Instant> publishedAt,
+    Optional<String> cluster,
     Optional<String> name,
     Optional<String> kind,
     String space,
@@ -196,6 +197,7 @@ record PlanDocument(
         plan.id(),
         plan.issuedAt(),
         Optional.ofNullable(plan.publishedAt()),
+        Optional.ofNullable(plan.cluster()),
         Optional.ofNullable(asked.name()),
         Optional.of(asked.kind().toString()),
         plan.space().toString(),
@@ -264,6 +266,7 @@ record PlanDocument(
     var plan =
         Plan.builder(asked, points, radius)
             .id(id)
+            .cluster(cluster.orElse(null))
             .issuedAt(issuedAt)
             .coverage(coverage())
             .missing(missing)

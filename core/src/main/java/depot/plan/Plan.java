@@ -41,7 +41,7 @@ public record Plan(
 
   /// A plan's id, and when and how it was made.
   public record Publication(
-      long id, Instant issuedAt, @Nullable Instant publishedAt, List<Step> steps) {
+      long id, @Nullable String cluster, Instant issuedAt, @Nullable Instant publishedAt, List<Step> steps) {
     /// Copies the steps.
     public Publication {
       steps = List.copyOf(steps);
@@ -209,6 +209,12 @@ public record Plan(
   /// 0 until it is published.
   public long id() {
     return publication.id();
+  }
+
+  /// The identity of the cluster that gave it its id, which a restore keeps. Null for a plan over
+  /// files, or from before format level 7.
+  public @Nullable String cluster() {
+    return publication.cluster();
   }
 
   /// When the snapshot of the drops that it covers was begun.
@@ -381,6 +387,14 @@ public record Plan(
         .id(newId)
         .publishedAt(at)
         .smallerPlans(smallerPlans.stream().map(plan -> plan.published(newId, at)).toList())
+        .build();
+  }
+
+  /// A copy that names its [#cluster].
+  public Plan ofCluster(String identity) {
+    return toBuilder()
+        .cluster(identity)
+        .smallerPlans(smallerPlans.stream().map(plan -> plan.ofCluster(identity)).toList())
         .build();
   }
 

@@ -18,6 +18,7 @@ public final class PlanBuilder {
   private double radius;
   private Certificate certificate;
   private long id;
+  private @Nullable String cluster;
   private Instant issuedAt = Instant.EPOCH;
   private @Nullable Instant publishedAt;
   private List<Plan.Step> steps = List.of();
@@ -43,6 +44,7 @@ public final class PlanBuilder {
     return new PlanBuilder(plan.question(), plan.sites(), plan.radius())
         .certificate(plan.certificate())
         .id(plan.id())
+        .cluster(plan.cluster())
         .issuedAt(plan.issuedAt())
         .publishedAt(plan.publishedAt())
         .steps(plan.steps())
@@ -62,7 +64,7 @@ public final class PlanBuilder {
   public Plan build() {
     return new Plan(
         question,
-        new Plan.Publication(id, issuedAt, publishedAt, steps),
+        new Plan.Publication(id, cluster, issuedAt, publishedAt, steps),
         new Plan.CoveredDrops(coverage, missing, leftOut, rejectedRows),
         new Plan.SiteLayout(sites, radius, details),
         new Plan.Proof(certificate, leastSites),
@@ -108,6 +110,11 @@ public final class PlanBuilder {
 
   public PlanBuilder id(long value) {
     id = value;
+    return this;
+  }
+
+  public PlanBuilder cluster(@Nullable String value) {
+    cluster = value;
     return this;
   }
 

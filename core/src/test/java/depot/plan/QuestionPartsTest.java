@@ -75,6 +75,7 @@ class QuestionPartsTest {
             PLAIN,
             new Plan.Publication(
                 7,
+                "identity",
                 Instant.ofEpochSecond(1),
                 Instant.ofEpochSecond(2),
                 List.of(new Plan.Step("pin", 1, 2))),

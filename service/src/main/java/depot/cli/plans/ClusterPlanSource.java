@@ -150,7 +150,8 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
     Set<Integer> covered = plan.coverage().partitions();
     var due = new TreeSet<Integer>();
     for (int partition = 0; partition < partitions; partition++) {
-      // A restored cluster does not know when a partition was added. An empty one hides nothing.
+      // A backup from before format level 7 does not say when a partition was added. An empty one
+      // hides nothing.
       if (covered.contains(partition)
           || plan.missing().contains(partition)
           || !plan.question().scope().includes(partition)

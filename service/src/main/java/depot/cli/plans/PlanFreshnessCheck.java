@@ -138,10 +138,8 @@ record PlanFreshnessCheck(List<String> faults, List<String> notes, boolean isArc
     var fields = new TreeSet<>(stated.propertyNames());
     fields.addAll(actual.propertyNames());
     fields.removeIf(field -> stated.path(field).equals(actual.path(field)));
-    if (!stated.has("nextSiteId")) {
-      // A client or node of an earlier release leaves it out.
-      fields.remove("nextSiteId");
-    }
+    // A client or node of an earlier release leaves these out.
+    fields.removeIf(field -> Set.of("nextSiteId", "cluster").contains(field) && !stated.has(field));
     if (areSameButForAliases(plan.coverage().openLoads(), archived.coverage().openLoads())) {
       // Its smaller plans have the same cut.
       Stream.of(stated, actual)

@@ -143,22 +143,12 @@ public final class ArchiveBackup {
         .findFirst();
   }
 
-  /// Call it after the last plan. Later plans and sites get ids above any that the backup's cluster
-  /// can have issued.
+  /// Call it after the last plan. Later plans and sites get no id that the backup's cluster has
+  /// issued.
   ///
   /// @param earlierRestore the plan id from which an earlier restore went on, or 0
   public void restore(Ids ids, long earlierRestore) throws ArchiveUnavailableException {
-    var _ =
-        submit(
-            new PlanChainCommand.SkipIds(
-                new IdCeilings(ids.newestPlan(), ids.nextSite()), Numbering.randomKey()));
-    long reached = Math.max(ids.newestPlan(), earlierRestore);
-    Instant now = submit(new PlanChainCommand.ReadClock()).time().timeOfDay();
-    if (IdCeilings.at(now).plan() <= reached) {
-      var _ =
-          submit(new PlanChainCommand.SkipIds(IdCeilings.beyond(reached), Numbering.randomKey()));
-    }
-    chain.skipIdsOfLostClusters();
+    chain.skipIdsOfLostClusters(Math.max(ids.newestPlan(), earlierRestore));
     for (Map.Entry<String, String> night : ids.endedNights().orElse(Map.of()).entrySet()) {
       var _ = submit(new PlanChainCommand.Close(night.getKey(), night.getValue()));
     }

@@ -206,12 +206,12 @@ public final class ArchivePublisher implements PlanPublisher {
 
   @Override
   public void expectSiteIds(SiteIdRequest request) {
-    siteIds.prefetch(request, currentTicket().cutBegan().timeOfDay());
+    siteIds.prefetch(request);
   }
 
   @Override
   public OptionalLong takeSiteIds(SiteIdRequest request, Deadline timeout) {
-    OptionalLong first = siteIds.await(request, currentTicket().cutBegan().timeOfDay(), timeout);
+    OptionalLong first = siteIds.await(request, timeout);
     if (first.isEmpty()) {
       lastFailure = NO_CATALOG;
     }
@@ -271,6 +271,7 @@ public final class ArchivePublisher implements PlanPublisher {
 
   private Optional<Plan> publish(
       Plan plan, PublicationTicket current, RecordCommand.@Nullable Advance compared) {
+    plan = archive.asOwn(plan);
     try {
       PlanBody body = PlanBody.of(plan);
       if (body.bytes().length > MAX_BODY_BYTES) {

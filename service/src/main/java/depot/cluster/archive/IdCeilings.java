@@ -2,43 +2,45 @@ package depot.cluster.archive;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.random.RandomGenerator;
 
-/// Bounds on the ids that any cluster has issued by some time. They grow faster than a cluster
-/// issues ids, so a restored cluster that goes on from them repeats none of the lost one's,
-/// whatever that did after its backup, and however often the backup is restored.
+/// The ids from which a restored cluster goes on. A backup cannot know what its cluster issued
+/// afterwards, nor who else has restored it, so both are drawn at random. See
+/// journal/decisions/ids-after-a-restore.md.
 ///
-/// Both stay below 10^15, so they are exact in a double and in a spreadsheet's 15 digits. See
-/// journal/decisions/site-ids.md.
-///
-/// @param plan above the id of every plan
-/// @param site above the id of every site that a cluster numbered
+/// @param plan counts microseconds, so under right clocks it is also above every lost cluster's. It
+///   is exact in a double
+/// @param site owes nothing to a clock. It has 15 digits, which a spreadsheet keeps. Two clusters
+///   that each number ten million sites share an id once in 40 million times
 record IdCeilings(long plan, long site) {
-  private static final Instant ORIGIN = Instant.parse("2026-01-01T00:00:00Z");
-  private static final long PLANS_PER_MILLI = 1;
-  private static final long SITES_PER_MILLI = 100;
+  /// A cluster that was never restored stays below it.
+  static final long MIN_SITE = 100_000_000_000_000L;
 
-  /// A clock outside this range after the origin is wrong, and counts as the nearer end.
+  private static final long MAX_SITE = 9 * MIN_SITE;
+  private static final Instant ORIGIN = Instant.parse("2026-01-01T00:00:00Z");
+  private static final long PLANS_PER_SECOND = 1_000_000;
+
+  /// A clock outside this range after the origin is wrong.
   private static final Duration MIN_AGE = Duration.ofDays(365);
 
-  private static final Duration MAX_AGE = Duration.ofDays(300 * 365);
+  private static final Duration MAX_AGE = Duration.ofDays(250 * 365);
 
-  /// What a cluster may have issued after the last id that is known of it, as time on the clock.
-  private static final Duration UNSEEN_IDS = Duration.ofDays(1);
+  /// What a cluster may have issued after the last plan id that is known of it.
+  private static final long UNSEEN_PLANS = plansIn(Duration.ofDays(1));
 
-  /// Whether an id is as large as any ceiling.
-  static boolean areReachedBy(long newestPlan) {
-    return newestPlan >= at(ORIGIN).plan();
+  /// @param knownPlan the greatest id that a lost cluster is known to have reached, or 0
+  static IdCeilings draw(Instant now, long knownPlan, RandomGenerator random) {
+    Duration age = Duration.between(ORIGIN, now);
+    long byClock =
+        age.compareTo(MIN_AGE) < 0 || age.compareTo(MAX_AGE) > 0
+            ? random.nextLong(plansIn(MIN_AGE) / 2, plansIn(MIN_AGE))
+            : plansIn(age) + random.nextLong(PLANS_PER_SECOND);
+    return new IdCeilings(
+        byClock > knownPlan ? byClock : knownPlan + random.nextLong(UNSEEN_PLANS, 2 * UNSEEN_PLANS),
+        random.nextLong(MIN_SITE, MAX_SITE));
   }
 
-  /// For a clock that is behind that of an earlier restore, after which this plan id was reached.
-  static IdCeilings beyond(long planId) {
-    return at(ORIGIN.plusMillis(planId / PLANS_PER_MILLI).plus(UNSEEN_IDS));
-  }
-
-  static IdCeilings at(Instant time) {
-    long millis =
-        Math.clamp(
-            Duration.between(ORIGIN, time).toMillis(), MIN_AGE.toMillis(), MAX_AGE.toMillis());
-    return new IdCeilings(PLANS_PER_MILLI * millis, SITES_PER_MILLI * millis);
+  private static long plansIn(Duration time) {
+    return time.toMillis() * (PLANS_PER_SECOND / 1_000);
   }
 }

@@ -1,5 +1,6 @@
 package depot.cluster.archive;
 
+import depot.cluster.catalog.ClusterMap;
 import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.LeaderTime;
@@ -332,6 +333,12 @@ public final class PlanArchive {
   /// From now on, this node takes no such plan for an [earlier][#earlier] one.
   public void neverStartFrom(Predicate<Plan> unfit) {
     earlierPlans.neverStartFrom(unfit);
+  }
+
+  /// With this cluster's identity, once every node can read that.
+  Plan asOwn(Plan plan) {
+    ClusterMap map = topology.map();
+    return map.formatLevel() < FormatLevels.RELEASE_0_4 ? plan : plan.ofCluster(map.identity());
   }
 
   public ArchiveBackup backup() {

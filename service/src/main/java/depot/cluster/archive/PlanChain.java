@@ -188,6 +188,14 @@ public final class PlanChain implements CatalogTable {
         newestId = Math.max(newestId, to.plan());
         yield found(Stream.empty());
       }
+      case PlanChainCommand.ResumeIds(IdCeilings at, String seriesKey) -> {
+        numbering = beginNumbering(seriesKey);
+        if (!numbering.followsARestore()) {
+          numbering = numbering.resumedAt(at.site());
+          newestId = Math.max(newestId, at.plan());
+        }
+        yield found(Stream.empty());
+      }
       case PlanChainCommand.Before(long before, String name, int limit) ->
           page(before, limit, listing -> isNamed(listing.header(), name));
       case PlanChainCommand.HeldBy(String node, long before, int limit) ->

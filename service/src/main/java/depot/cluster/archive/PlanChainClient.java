@@ -1,5 +1,6 @@
 package depot.cluster.archive;
 
+import java.security.SecureRandom;
 import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.LeaderTime;
 import depot.plan.Question;
@@ -75,22 +76,18 @@ final class PlanChainClient {
     return reply;
   }
 
-  /// Makes the ids of later plans and sites greater than any that another cluster has issued.
-  void skipIdsOfLostClusters() throws ArchiveUnavailableException {
+  /// Keeps the ids of later plans and sites apart from any that another cluster has issued.
+  ///
+  /// @param knownPlan see [IdCeilings#draw]
+  void skipIdsOfLostClusters(long knownPlan) throws ArchiveUnavailableException {
     LeaderTime now = submit(new PlanChainCommand.ReadClock(), Timing.CLIENT_COMMIT).time();
-    submit(
-        new PlanChainCommand.SkipIds(IdCeilings.at(now.timeOfDay()), Numbering.randomKey()),
-        Timing.CLIENT_COMMIT);
+    IdCeilings drawn = IdCeilings.draw(now.timeOfDay(), knownPlan, new SecureRandom());
+    submit(new PlanChainCommand.ResumeIds(drawn, Numbering.randomKey()), Timing.CLIENT_COMMIT);
   }
 
-  /// Whether a restore has got as far as [that][#skipIdsOfLostClusters]. Large ids alone do not
-  /// show it, since a backup's plans may have them. But those are listed with no beginning of their
-  /// cut, and become the latest only afterwards.
+  /// Whether a restore has got as far as [that][#skipIdsOfLostClusters].
   boolean hasSkippedIds(Duration timeout) throws ArchiveUnavailableException {
-    PlanChainReply newest = submit(new PlanChainCommand.Before(Long.MAX_VALUE, null, 1), timeout);
-    return IdCeilings.areReachedBy(newest.newestId())
-        && (newest.first().filter(plan -> plan.cutBegan() == null).isEmpty()
-            || submit(new PlanChainCommand.Latest(null), timeout).latestId() > 0);
+    return takeSiteIds(0, -1, timeout).requireNumbering().followsARestore();
   }
 
   /// The name of a question's [series][PlanSeries]. Only a process's first costs a commit.

@@ -182,7 +182,8 @@ sealed interface PlanChainCommand {
     }
   }
 
-  /// Raises the ids of later plans and sites to at least these.
+  /// Raises the ids of later plans and sites to at least these. Only logs from below format level 7
+  /// have it.
   ///
   /// @param seriesKey becomes the cluster's if it has none
   @JsonTypeName("skip-ids")
@@ -195,6 +196,23 @@ sealed interface PlanChainCommand {
     @Override
     public int formatLevel() {
       return FormatLevels.RELEASE_0_2;
+    }
+  }
+
+  /// Moves the ids of later plans and sites away from a lost cluster's, and records that a restore
+  /// has done so. Only the first has any effect.
+  ///
+  /// @param seriesKey becomes the cluster's if it has none
+  @JsonTypeName("resume-ids")
+  record ResumeIds(IdCeilings at, String seriesKey) implements PlanChainCommand {
+    public ResumeIds {
+      Objects.requireNonNull(at, "at");
+      Objects.requireNonNull(seriesKey, "seriesKey");
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_4;
     }
   }
 

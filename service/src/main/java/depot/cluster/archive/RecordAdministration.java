@@ -150,9 +150,9 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
         Set.copyOf(restored));
   }
 
-  /// From now on, plans and sites get ids above any that a backup's cluster can have issued.
+  /// From now on, plans and sites get no id that a backup's cluster has issued.
   public void skipIds() throws ArchiveUnavailableException {
-    records.chain().skipIdsOfLostClusters();
+    records.chain().skipIdsOfLostClusters(0);
   }
 
   /// Call it once the partition has closed its restore.

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /// own for good, used or not, so it does not matter who else plans or what becomes of its plan. It
 /// takes them while its final cut is pinned and audited. One thread uses it.
 ///
-/// The counter also moves past the ids that the question gives, up to the [IdCeilings]. A greater
+/// The counter also moves past the ids that the question gives, up to [IdCeilings#MIN_SITE]. A greater
 /// one would use the counter up, and is passed only if the counter is about to reach it.
 final class SiteIdLease {
   /// More plans than are published while one request is open. Only a restore skips as many.
@@ -35,19 +35,17 @@ final class SiteIdLease {
   }
 
   /// Begins to take ids, unless enough are held or on their way.
-  ///
-  /// @param now by the clock of the catalog's leader
-  void prefetch(SiteIdRequest request, Instant now) {
-    if (pending == null && firstHeld(request, now).isEmpty()) {
-      long above = greatestToPass(request, now);
+  void prefetch(SiteIdRequest request) {
+    if (pending == null && firstHeld(request).isEmpty()) {
+      long above = greatestToPass(request);
       pending = new FutureTask<>(() -> take(request.count(), above));
       Thread.startVirtualThread(pending);
     }
   }
 
   /// The first of the ids, or empty if the catalog did not answer in time.
-  OptionalLong await(SiteIdRequest request, Instant now, Deadline timeout) {
-    prefetch(request, now);
+  OptionalLong await(SiteIdRequest request, Deadline timeout) {
+    prefetch(request);
     while (pending != null) {
       Optional<Block> taken;
       try {
@@ -65,9 +63,9 @@ final class SiteIdLease {
         return OptionalLong.empty();
       }
       held = taken.get();
-      prefetch(request, now);
+      prefetch(request);
     }
-    return firstHeld(request, now);
+    return firstHeld(request);
   }
 
   /// Whether a restore has skipped ids since these were taken, so that they may be a lost
@@ -76,18 +74,18 @@ final class SiteIdLease {
     return held != null && newestPlan - held.newestPlan() >= MIN_PLANS_SKIPPED_BY_A_RESTORE;
   }
 
-  private OptionalLong firstHeld(SiteIdRequest request, Instant now) {
+  private OptionalLong firstHeld(SiteIdRequest request) {
     return held != null
             && held.count() >= request.count()
-            && held.first() > greatestToPass(request, now)
+            && held.first() > greatestToPass(request)
             && !predatesARestore(chain.newestSeen())
         ? OptionalLong.of(held.first())
         : OptionalLong.empty();
   }
 
-  private long greatestToPass(SiteIdRequest request, Instant now) {
+  private long greatestToPass(SiteIdRequest request) {
     long soonReached = held == null ? 0 : held.first() + held.count() + Siting.Among.MAX_CANDIDATES;
-    return request.greatestTakenBelow(Math.max(IdCeilings.at(now).site(), soonReached));
+    return request.greatestTakenBelow(Math.max(IdCeilings.MIN_SITE, soonReached));
   }
 
   private Optional<Block> take(int count, long above) {

@@ -1,5 +1,7 @@
 package depot.cluster.backup;
 
+import depot.cluster.catalog.PartitionGrowth.EarlierCount;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.archive.ArchiveBackup;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -14,12 +16,14 @@ import java.util.stream.Stream;
 /// @param formatLevel of the cluster that wrote them
 /// @param partitions every one, in order
 /// @param plans the oldest first
+/// @param partitionCounts at which those were published. From format level 7
 record BackupContents(
     int formatLevel,
     List<StoredPartition> partitions,
     List<StoredPlan> plans,
     ArchiveBackup.Ids ids,
-    List<StoredRoadMap> roadMaps) {
+    List<StoredRoadMap> roadMaps,
+    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<List<EarlierCount>> partitionCounts) {
   record StoredPlan(ArchiveBackup.Entry entry, StoredFile body) {}
 
   Stream<StoredFile> files() {
@@ -42,6 +46,11 @@ record BackupContents(
         Optional.empty());
   }
 
+  /// A backup from before format level 7 says only that no plan had more partitions than it has.
+  List<EarlierCount> countsOfPlans() {
+    return partitionCounts.orElse(List.of(new EarlierCount(partitions.size(), ids.newestPlan())));
+  }
+
   /// Empty if it is older than the partition.
   Optional<StoredPartition> partition(int number) {
     return number < partitions.size() ? Optional.of(partitions.get(number)) : Optional.empty();
@@ -60,6 +69,6 @@ record BackupContents(
         });
     return replaced.equals(partitions)
         ? this
-        : new BackupContents(Math.max(level, formatLevel), replaced, plans, ids, roadMaps);
+        : new BackupContents(Math.max(level, formatLevel), replaced, plans, ids, roadMaps, partitionCounts);
   }
 }

@@ -2,6 +2,7 @@ package depot.cluster.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import depot.cluster.catalog.MapChange;
 import depot.cluster.archive.RecordAdministration;
 import depot.cluster.catalog.ClusterMap;
 import depot.cluster.catalog.FormatLevels;
@@ -150,6 +151,10 @@ final class ClusterRestore {
   }
 
   private void restorePlans() throws IOException, InterruptedException {
+    var counts = new MapChange.RestorePartitionCounts(contents.countsOfPlans());
+    if (!contents.plans().isEmpty() && !cluster.catalog().confirmAndRefresh(counts, Timing.CLIENT_COMMIT)) {
+      throw new IOException("the catalog does not answer; see 'depot status'");
+    }
     long reached = cluster.archive().newestId();
     Runnable counter = task.counter(contents.plans().size(), "plans");
     for (BackupContents.StoredPlan plan : contents.plans()) {
@@ -193,13 +198,13 @@ final class ClusterRestore {
   private void requireUsable(int count) throws IOException {
     BackupSummary backup = entry.summary();
     ClusterMap map = cluster.topology().map();
+    int level = Math.max(contents.formatLevel(), FormatLevels.RELEASE_0_4);
     if (!backup.space().equals(map.space().toString()) || count < backup.partitions()) {
       throw new BackupRefusedException(
           "the backup has %s partitions in %s, but the cluster has %s in %s; nothing was restored"
               .formatted(backup.partitions(), backup.space(), count, map.space()));
-    } else if (contents.formatLevel() > map.formatLevel()) {
-      throw new BackupRefusedException(
-          FormatLevels.notReached(contents.formatLevel(), map.formatLevel()));
+    } else if (level > map.formatLevel()) {
+      throw new BackupRefusedException(FormatLevels.notReached(level, map.formatLevel()));
     }
     Map<String, Long> sizes = cluster.store().list(Claim.DATA);
     Optional<StoredFile> missing = contents.files().filter(file -> !file.isIn(sizes)).findFirst();

@@ -94,7 +94,9 @@ final class StoreUpdate {
         List.copyOf(images.values()),
         plans,
         archive.ids(),
-        StoredRoadMap.storeAll(cluster, claim, maps));
+        StoredRoadMap.storeAll(cluster, claim, maps),
+        Optional.of(cluster.topology().map().growth().countsUpTo(archive.ids().newestPlan()))
+            .filter(_ -> cluster.formatLevel() >= FormatLevels.RELEASE_0_4));
   }
 
   /// See [BackupJob.StoreRemovals]. It commits even if nothing changes, since a backup from before

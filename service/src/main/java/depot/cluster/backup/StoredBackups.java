@@ -103,7 +103,8 @@ final class StoredBackups {
             all.partitions().stream().map(it -> it.withRunsWhile(files::hasPassed)).toList(),
             all.plans().stream().filter(it -> files.hasPassed(it.body())).toList(),
             all.ids(),
-            all.roadMaps().stream().filter(it -> files.hasPassed(it.file())).toList()));
+            all.roadMaps().stream().filter(it -> files.hasPassed(it.file())).toList(),
+ all.partitionCounts()));
   }
 
   /// The same for some of its partitions.

@@ -300,6 +300,25 @@ public sealed interface MapChange {
     }
   }
 
+  /// Says how many partitions there were when a backup's plans were published.
+  @JsonTypeName("restore-partition-counts")
+  record RestorePartitionCounts(List<PartitionGrowth.EarlierCount> counts) implements MapChange {
+    public RestorePartitionCounts {
+      counts = List.copyOf(counts);
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_4;
+    }
+
+    @Override
+    public CatalogMap applyTo(CatalogMap map) {
+      PartitionGrowth growth = map.growth().after(counts);
+      return growth.equals(map.growth()) ? map : map.with(growth);
+    }
+  }
+
   /// See [ClusterMap#backupStore].
   @JsonTypeName("record-backup-store")
   record RecordBackupStore(BackupStoreMark mark) implements MapChange {

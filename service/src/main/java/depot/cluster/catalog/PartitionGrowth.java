@@ -56,6 +56,22 @@ public record PartitionGrowth(
     return new PartitionGrowth(planned, open, earlier, Optional.of(List.copyOf(latest)));
   }
 
+  /// The numbers at which the plans up to an id were published, the last being the present one.
+  public List<EarlierCount> countsUpTo(long lastPlan) {
+    return Stream.concat(earlier.stream(), Stream.of(new EarlierCount(open, lastPlan)))
+        .map(it -> new EarlierCount(it.partitions(), Math.min(it.lastPlan(), lastPlan)))
+        .toList();
+  }
+
+  /// A backup's counts come first, since its plans are older than this cluster.
+  PartitionGrowth after(List<EarlierCount> restored) {
+    return new PartitionGrowth(
+        planned,
+        open,
+        Stream.concat(restored.stream(), earlier.stream()).distinct().toList(),
+        erasures);
+  }
+
   PartitionGrowth openedAfter(long lastPlan) {
     return new PartitionGrowth(
         planned,

@@ -34,6 +34,7 @@ public record RecordRoutes(Topology topology, RecordAdministration administratio
 
   private HttpReply beginRestore(HttpCall call) throws ArchiveUnavailableException {
     call.requireOnlyParameters();
+    requireLevel7();
     List<Integer> partitions = partitionsIn(call);
     if (!administration.beginRestore(partitions)) {
       throw new ProblemException(409, RecordAdministration.ABANDONED);
@@ -43,6 +44,7 @@ public record RecordRoutes(Topology topology, RecordAdministration administratio
 
   /// For a restore that only opens its loads.
   void skipIds() {
+    requireLevel7();
     try {
       administration.skipIds();
     } catch (ArchiveUnavailableException e) {
@@ -72,16 +74,20 @@ public record RecordRoutes(Topology topology, RecordAdministration administratio
           case "discard" -> RestoredDrops.DISCARD;
           default -> throw new ProblemException(400, "restoredDrops is keep or discard");
         };
-    topology
-        .objectionToFormatLevel(FormatLevels.RELEASE_0_3)
-        .ifPresent(reason -> {
-          throw new ProblemException(409, reason);
-        });
+    requireLevel7();
     try {
       return listing(administration.abandonRestore(Revisions.expectedBy(call), drops));
     } catch (RecordAdministration.AbandonRefusedException refusal) {
       throw new ProblemException(409, String.valueOf(refusal.getMessage()));
     }
+  }
+
+  private void requireLevel7() {
+    topology
+        .objectionToFormatLevel(FormatLevels.RELEASE_0_4)
+        .ifPresent(reason -> {
+          throw new ProblemException(409, reason);
+        });
   }
 
   private HttpReply acceptLosses(HttpCall call) throws ArchiveUnavailableException {

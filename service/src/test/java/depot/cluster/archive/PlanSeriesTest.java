@@ -2,6 +2,7 @@ package depot.cluster.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.SplittableRandom;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
@@ -57,10 +58,10 @@ class PlanSeriesTest {
   @Test
   void idsAfterARestoreAreLargeAndExactWhateverTheClockSays() {
     assertThat(Stream.of("1970", "2027", "2060", "9999"))
-        .map(year -> IdCeilings.at(Instant.parse(year + "-06-01T00:00:00Z")))
+        .map(year -> IdCeilings.draw(Instant.parse(year + "-06-01T00:00:00Z"), 0, new SplittableRandom(1)))
         .allSatisfy(ids -> {
-          assertThat(ids.plan()).isBetween(30_000_000_000L, 990_000_000_000_000L);
-          assertThat(ids.site()).isBetween(3_000_000_000_000L, 990_000_000_000_000L);
+          assertThat(ids.plan()).isBetween(10_000_000_000_000L, 1L << 53);
+          assertThat(ids.site()).isBetween(100_000_000_000_000L, 990_000_000_000_000L);
         });
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
+import depot.cluster.catalog.LeaderTime;
 import depot.KnownBug;
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.FormatLevels;
@@ -231,7 +232,7 @@ class SiteIdsTest {
   /// Just after a restore the counter stands at its ceiling, and the user's id is above that.
   @Test
   void norIsOneAboveTheCeilingGivenToAnotherSiteOfItsPlan() throws IOException {
-    new PlanChainClient(catalog).skipIdsOfLostClusters();
+    new PlanChainClient(catalog).skipIdsOfLostClusters(0);
     long last = ids(plan(only(0))).getLast();
     for (long ahead = 1; ahead < 12; ahead++) {
       long id = last + ahead;
@@ -316,31 +317,57 @@ class SiteIdsTest {
   }
 
   @Test
-  void eachRestoreGoesOnAboveTheIdsOfTheClusterBefore() throws IOException {
+  void eachRestoreGoesOnAboveThePlansOfTheClusterBeforeAndFarFromItsSites() throws IOException {
     Plan last = plan(only(0));
     for (int restores = 1; restores <= 3; restores++) {
       found(Duration.ofSeconds(restores));
-      new PlanChainClient(catalog).skipIdsOfLostClusters();
+      new PlanChainClient(catalog).skipIdsOfLostClusters(0);
       Plan before = last;
       last = plan(only(0));
 
       assertThat(last.id()).isGreaterThan(before.id());
-      assertThat(ids(last)).allMatch(id -> id >= before.nextSiteId() && id < 1e15);
+      assertThat(ids(last)).allMatch(id -> id >= 1e14 && id < 1e15 && Math.abs(id - before.nextSiteId()) > 1_000_000);
     }
   }
 
+  /// A clock that was never set reads the same at each of them.
   @Test
-  void aSecondRestoreUnderAClockThatIsBehindRepeatsNoId() throws IOException {
-    found(Duration.ofDays(1));
-    new PlanChainClient(catalog).skipIdsOfLostClusters();
-    long given = plan(only(0)).id();
+  void restoresUnderClocksThatAreBehindRepeatNoId() throws IOException {
+    var planIds = new ArrayList<Long>();
+    var siteIds = new ArrayList<Long>();
+    for (int days : List.of(1, 0, -20_000, -20_000, 200_000, 200_000)) {
+      found(Duration.ofDays(days));
+      new PlanChainClient(catalog).skipIdsOfLostClusters(0);
+      Plan plan = plan(only(0));
+      planIds.add(plan.id());
+      siteIds.addAll(ids(plan));
+    }
 
-    found(Duration.ZERO);
-    new PlanChainClient(catalog).skipIdsOfLostClusters();
+    assertThat(planIds).doesNotHaveDuplicates().allMatch(id -> id < 1L << 53);
+    assertThat(siteIds).doesNotHaveDuplicates().allMatch(id -> id < 1e15);
+  }
 
-    long next = plan(only(0)).id();
-    KnownBug.expectFailure(
-        "K25", "to be greater than: " + given, () -> assertThat(next).isGreaterThan(given));
+  @Test
+  void aRepeatedRestoreMovesNoIdAlsoAfterACheckpoint() throws IOException {
+    new PlanChainClient(catalog).skipIdsOfLostClusters(0);
+    var chain = new PlanChain();
+    chain.restore(catalog.checkpoint().getBytes(UTF_8));
+    byte[] before = chain.save();
+
+    chain.apply(new PlanChainCommand.ResumeIds(new IdCeilings(1L << 52, 7), "key"), LeaderTime.NONE);
+
+    assertThat(chain.save()).isEqualTo(before);
+  }
+
+  @Test
+  void aPlanNamesItsClusterFromLevel7() throws IOException {
+    network.setFormatLevel(FormatLevels.RELEASE_0_3);
+    assertThat(plan(only(0)).cluster()).isNull();
+
+    network.setFormatLevel(FormatLevels.RELEASE_0_4);
+    assertThat(plan(only(0)).cluster()).isEqualTo(network.identity());
+    PlanListing listed = archives.getLast().before(9, null, 1).first().orElseThrow();
+    assertThat(archives.getLast().read(listed).cluster()).isEqualTo(network.identity());
   }
 
   @Test
@@ -348,7 +375,7 @@ class SiteIdsTest {
     var ids = new ArchiveBackup.Ids(0, 0, Map.of(), Optional.empty());
     long restored = 0;
     long planId = 0;
-    long siteId = 0;
+    var siteIds = new ArrayList<Long>();
     for (int days : List.of(1_000, 0, -1_000, -1_000)) {
       found(Duration.ofDays(days));
       archives.getFirst().backup().restore(ids, restored);
@@ -356,9 +383,9 @@ class SiteIdsTest {
 
       Plan next = plan(only(0));
       assertThat(next.id()).isGreaterThan(planId);
-      assertThat(Collections.min(ids(next))).isGreaterThan(siteId);
+      assertThat(ids(next)).noneMatch(siteIds::contains);
       planId = next.id();
-      siteId = Collections.max(ids(next));
+      siteIds.addAll(ids(next));
     }
   }
 
@@ -368,7 +395,7 @@ class SiteIdsTest {
     afterCommand =
         command -> {
           if (command.contains("take-site-ids") && !restored.getAndSet(true)) {
-            assertThatCode(new PlanChainClient(catalog)::skipIdsOfLostClusters)
+            assertThatCode(() -> new PlanChainClient(catalog).skipIdsOfLostClusters(0))
                 .doesNotThrowAnyException();
           }
         };

@@ -17,6 +17,19 @@ class PartitionGrowthTest {
   private final CatalogMap planned = new PlanPartitions(10).applyTo(five);
 
   @Test
+  void aRestoredClusterKnowsHowManyPartitionsEachOfItsBackupsPlansHad() {
+    var lost = new PartitionGrowth(4, 4, List.of(new EarlierCount(1, 17), new EarlierCount(2, 99)));
+    var grownMeanwhile = new PartitionGrowth(8, 8, List.of(new EarlierCount(6, 3)));
+
+    PartitionGrowth restored = grownMeanwhile.after(lost.countsUpTo(20));
+
+    assertThat(restored.earlier())
+        .containsExactly(
+            new EarlierCount(1, 17), new EarlierCount(2, 20), new EarlierCount(4, 20), new EarlierCount(6, 3));
+    assertThat(restored.after(lost.countsUpTo(20))).isEqualTo(restored);
+  }
+
+  @Test
   void partitionsOpenOnlyOnceAllAreFoundedAndOnlyOnce() {
     var open = new OpenPartitions(10);
     assertThat(open.applyTo(planned).partitions()).isEqualTo(5);

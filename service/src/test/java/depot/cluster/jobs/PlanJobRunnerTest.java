@@ -231,7 +231,6 @@ class PlanJobRunnerTest {
     assertThat(planOf(answer("b", QUICK)).id()).isGreaterThan(ids.newestPlan());
   }
 
-  /// The chain then looks just as it does once a restore from files has skipped the ids.
   @Test
   void norOnceAllThatItHasBroughtBackAreDeleted() throws Exception {
     restoreALargePlan();
@@ -239,10 +238,7 @@ class PlanJobRunnerTest {
 
     RequestState end = answer("a", QUICK);
 
-    KnownBug.expectFailure(
-        "VF2",
-        "PlanListing[id=%s,".formatted(LARGE_ID + 1),
-        () -> assertThat(end).isInstanceOf(RequestState.Unavailable.class));
+    assertThat(end).isInstanceOf(RequestState.Unavailable.class);
   }
 
   @Test
