@@ -45,6 +45,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [One caller must not stop the rest](decisions/hostile-callers.md) | Budgets for parsing, eviction of connections, and slow bodies on disk |
 | [Annealing against hulls](decisions/hull-annealing.md) | Where drops fill an area, one convex hull for each cell replaces fine nets and most audits |
 | [The cost of idle nodes, and timeouts on overloaded ones](decisions/idle-and-starved.md) | One heartbeat for each peer, and timeouts that stretch where live peers are late |
+| [A restore draws its ids at random, and records that it did](decisions/ids-after-a-restore.md) | K25, VF2, WO7c. Site ids begin at a random point, plan ids follow the clock in microseconds, and a plan names its cluster. |
 | [In-sync replicas](decisions/in-sync-replicas.md) | Designed and modelled, and then given up for the catalog as a witness |
 | [An independent check](decisions/independent-check.md) | The same, for a check written from the documents alone |
 | [Bytes and nanoseconds a drop](decisions/ingestion-cost.md) | A loser tree, and merges at a ratio of seven |

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Tests.** `lab/tests/known_issues/run OR2`.
+
+**Closed** by an upgrade step of 0.4.0: take a new backup.

@@ -25,7 +25,7 @@ The restore therefore also compares the listed plans with the backup's, and fail
 
 **Cost.** One or two more commits for a plan during a restore. If the backup never had a complete plan of all the drops, partial plans wait for the end of the restore.
 
-**Still open,** if somebody also deletes every plan that the unfinished restore has brought back. The chain then has a large id and no plan, just as when a restore from files has skipped the ids, and there partial plans must go on.
+**It stayed open,** until the skip was [recorded](../decisions/ids-after-a-restore.md), if somebody also deletes every plan that the unfinished restore has brought back. The chain then has a large id and no plan, just as when a restore from files has skipped the ids, and there partial plans must go on.
 The counter of site ids does not tell the two apart, since a refused question that starts from a restored plan moves it as far. That needs a record of the skip, which is a new format. The restore then fails, and says why.
 
-**Tests.** In `PlanJobRunnerTest`: `norOnceItHasBroughtBackALargeOne` and `plansGoOnBesideARestoreFromFiles`. `norOnceAllThatItHasBroughtBackAreDeleted` is expected to fail.
+**Tests.** In `PlanJobRunnerTest`: `norOnceItHasBroughtBackALargeOne` and `plansGoOnBesideARestoreFromFiles`. Later, `norOnceAllThatItHasBroughtBackAreDeleted`.

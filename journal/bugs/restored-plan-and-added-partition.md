@@ -11,8 +11,8 @@
 **Fix.** A plan need not cover a partition that holds no drop. That lets no forgery pass: a plan in the archive must equal it, and one that has left it passes only at the current versions, for which an empty partition changes nothing.
 We first also required the partition to have no receipts. Removals have them too, and an erasure's cannot be told from a batch's.
 
-**Still open (WO7c).** Once the added partition has drops, the restored plan is rejected. Nothing that a backup holds tells it from a plan whose planner overlooked that partition: batches have no times, and to take the archive's word would end that check.
-The mend is to keep the earlier numbers of partitions in a backup, which is a new stored format.
+**Mended later (WO7c).** Once the added partition has drops, the restored plan is rejected. Nothing that a backup holds tells it from a plan whose planner overlooked that partition: batches have no times, and to take the archive's word would end that check.
+The mend is to keep the earlier numbers of partitions in a backup, which [format level 7 does](../decisions/ids-after-a-restore.md).
 
 **Cost.** Two requests for each partition that a plan does not name.
 

@@ -21,3 +21,5 @@ In each case what a fix would need was never written down, or is gone. The READM
 | A node that joins during a purge is not asked | True by reading, and [mended](purge-passed-over.md) |
 | Each pin between two removals keeps a copy of the partition | True, and unchanged. A plan of that version must stay verifiable. A copy goes once it is unused for 15 minutes, or at a purge. Until then a disk at its reserve refuses batches; none is lost |
 | An edge on longitude 180 leaves a drop at -180 | No bug. Polygons bound coordinates, as in GeoJSON, for erasures and for plans alike |
+
+**KN2 and ST7 were struck** from the known issues in 0.4.0. They need disks or backups of format level 1 or 2, and the first release wrote level 4. Those still open, and the tests assert what they then do.

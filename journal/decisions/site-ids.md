@@ -32,6 +32,8 @@ The map did just that: it gave an added site the greatest id on show plus one. I
 
 ## After a restore
 
+Release 0.4.0 [draws these at random](ids-after-a-restore.md) instead.
+
 A backup cannot know what its cluster issued afterwards, those of 0.1.0 have no counters, and a fixed jump repeats ids when one backup is restored twice. So the ids skip to a ceiling that follows the clock:
 1,000 plans and 100,000 sites for each second since 2026. That stays below 10^15 for 300 years. A first restore is safe with any clock, since the ceiling is never under one year's worth.
 A later one needs a clock that is not behind the earlier restore's, and the cluster between them must have stayed under those rates on average.

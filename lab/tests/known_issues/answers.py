@@ -76,9 +76,9 @@ def abandoned_restore():
     return f"{planned(node)} of 10 drops"
 
 
-@open_bug("OR2", r"the restore exited with 0, and its map gets 404")
+@mended("OR2", r"the restore exited with 0, and its map gets 404")
 def old_backup_without_its_maps():
-    """A backup of 0.2.0 loses its folder of road maps, and is restored."""
+    """A backup of 0.2.0 loses its folder of road maps, which nothing in it shows. No question gets a wrong map."""
     old = formed(alike(3, 1, launcher=os.environ["OLD"]))
     old[0].save(0, "first", places(10))
     depot("roads", "add", road_grid(3)[0], "--name", "grid", "--url", old[0].url)

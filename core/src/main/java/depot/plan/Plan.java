@@ -41,7 +41,11 @@ public record Plan(
 
   /// A plan's id, and when and how it was made.
   public record Publication(
-      long id, @Nullable String cluster, Instant issuedAt, @Nullable Instant publishedAt, List<Step> steps) {
+      long id,
+      @Nullable String cluster,
+      Instant issuedAt,
+      @Nullable Instant publishedAt,
+      List<Step> steps) {
     /// Copies the steps.
     public Publication {
       steps = List.copyOf(steps);

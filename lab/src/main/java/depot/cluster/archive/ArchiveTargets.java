@@ -111,7 +111,7 @@ public final class ArchiveTargets {
             new PlanChainCommand.TakeSiteIds(2, 40, "key"),
             new PlanChainCommand.EarlierInSeries("series 0", "2", "nightly", List.of(1L)),
             new PlanChainCommand.SkipIds(new IdCeilings(70, 700), "key"),
- new PlanChainCommand.ResumeIds(new IdCeilings(80, 800), "key"),
+            new PlanChainCommand.ResumeIds(new IdCeilings(80, 800), "key"),
             new PlanChainCommand.Before(9, null, 1),
             new PlanChainCommand.HeldBy("n0", 9, 2),
             new PlanChainCommand.Release(ticket("b")))

@@ -46,7 +46,7 @@ import tools.jackson.databind.json.JsonMapper;
     description = {
       "Brings a backup's drops, loads and batch ids into a new cluster. It needs an administrator's token.",
       "Until it has finished a partition, plans treat that one as missing, and the schedule waits.",
-      "Whatever is sent again afterwards counts once. Versions and plans are not carried over, and the ids of new plans and sites are above the old ones."
+      "Whatever is sent again afterwards counts once. Versions and plans are not carried over, and the ids of new plans and sites repeat none of the old ones."
     },
     mixinStandardHelpOptions = true)
 public final class RestoreCommand implements Callable<Integer> {

@@ -1,9 +1,9 @@
 package depot.cluster.archive;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Objects;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /// What the [PlanChain] keeps from format level 5 to name series of plans and to number sites.
 ///

@@ -1,7 +1,7 @@
 package depot.cluster.archive;
 
-import depot.cluster.catalog.ClusterMap;
 import depot.cluster.catalog.Catalog;
+import depot.cluster.catalog.ClusterMap;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.LeaderTime;
 import depot.cluster.catalog.Member;

@@ -1,12 +1,12 @@
 package depot.cluster.archive;
 
-import java.security.SecureRandom;
 import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.LeaderTime;
 import depot.plan.Question;
 import depot.planner.LastStepTimes;
 import depot.runtime.Threads;
 import depot.runtime.Timing;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

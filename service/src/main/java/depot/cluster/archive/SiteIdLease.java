@@ -4,7 +4,6 @@ import depot.plan.Siting;
 import depot.planner.SiteIdRequest;
 import depot.runtime.Timing;
 import depot.search.Deadline;
-import java.time.Instant;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
@@ -17,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 /// own for good, used or not, so it does not matter who else plans or what becomes of its plan. It
 /// takes them while its final cut is pinned and audited. One thread uses it.
 ///
-/// The counter also moves past the ids that the question gives, up to [IdCeilings#MIN_SITE]. A greater
-/// one would use the counter up, and is passed only if the counter is about to reach it.
+/// The counter also moves past the ids that the question gives, up to [IdCeilings#MIN_SITE]. A
+/// greater one would use the counter up, and is passed only if the counter is about to reach it.
 final class SiteIdLease {
   /// More plans than are published while one request is open. Only a restore skips as many.
   private static final long MIN_PLANS_SKIPPED_BY_A_RESTORE = 1_000_000_000;

@@ -1,8 +1,8 @@
 package depot.cluster.backup;
 
-import depot.cluster.catalog.PartitionGrowth.EarlierCount;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.archive.ArchiveBackup;
+import depot.cluster.catalog.PartitionGrowth.EarlierCount;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,6 +69,7 @@ record BackupContents(
         });
     return replaced.equals(partitions)
         ? this
-        : new BackupContents(Math.max(level, formatLevel), replaced, plans, ids, roadMaps, partitionCounts);
+        : new BackupContents(
+            Math.max(level, formatLevel), replaced, plans, ids, roadMaps, partitionCounts);
   }
 }

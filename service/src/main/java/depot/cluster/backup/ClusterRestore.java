@@ -2,10 +2,10 @@ package depot.cluster.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import depot.cluster.catalog.MapChange;
 import depot.cluster.archive.RecordAdministration;
 import depot.cluster.catalog.ClusterMap;
 import depot.cluster.catalog.FormatLevels;
+import depot.cluster.catalog.MapChange;
 import depot.cluster.partition.PartitionReply;
 import depot.geometry.Days;
 import depot.load.Load;
@@ -152,7 +152,8 @@ final class ClusterRestore {
 
   private void restorePlans() throws IOException, InterruptedException {
     var counts = new MapChange.RestorePartitionCounts(contents.countsOfPlans());
-    if (!contents.plans().isEmpty() && !cluster.catalog().confirmAndRefresh(counts, Timing.CLIENT_COMMIT)) {
+    if (!contents.plans().isEmpty()
+        && !cluster.catalog().confirmAndRefresh(counts, Timing.CLIENT_COMMIT)) {
       throw new IOException("the catalog does not answer; see 'depot status'");
     }
     long reached = cluster.archive().newestId();

@@ -104,7 +104,7 @@ final class StoredBackups {
             all.plans().stream().filter(it -> files.hasPassed(it.body())).toList(),
             all.ids(),
             all.roadMaps().stream().filter(it -> files.hasPassed(it.file())).toList(),
- all.partitionCounts()));
+            all.partitionCounts()));
   }
 
   /// The same for some of its partitions.

@@ -2,7 +2,6 @@ package depot.cluster.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.SplittableRandom;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
@@ -11,6 +10,7 @@ import depot.plan.Scope;
 import depot.plan.Siting;
 import java.time.Instant;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -58,7 +58,8 @@ class PlanSeriesTest {
   @Test
   void idsAfterARestoreAreLargeAndExactWhateverTheClockSays() {
     assertThat(Stream.of("1970", "2027", "2060", "9999"))
-        .map(year -> IdCeilings.draw(Instant.parse(year + "-06-01T00:00:00Z"), 0, new SplittableRandom(1)))
+        .map(year ->
+            IdCeilings.draw(Instant.parse(year + "-06-01T00:00:00Z"), 0, new SplittableRandom(1)))
         .allSatisfy(ids -> {
           assertThat(ids.plan()).isBetween(10_000_000_000_000L, 1L << 53);
           assertThat(ids.site()).isBetween(100_000_000_000_000L, 990_000_000_000_000L);

@@ -5,10 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
-import depot.cluster.catalog.LeaderTime;
-import depot.KnownBug;
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.FormatLevels;
+import depot.cluster.catalog.LeaderTime;
 import depot.cluster.catalog.Member;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -34,7 +33,6 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -326,7 +324,9 @@ class SiteIdsTest {
       last = plan(only(0));
 
       assertThat(last.id()).isGreaterThan(before.id());
-      assertThat(ids(last)).allMatch(id -> id >= 1e14 && id < 1e15 && Math.abs(id - before.nextSiteId()) > 1_000_000);
+      assertThat(ids(last))
+          .allMatch(
+              id -> id >= 1e14 && id < 1e15 && Math.abs(id - before.nextSiteId()) > 1_000_000);
     }
   }
 
@@ -354,7 +354,8 @@ class SiteIdsTest {
     chain.restore(catalog.checkpoint().getBytes(UTF_8));
     byte[] before = chain.save();
 
-    chain.apply(new PlanChainCommand.ResumeIds(new IdCeilings(1L << 52, 7), "key"), LeaderTime.NONE);
+    chain.apply(
+        new PlanChainCommand.ResumeIds(new IdCeilings(1L << 52, 7), "key"), LeaderTime.NONE);
 
     assertThat(chain.save()).isEqualTo(before);
   }

@@ -67,7 +67,8 @@ final class LocalPartitions implements AutoCloseable {
             List.copyOf(upload(backups).values()),
             List.of(),
             new ArchiveBackup.Ids(0, 0, Map.of(), Optional.empty()),
-            List.of(), Optional.empty());
+            List.of(),
+            Optional.empty());
     BackupSummary taken = backups.add(contents, Instant.EPOCH, "euclidean:2", kept);
     backups.commit(identity, Optional.empty());
     return taken;

@@ -25,7 +25,10 @@ class PartitionGrowthTest {
 
     assertThat(restored.earlier())
         .containsExactly(
-            new EarlierCount(1, 17), new EarlierCount(2, 20), new EarlierCount(4, 20), new EarlierCount(6, 3));
+            new EarlierCount(1, 17),
+            new EarlierCount(2, 20),
+            new EarlierCount(4, 20),
+            new EarlierCount(6, 3));
     assertThat(restored.after(lost.countsUpTo(20))).isEqualTo(restored);
   }
 
