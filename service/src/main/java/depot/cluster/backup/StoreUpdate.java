@@ -2,6 +2,7 @@ package depot.cluster.backup;
 
 import depot.cluster.archive.ArchiveBackup;
 import depot.cluster.archive.PlanListing;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.objectstore.ObjectStore;
 import depot.cluster.partition.Marks;
 import depot.plan.Coverage;
