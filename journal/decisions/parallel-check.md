@@ -1,0 +1,39 @@
+# The check runs side by side
+
+> One JVM for each long test class, longest first, each in its own network; the static checks run beside them
+
+## The problem
+
+`./check` took 31 to 41 minutes on 32 cores, and used seven on average. It was one Maven chain: six modules in turn, each compiled under Error Prone on one thread, then unit-tested,
+then tested over processes. The proof of the covering lemma, 990 processor seconds, ran before any other module was compiled. No time was kept for any class.
+
+## Options
+
+| Option | Why, or why not |
+|---|---|
+| Maven's `--threads` | The modules depend on one another in a line. Not built |
+| One Maven for each module's tests | They would have to be installed first, into a repository that all checkouts share, and no order could span modules. Not built |
+| More forks | Shortens only `service`, and not the chain. Not built |
+| **A small scheduler over JUnit's console launcher** | Chosen: `tools/whole-check`. It takes the JVM's options and the class path from Maven, so that both run a test alike |
+| Error Prone in shards, outside Maven | Its options would stand in two places. In a copy of the tree it takes 226 s on a crowded machine, which the tests hide. Not built |
+
+- A quick build takes 34 s. A module's unit tests begin as soon as it is packaged, and tests over processes once the AOT cache is trained, which their nodes then use.
+- One job runs for every two cores, and a trial of the lab counts as three. `tools/test-seconds.txt` gives the order, and groups short classes; `./check --record` rewrites it.
+- `FaultsIT` runs alone at the end, as before. It is the largest part that is left, and its planted bug is nearly half of it.
+- Three times as many clusters would take one another's ports while a node is stopped: by a rough count, in one run of three. So each job gets its own network namespace, where the user may make one.
+
+No test, limit or seed changed.
+
+## Runs
+
+| Machine, 32 cores | Until `FaultsIT` | `FaultsIT` | Whole | Result |
+|---|--:|--:|--:|---|
+| The chain, with nothing beside it | | | 1,894 s | |
+| Side by side with no recorded times, beside other builds at a load of 90 to 150 | 622 s | 454 s | 1,076 s | 4,256 passed |
+
+We had expected the crowding to expose stalls. In that run it exposed none.
+
+## The fast check
+
+`./check --fast PACKAGE` compiles only the edited files, puts those that differ from `main` through the formatter's check and Error Prone, and runs the package's unit tests. A one-line edit in `service` took 12 s,
+and a planted null in `core` was refused in 6 s. It misses the callers of a changed signature, which is why the whole check does not work this way.
