@@ -73,6 +73,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [One loop tries a question again](decisions/one-loop-of-attempts.md) | A planner's `AttemptLoop` makes every attempt; the asker only chooses the planner. |
 | [When every partition spans the whole space](decisions/overlapping-partitions.md) | Audits among neighbours, summaries from a sample of partitions, and a queue of their own for bulk queries |
 | [Small batches, floods and late refusals](decisions/overload.md) | Refuse early, let pins pass, and end every wait at one limit |
+| [The check runs side by side](decisions/parallel-check.md) | One JVM for each long test class, longest first, each in its own network; the static checks run beside them |
 | [From CSV to a first plan](decisions/parsing-csv.md) | Blocks of rows on every thread, merged as they are read |
 | [Covering a share: boxes as rows, and a soft rim](decisions/partial-cover.md) |  |
 | [The catalog keeps a record of each partition](decisions/partition-records.md) | A partition that does not descend from its recorded version and digest, or that a restore has not finished, is missing |
@@ -115,6 +116,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [One counter of site ids, and keyed names for series](decisions/site-ids.md) | N6, TL2. Planners lease blocks of ids from the catalog; a restore skips ahead by the clock. |
 | [Sites at drops, in a volume](decisions/sites-at-drops.md) | A query for the nearest drops, and annealing from drop to drop |
 | [The bound in a solid volume](decisions/solid-volumes.md) | Rows on a rotated lattice, weights fitted to soft balls, and one proof |
+| [Splitting a partition into shards](decisions/splitting-partitions.md) | A child remembers its ancestors' seals, and every cut checks them; a start needs no rule of its own |
 | [A standby for each planner](decisions/standby-planner.md) | It holds the latest draft in memory, and resumes on the lost planner's cut |
 | [Which summary](decisions/summaries.md) | A grid net, whose error is the same in any tree, over farthest-point and a pruned r-net |
 | [An acknowledgment rests on three disks](decisions/three-disks.md) | Three replicas, or two and the catalog as their witness. So a start may miss a member, and one survivor can go on |

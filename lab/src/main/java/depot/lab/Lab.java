@@ -34,6 +34,7 @@ import depot.lab.simulation.SimulateCommand;
 import depot.lab.solver.RadiusCurve;
 import depot.lab.solver.TerrainBenchmark;
 import depot.lab.solver.TsplibBenchmark;
+import depot.lab.splits.SplitModelCommand;
 import depot.lab.store.RunCountBench;
 import depot.lab.store.StoreBench;
 import depot.lab.store.TrafficBench;
@@ -79,6 +80,7 @@ import picocli.CommandLine.Command;
       PowerLossCommand.class,
       SabotageCommand.class,
       RestartModelCommand.class,
+      SplitModelCommand.class,
       SimulateCommand.class,
       TrafficCommand.class,
       CheckHistoryCommand.class,
