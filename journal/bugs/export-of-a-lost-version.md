@@ -13,6 +13,8 @@ A disowning is the receipt of an empty version, so no file changes its format, a
 
 **Cost.** One command of format level 6, `Disown`. One look-up of a receipt for each page of an export. The acceptance reads the lost plans and one more.
 
-**What remains.** Before the acceptance, a number that has been used again is exported as it now stands: that is how drops are rescued. So it is afterwards if the loss was accepted below level 6, or if the plan was no longer listed or could not be read in time. `depot verify` rejects those plans by their digests.
+**Later.** An export takes the plan's `digest` too. The replica compares it with that of the snapshot that it reads, so no loss can come between the check and the page. `depot verify` sends it, and the link to the next page carries it, also in an export of the current version. During an upgrade a replica of 0.3.0 ignores it.
 
-**Test.** `RecordedCutsTest.noLostVersionOfAPlanIsExportedOnceTheLossIsAccepted`.
+**Without a digest.** Before the acceptance, a number that has been used again is exported as it now stands: that is how drops are rescued. So it is afterwards if the loss was accepted below level 6, or if the plan was no longer listed or could not be read in time. `depot verify` rejects those plans by their digests.
+
+**Tests.** `RecordedCutsTest.noLostVersionOfAPlanIsExportedOnceTheLossIsAccepted` and `aVersionThatWasUsedAgainIsNotExportedUnderItsLostDigest`.

@@ -11,8 +11,8 @@
 **Fix.** The first plan, status or periodic record that sees a loss adds a mark from which nothing descends, and which only `accept-loss` removes. It is added as an advance, so one that comes after the acceptance has no effect.
 A tester of the fix found that one which came just before it outlasted it (WF5). The acceptance now looks again, and removes such a copy.
 
-**It stays open if that batch comes before anything has looked,** which takes under a minute. The ids would have to be in the digest. Those of stored versions, plans and backups must stay as they are, so each receipt would have to say which kind it is, which changes the formats of the log, the runs and both kinds of backup.
+**It stayed open if that batch came before anything had looked,** which takes under a minute. We thought that the ids would have to be in the digest, and so that the formats of the log, the runs and both kinds of backup must change. [Salted receipts](../decisions/salted-receipts.md) closed it with one new log entry.
 
 **Cost.** A loss must be accepted even if all of it has been sent again, in order.
 
-**Tests.** `RecordedCutsTest.aLossThatWasSeenOutlastsANewBatchWithTheSameRows` and `aLossThatIsNotedAgainAsItIsAcceptedEnds`; `soDoesOneThatNothingHadSeenYet` is expected to fail.
+**Tests.** `RecordedCutsTest.aLossThatWasSeenOutlastsANewBatchWithTheSameRows`, `soDoesOneThatNothingHadSeenYet` and `aLossThatIsNotedAgainAsItIsAcceptedEnds`.

@@ -108,7 +108,7 @@ def place_that_an_old_release_expired(expired_first=False, purged=False):
     kill([old])
     node = Node(0, *options, seed_count=1)
     node.start()
-    assert until(lambda: node.status().get("formatLevel", 0) > 5)
+    assert until(lambda: node.status().get("formatLevel", 0) > 6)
     depot("purge", "--url", node.url)
     return f"the plan gets {node.call('GET', '/v1/plans/1')[0]}"
 
@@ -118,6 +118,6 @@ def place_that_was_given_after_an_old_release_expired_it():
     return place_that_an_old_release_expired(expired_first=True)
 
 
-@open_bug("VG7b", r"the plan gets 200")
+@mended("VG7b", r"the plan gets 410")
 def the_same_if_that_release_has_purged_since():
     return place_that_an_old_release_expired(expired_first=True, purged=True)

@@ -8,6 +8,7 @@ import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
+import depot.plan.Coverage;
 import depot.spatial.Area;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -192,7 +193,9 @@ public final class PartitionClient {
     return JsonMapper.shared().treeToValue(info, VersionInfo.class);
   }
 
-  /// Passes on the drops of a partition at a version that a recent plan named, page by page.
+  /// Passes on the drops of a partition at a version that a recent plan named, page by page. After
+  /// a loss, that number may stand for other drops: see [#export(Coverage.Entry, long, long,
+  /// Consumer)].
   ///
   /// @throws ClusterException with status 410 if the version is no longer kept
   public void export(int partition, long version, Consumer<Segment> pages) throws IOException {
@@ -207,7 +210,17 @@ public final class PartitionClient {
   /// of the pages. Ranges that adjoin have each row once.
   public void export(int partition, long version, long from, long to, Consumer<Drops> rows)
       throws IOException {
-    HttpResponse<byte[]> page = connection.send(skipping(partition, version, from));
+    export(new Coverage.Entry(partition, version, 0, 0), from, to, rows);
+  }
+
+  /// The same for exactly the drops that a plan covered. Only a plan too old to have digests is
+  /// matched by its version alone.
+  ///
+  /// @throws ClusterException with status 410 if the version is no longer kept, or was lost
+  public void export(Coverage.Entry covered, long from, long to, Consumer<Drops> rows)
+      throws IOException {
+    HttpResponse<byte[]> page =
+        connection.send(skipping(covered.partition(), covered.version(), covered.digest(), from));
     long passed = page.headers().firstValueAsLong(SKIPPED_HEADER).orElse(0);
     while (true) {
       Drops all = Segment.open(MemorySegment.ofArray(page.body())).toDrops();
@@ -231,13 +244,18 @@ public final class PartitionClient {
 
   /// Has a partition's replicas keep a version as if it had just been read.
   public void renew(int partition, long version) throws IOException {
-    var _ = connection.send(skipping(partition, version, MAX_SKIP));
+    var _ = connection.send(skipping(partition, version, 0, MAX_SKIP));
   }
 
-  private static ApiRequest skipping(int partition, long version, long drops) {
+  /// @param digest 0 for any
+  private static ApiRequest skipping(int partition, long version, long digest, long drops) {
     return pageRequest(
-        "/v1/partitions/%s/drops?version=%s%s"
-            .formatted(partition, version, drops == 0 ? "" : "&skip=" + Math.min(drops, MAX_SKIP)));
+        "/v1/partitions/%s/drops?version=%s%s%s"
+            .formatted(
+                partition,
+                version,
+                digest == 0 ? "" : "&digest=%016x".formatted(digest),
+                drops == 0 ? "" : "&skip=" + Math.min(drops, MAX_SKIP)));
   }
 
   private static ApiRequest pageRequest(String path) {

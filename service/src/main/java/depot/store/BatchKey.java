@@ -3,11 +3,28 @@ package depot.store;
 import java.nio.ByteBuffer;
 
 /// The hashes of a batch's id and of its content.
+///
+/// A [receipt][BatchReceipt] of format level 7 has a random *salt* in place of the first half of
+/// the content's hash. So the same batch has different keys in two histories: see [#matches].
 public record BatchKey(Digest id, Digest content) {
   public static final int BYTES = 2 * Digest.BYTES;
 
   public static BatchKey read(ByteBuffer bytes) {
     return new BatchKey(Digest.read(bytes), Digest.read(bytes));
+  }
+
+  /// Whether both have the same id and the same content, whatever their salts.
+  public boolean matches(BatchKey other) {
+    return withoutSalt().equals(other.withoutSalt());
+  }
+
+  /// Equal for keys that [match][#matches].
+  public BatchKey withoutSalt() {
+    return withSalt(0);
+  }
+
+  BatchKey withSalt(long salt) {
+    return new BatchKey(id, new Digest(salt, content.low()));
   }
 
   public void write(ByteBuffer bytes) {

@@ -17,7 +17,7 @@ record BatchReceipt(BatchKey batch, long version, int drops, boolean restored) {
   }
 
   /// The digest is a sum, since batches commute. A removal does not commute with them, so it has
-  /// this second receipt, whose content depends on the digest before it.
+  /// this second receipt, whose content depends on the digest before it. A salted one needs none.
   static BatchReceipt ofOrder(long version, Digest content) {
     return new BatchReceipt(
         new BatchKey(new Digest(ORDER_ID_PREFIX, version), content), version, 0);
@@ -45,14 +45,15 @@ record BatchReceipt(BatchKey batch, long version, int drops, boolean restored) {
   }
 
   /// A version's digest is the sum of this over its batches, so that of an earlier version is found
-  /// by subtraction.
+  /// by subtraction. From format level 7 it is the [salt][BatchKey], which tells nothing of the
+  /// rows and is not drawn again after a loss.
   long shareOfDigest() {
     return restored ? 0 : batch.content().high();
   }
 
   /// The answer to a batch with this receipt's id.
   SaveResult answer(BatchKey offered) {
-    return batch.equals(offered)
+    return batch.matches(offered)
         ? new SaveResult.Saved(version, drops)
         : new SaveResult.Conflict(version);
   }

@@ -78,17 +78,17 @@ public final class ImageManifest {
   public Optional<List<BackupReceipt>> emptyRemovalsAmong(
       Changes since, long earlierDrops, List<BackupReceipt> known) throws IOException {
     Set<Long> versions = Set.copyOf(erasedWithoutDrops().values());
-    var erasedAreas = new HashSet<Digest>();
-    known.forEach(receipt -> erasedAreas.add(receipt.batch().content()));
+    var erasedAreas = new HashSet<Long>();
+    known.forEach(receipt -> erasedAreas.add(receipt.batch().content().low()));
     since.forEach(change -> {
       if (versions.contains(change.version())) {
-        erasedAreas.add(change.key().content());
+        erasedAreas.add(change.key().content().low());
       }
     });
     var byVersion = new TreeMap<Long, BackupReceipt>();
     var drops = new AtomicLong(earlierDrops);
     since.forEach(change -> {
-      if (erasedAreas.contains(change.key().content())
+      if (erasedAreas.contains(change.key().content().low())
           || Expiry.monthOf(change.key().id()) != Days.NONE) {
         byVersion.put(change.version(), new BackupReceipt(change.key(), change.drops()));
       } else {

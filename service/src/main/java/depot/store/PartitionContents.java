@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -64,6 +65,9 @@ final class PartitionContents {
 
   /// The same for erasures alone.
   long lastErasure;
+
+  /// That of the log entry which is being applied, if it has one.
+  OptionalLong salt = OptionalLong.empty();
 
   /// The latest removal that a purge has had to wait for.
   private long purging;
@@ -125,6 +129,12 @@ final class PartitionContents {
     return digest;
   }
 
+  /// The receipt that makes the next version.
+  BatchReceipt nextReceipt(BatchKey key, int drops) {
+    return new BatchReceipt(
+        salt.isPresent() ? key.withSalt(salt.getAsLong()) : key, version() + 1, drops);
+  }
+
   Stream<BatchReceipt> memtableReceipts() {
     return memtable.receipts();
   }
@@ -162,7 +172,7 @@ final class PartitionContents {
     Optional<BatchReceipt> earlier = find(batch.id());
     if (earlier.isPresent()) {
       pendingParts.forget(batch.id());
-      if (inLoad.isPresent() && earlier.get().batch().equals(batch) && has(RestoreGap.LOADS)) {
+      if (inLoad.isPresent() && earlier.get().batch().matches(batch) && has(RestoreGap.LOADS)) {
         countRestoredBatch(inLoad.get());
       }
       return earlier.get().answer(batch);
@@ -245,7 +255,7 @@ final class PartitionContents {
       return;
     }
     Digest hash = Digest.of(List.of(RESTORE_ID_PREFIX, BackupReceipt.encode(page)));
-    var own = new BatchReceipt(new BatchKey(hash, hash), version, 0);
+    var own = nextReceipt(new BatchKey(hash, hash), 0);
     receipts.put(own.id(), own);
     expiredBefore = Math.max(expiredBefore, Expiry.latestAmong(receipts.values().stream()));
     memtable.add(Drops.of(Points.of(space)), List.copyOf(receipts.values()));
@@ -338,6 +348,20 @@ final class PartitionContents {
 
   boolean isDisowned(long version) {
     return find(disowningId(version)).isPresent();
+  }
+
+  void notePurgedExpiry(long version) throws IOException {
+    if (!hasPurgedExpiry(version)) {
+      skipAs(purgedExpiryId(version));
+    }
+  }
+
+  boolean hasPurgedExpiry(long version) {
+    return find(purgedExpiryId(version)).isPresent();
+  }
+
+  private static Digest purgedExpiryId(long version) {
+    return skippedId("purged " + version);
   }
 
   private void skipAs(Digest id) throws IOException {
@@ -473,7 +497,7 @@ final class PartitionContents {
     requireUnexpired(
         inLoad, IntStream.range(0, drops.size()).map(row -> Days.monthOf(drops.day(row))));
     requireRoomFor(drops.weight());
-    var receipt = new BatchReceipt(batch, version() + 1, drops.size());
+    var receipt = nextReceipt(batch, drops.size());
     append(List.of(receipt), drops);
     return receipt.answer(batch);
   }
@@ -504,7 +528,7 @@ final class PartitionContents {
             .mapToLong(Segment::weight)
             .reduce(0, (a, b) -> Math.min(a + b, Weights.MAX + 1)));
     int total = Math.toIntExact(parts.get().stream().mapToLong(Segment::drops).sum());
-    var receipt = new BatchReceipt(part.batch(), version() + 1, total);
+    var receipt = nextReceipt(part.batch(), total);
     appendRun(parts.get(), List.of(receipt));
     return receipt.answer(part.batch());
   }

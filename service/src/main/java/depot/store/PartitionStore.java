@@ -22,6 +22,7 @@ import java.time.InstantSource;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
@@ -48,6 +49,10 @@ public final class PartitionStore implements AutoCloseable {
       long liveBytes,
       long retainedBytes,
       List<OpenLoad> openLoads) {}
+
+  public interface Change<R> {
+    R make() throws IOException, InterruptedException;
+  }
 
   /// What [#beginPurge] returns if only the log can hold removed drops. No removal has this
   /// version.
@@ -98,6 +103,17 @@ public final class PartitionStore implements AutoCloseable {
     this.digests = new VersionDigests(this, contents);
     this.remover = new Remover(contents, space);
     this.snapshots = new SnapshotReader(partition, contents, digests, views, clock);
+  }
+
+  /// Makes one change, whose receipt gets a [salt][BatchKey].
+  public synchronized <R> R withSalt(long salt, Change<R> change)
+      throws IOException, InterruptedException {
+    contents.salt = OptionalLong.of(salt);
+    try {
+      return change.make();
+    } finally {
+      contents.salt = OptionalLong.empty();
+    }
   }
 
   /// Saves a batch once all its parts have come, unless its id was used before.
@@ -296,21 +312,27 @@ public final class PartitionStore implements AutoCloseable {
   }
 
   /// The version of the latest expiry that took drops and did not record their places, as below
-  /// format level 6; or 0. Until a purge has followed it, any plan may have been given one of those
-  /// places, and it counts as later than every version. Empty if the version given has not been
-  /// reached.
+  /// format level 6; or 0. Until a purge of format level 7 has followed it, any plan may have been
+  /// given one of those places, and it counts as later than every version. Empty if the version
+  /// given has not been reached.
   public synchronized Optional<Long> lastUnrecordedExpiry(long version) {
     if (closed || version > contents.version()) {
       return Optional.empty();
     }
-    long expiry =
-        contents.runs.live().stream()
-            .flatMap(Expiry::receiptsIn)
-            .filter(it -> it.drops() != Expiry.PLACES_RECORDED)
-            .map(BatchReceipt::version)
-            .filter(it -> contents.removals.at(it).isPresent())
-            .reduce(0L, Math::max);
-    return Optional.of(expiry == 0 || hasForgottenRemovedPlaces(expiry) ? expiry : Long.MAX_VALUE);
+    long expiry = remover.lastUnrecordedExpiry();
+    return Optional.of(expiry == 0 || contents.hasPurgedExpiry(expiry) ? expiry : Long.MAX_VALUE);
+  }
+
+  /// Ends a purge of format level 7: [forgets][#forgetRemovedPlaces] what it sealed, and notes in
+  /// an empty version that it has followed any [unrecorded expiry][#lastUnrecordedExpiry].
+  public synchronized void endPurge(long seal) throws IOException {
+    requireOpen();
+    notifyAll();
+    forgetRemovedPlaces(seal);
+    long expiry = remover.lastUnrecordedExpiry();
+    if (expiry > 0 && expiry <= seal) {
+      contents.notePurgedExpiry(expiry);
+    }
   }
 
   /// Forgets the places that were sealed up to a version. The polygons that took drops stay.

@@ -59,7 +59,7 @@ final class Remover {
     contents.loads.requireNoRestore();
     inLoad.ifPresent(batch -> requireRetractable(contents.loads.require(batch.loadId()), rules));
     Optional<BatchReceipt> saved = contents.find(part.batch().id());
-    if (saved.isPresent() && !saved.get().batch().equals(part.batch())) {
+    if (saved.isPresent() && !saved.get().batch().matches(part.batch())) {
       return new RemovalResult.Conflict(saved.get().version());
     } else if (saved.isEmpty() && inLoad.isPresent() && contents.has(RestoreGap.BATCH_IDS)) {
       requireNotKept(contents.loads.require(inLoad.get().loadId()), drops);
@@ -143,6 +143,16 @@ final class Remover {
         .orElse(0);
   }
 
+  /// The version of the latest expiry that took drops and did not record their places; or 0.
+  long lastUnrecordedExpiry() {
+    return contents.runs.live().stream()
+        .flatMap(Expiry::receiptsIn)
+        .filter(it -> it.drops() != Expiry.PLACES_RECORDED)
+        .map(BatchReceipt::version)
+        .filter(it -> contents.removals.at(it).isPresent())
+        .reduce(0L, Math::max);
+  }
+
   /// From now on the partition keeps its [UnpurgedPlaces].
   void beginRecording() {
     if (contents.unpurged.isEmpty()) {
@@ -208,7 +218,7 @@ final class Remover {
         .filter(receipt -> receipt.drops() != ErasureHistory.RECORD_DROPS)
         .map(receipt ->
             new ErasureScope.Found(
-                ErasureScope.decode(receipt.drops()), receipt.batch().equals(key)));
+                ErasureScope.decode(receipt.drops()), receipt.batch().matches(key)));
   }
 
   static BatchKey erasureKey(Digest id, List<Polygon> polygons) {
@@ -223,7 +233,7 @@ final class Remover {
       BatchReceipt saved, BatchPart part, Drops drops, boolean dryRun, EntryRules rules)
       throws IOException {
     var key =
-        new BatchKey(retractionId(saved.id()), derive(RETRACTION_PREFIX, saved.batch().content()));
+        new BatchKey(retractionId(saved.id()), derive(RETRACTION_PREFIX, part.batch().content()));
     Optional<BatchReceipt> earlier = contents.find(key.id());
     if (earlier.isPresent()) {
       return repeat(earlier.get(), key, dryRun);
@@ -282,8 +292,8 @@ final class Remover {
       throws IOException {
     long version = contents.version() + 1;
     contents.lastRemoval = version;
-    var receipts = new ArrayList<>(List.of(new BatchReceipt(key, version, receiptDrops)));
-    if (rules == EntryRules.ORDERED) {
+    var receipts = new ArrayList<>(List.of(contents.nextReceipt(key, receiptDrops)));
+    if (rules == EntryRules.ORDERED && contents.salt.isEmpty()) {
       receipts.add(
           BatchReceipt.ofOrder(
               version, derive(ORDER_PREFIX, new Digest(key.content().high(), contents.digest()))));
@@ -306,7 +316,7 @@ final class Remover {
   }
 
   private RemovalResult repeat(BatchReceipt earlier, BatchKey offered, boolean dryRun) {
-    if (!earlier.batch().equals(offered)) {
+    if (!earlier.batch().matches(offered)) {
       return new RemovalResult.Conflict(earlier.version());
     }
     return dryRun

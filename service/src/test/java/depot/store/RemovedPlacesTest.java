@@ -80,6 +80,26 @@ class RemovedPlacesTest {
   }
 
   @Test
+  void anUnrecordedExpiryCountsForEveryPlanUntilAPurgeOfLevel7() throws IOException {
+    var day = LocalDate.of(2024, 1, 31);
+    var id = new Digest(1, 1);
+    fixture.store.save(
+        new BatchPart(new BatchKey(id, id), 0, 1), Optional.empty(), Drops.of(HOME).on(day));
+    long earlySeal = fixture.store.sealRemovedPlaces();
+    fixture.store.expire(Days.monthOf(Days.of(day)) + 1, false, EntryRules.ORIGINAL);
+    fixture.store.forgetRemovedPlaces(fixture.store.sealRemovedPlaces());
+    fixture.store.endPurge(earlySeal);
+    assertThat(fixture.store.lastUnrecordedExpiry(2)).contains(Long.MAX_VALUE);
+
+    for (int purge = 0; purge < 2; purge++) {
+      fixture.store.endPurge(fixture.store.sealRemovedPlaces());
+      fixture.restore(fixture.checkpoint());
+      assertThat(fixture.store.lastUnrecordedExpiry(2)).contains(2L);
+      assertThat(fixture.store.version()).isEqualTo(3);
+    }
+  }
+
+  @Test
   void theEntriesOfAnEarlierLevelKeepTheOldManifestAndTheirRetractionsMayBeAnywhere()
       throws IOException {
     saveAndRetract("home", HOME);

@@ -57,8 +57,7 @@ record ClusterDrops(PartitionClient client, int threads, Terminal terminal) {
           threads,
           range ->
               client.export(
-                  range.partition,
-                  range.version,
+                  plan.coverage().entryOf(range.partition).orElseThrow(),
                   range.from,
                   range.to,
                   drops -> {

@@ -46,11 +46,11 @@ final class StoredHistory {
         common,
         change -> {
           if (change.version() <= upTo) {
-            lacking.add(change.key());
+            lacking.add(change.key().withoutSalt());
           }
         });
-    forEachChangeAfter(common, change -> lacking.remove(change.key()));
-    image.laterReceipts().forEach(receipt -> lacking.remove(receipt.batch()));
+    forEachChangeAfter(common, change -> lacking.remove(change.key().withoutSalt()));
+    image.laterReceipts().forEach(receipt -> lacking.remove(receipt.batch().withoutSalt()));
     return lacking.isEmpty();
   }
 
@@ -62,14 +62,15 @@ final class StoredHistory {
   Map<Long, Long> overtaking(StoredHistory other, Set<Long> erasures) throws IOException {
     long common = lastCommonVersion(other);
     var firstVersions = new HashMap<BatchKey, Long>();
-    other.forEachChangeAfter(common, change -> firstVersions.put(change.key(), change.version()));
+    other.forEachChangeAfter(
+        common, change -> firstVersions.put(change.key().withoutSalt(), change.version()));
     var erased = new HashMap<Long, Long>();
     var resent = new TreeMap<Long, Long>();
     var all = new TreeMap<Long, Long>();
     forEachChangeAfter(
         common,
         change -> {
-          long first = firstVersions.getOrDefault(change.key(), Long.MAX_VALUE);
+          long first = firstVersions.getOrDefault(change.key().withoutSalt(), Long.MAX_VALUE);
           all.put(change.version(), first);
           if (erasures.contains(change.version())) {
             erased.put(change.version(), first);

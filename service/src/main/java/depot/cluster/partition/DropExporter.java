@@ -1,5 +1,6 @@
 package depot.cluster.partition;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.client.PartitionClient;
 import depot.cluster.catalog.Member;
@@ -68,7 +69,8 @@ public final class DropExporter {
   public sealed interface Outcome {
     record Page(Segment places) implements Outcome {}
 
-    /// Every replica has passed the version and compacted it away, or has disowned it.
+    /// Every replica has passed the version and compacted it away, has disowned it, or has another
+    /// digest for it.
     record Gone() implements Outcome {}
 
     record Unavailable() implements Outcome {}
@@ -77,7 +79,11 @@ public final class DropExporter {
     record Silent() implements Outcome {}
   }
 
-  record PageRequest(int partition, long version, double[] after) {}
+  record PageRequest(
+      int partition,
+      long version,
+      double[] after,
+      @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> digest) {}
 
   record ReceiptsRequest(int partition, long version, Optional<Digest> after) {}
 
@@ -121,9 +127,11 @@ public final class DropExporter {
     peers.serve(SKIP, (request, _) -> serveSkip(request));
   }
 
+  /// @param digest that the version must have, since its number may have been used again after a
+  ///   loss
   /// @param after the coordinates of the last place of the page before; none for the first page
-  public Outcome page(int partition, long version, double[] after) {
-    var request = new PageRequest(partition, version, after);
+  public Outcome page(int partition, long version, Optional<Long> digest, double[] after) {
+    var request = new PageRequest(partition, version, after, digest);
     List<String> replicas = replicasOf(partition);
     Deadline deadline = Timeouts.after(Timing.CLIENT_READ);
     List<HeaderAndPayload<ReadStatus>> replies =
@@ -280,13 +288,20 @@ public final class DropExporter {
     }
     Space space = topology.map().space();
     Optional<double[]> after = Optional.of(request.after()).filter(place -> place.length > 0);
-    Optional<Segment> page =
+    Optional<HeaderAndPayload<ReadStatus>> page =
         host.read(
             request.partition(),
             request.version(),
-            snapshot -> Segment.page(space, snapshot.segments(), after, PAGE_PLACES));
+            snapshot ->
+                request.digest().filter(it -> it != snapshot.entry().digest()).isPresent()
+                    ? noPage(ReadStatus.COMPACTED)
+                    : HeaderAndPayload.of(
+                        ReadStatus.FOUND,
+                        Segment.page(space, snapshot.segments(), after, PAGE_PLACES)
+                            .bytes()
+                            .asByteBuffer()));
     if (page.isPresent()) {
-      return HeaderAndPayload.of(ReadStatus.FOUND, page.get().bytes().asByteBuffer());
+      return page.get();
     }
     boolean compacted = host.hasCompacted(request.partition(), request.version());
     return noPage(compacted ? ReadStatus.COMPACTED : ReadStatus.UNAVAILABLE);

@@ -1,5 +1,6 @@
 package depot.cluster.partition;
 
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.load.LoadManifest;
 import depot.plan.Coverage;
@@ -23,8 +24,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +42,8 @@ record HostedPartition(
     WriteQueue writeQueue,
     BooleanSupplier hasRoomForLoads,
     BegunLoads begunLoads,
-    ErasureFence erasures) {
+    ErasureFence erasures,
+    IntSupplier formatLevel) {
   private static final Logger log = LoggerFactory.getLogger(HostedPartition.class);
 
   /// How long a read waits for its version: a follower hears of a commit a little after the leader
@@ -85,9 +89,10 @@ record HostedPartition(
   private PartitionReply submitValid(PartitionCommand command, byte[] encoded, Duration timeout)
       throws InterruptedException {
     PartitionCommand entry = command.unwrapped();
-    if (entry instanceof PartitionCommand.Save
-        || entry instanceof PartitionCommand.Restore
-        || entry instanceof PartitionCommand.Skip
+    if (entry instanceof PartitionCommand.Save || entry instanceof PartitionCommand.Restore) {
+      return write(salted(entry.partition(), encoded), 0, MAX_RUNS, timeout);
+    }
+    if (entry instanceof PartitionCommand.Skip
         || entry instanceof PartitionCommand.StageImage
         || (entry instanceof PartitionCommand.Expire expiry && !expiry.dryRun())) {
       return write(encoded, 0, MAX_RUNS, timeout);
@@ -113,7 +118,7 @@ record HostedPartition(
     if (entry instanceof PartitionCommand.Retract || entry instanceof PartitionCommand.Erase) {
       // The partition may have to be rewritten. Batches keep half of the runs for themselves.
       long liveBytes = machine.store().map(store -> store.statistics().liveBytes()).orElse(0L);
-      return write(encoded, liveBytes, MAX_RUNS / 2, timeout);
+      return write(salted(entry.partition(), encoded), liveBytes, MAX_RUNS / 2, timeout);
     }
     if (entry instanceof PartitionCommand.Purge) {
       return withAppliedIndex(write(encoded, 0, MAX_RUNS, timeout));
@@ -121,6 +126,12 @@ record HostedPartition(
     PartitionReply answer = commit(encoded, timeout);
     replica.announceCommits();
     return answer;
+  }
+
+  private byte[] salted(int partition, byte[] entry) {
+    return formatLevel.getAsInt() >= FormatLevels.RELEASE_0_4
+        ? PartitionCommand.Salted.encode(ThreadLocalRandom.current().nextLong(), partition, entry)
+        : entry;
   }
 
   private static boolean isDryRun(PartitionCommand entry) {

@@ -52,6 +52,8 @@ import java.util.stream.Stream;
 /// expire  = 'M' dryRun:1 month:4
 /// stage   = 'I' load:text file:text fileBytes:8 offset:8 byte*
 /// install = 'J' load:text
+/// salted  = 's' salt:8 (save | strict | record)
+/// purged  = 'g' version:8
 /// ```
 ///
 /// See [DropBinary] for a block, [BackupReceipt] for a receipt, [PolygonCodec] for polygons, and
@@ -473,6 +475,44 @@ sealed interface PartitionCommand {
     }
   }
 
+  /// Another entry, with a random [salt][BatchKey] for its receipt. The leader draws it, so that
+  /// every replica has the same.
+  record Salted(long salt, PartitionCommand entry) implements PartitionCommand {
+    /// Takes the entry as it is encoded, since a batch may be large.
+    static byte[] encode(long salt, int partition, byte[] entry) {
+      int length = entry.length - HEADER_BYTES + 1;
+      return header(partition, 's', Long.BYTES + length)
+          .putLong(salt)
+          .put(entry, HEADER_BYTES - 1, length)
+          .array();
+    }
+
+    @Override
+    public int partition() {
+      return entry.partition();
+    }
+
+    @Override
+    public byte[] encode() {
+      return encode(salt, partition(), entry.encode());
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_4;
+    }
+
+    @Override
+    public PartitionCommand unwrapped() {
+      return entry.unwrapped();
+    }
+
+    @Override
+    public EntryRules rules() {
+      return entry.rules();
+    }
+  }
+
   /// See [PartitionStore#exemptFrom].
   record Exempt(int partition, List<Long> erasures) implements PartitionCommand {
     public Exempt {
@@ -534,6 +574,19 @@ sealed interface PartitionCommand {
     @Override
     public int formatLevel() {
       return FormatLevels.RELEASE_0_2;
+    }
+  }
+
+  /// See [PartitionStore#endPurge].
+  record EndPurge(int partition, long seal) implements PartitionCommand {
+    @Override
+    public byte[] encode() {
+      return header(partition, 'g', Long.BYTES).putLong(seal).array();
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_4;
     }
   }
 
@@ -644,7 +697,7 @@ sealed interface PartitionCommand {
             "a command of format %s and kind %s".formatted(format, kind));
       }
       PartitionCommand decoded = decodeBody(partition, kind, bytes);
-      if (!(decoded instanceof Save || decoded.unwrapped() instanceof Retract)
+      if (!(decoded.unwrapped() instanceof Save || decoded.unwrapped() instanceof Retract)
           && bytes.hasRemaining()) {
         throw new IllegalArgumentException(
             "%s unknown bytes after a command of kind %s".formatted(bytes.remaining(), kind));
@@ -681,6 +734,8 @@ sealed interface PartitionCommand {
       case 'X' -> new Strict(readWrapped(partition, "OCRTEU", bytes));
       case 'Y' -> new Recorded(readWrapped(partition, "TEAMU", bytes));
       case 'N' -> new Ordered(readWrapped(partition, "TEAM", bytes));
+      case 's' -> new Salted(bytes.getLong(), readWrapped(partition, "STEARXYN", bytes));
+      case 'g' -> new EndPurge(partition, bytes.getLong());
       case 'H' -> Exempt.read(partition, bytes);
       case 'W' -> new DiscardRestore(partition, LoadFormat.readText(bytes));
       case 'Z' -> new SealPlaces(partition);

@@ -112,7 +112,8 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
             new WriteQueue(),
             () -> loadRoom.onEveryReplicaOf(partition),
             new BegunLoads(() -> topology.map().partitions()),
-            new ErasureFence()));
+            new ErasureFence(),
+            () -> topology.map().formatLevel()));
     return replica.join();
   }
 

@@ -173,6 +173,11 @@ public final class PartitionLeaders {
     return versionAfter(new PartitionCommand.SealPlaces(partition), timeout);
   }
 
+  /// The same for [PartitionStore#endPurge]. Returns the seal.
+  public Optional<Long> endPurge(int partition, long seal, Duration timeout) {
+    return versionAfter(new PartitionCommand.EndPurge(partition, seal), timeout);
+  }
+
   /// The same for [PartitionStore#forgetRemovedPlaces]. Returns the seal.
   public Optional<Long> forgetRemovedPlaces(int partition, long seal, Duration timeout) {
     return versionAfter(new PartitionCommand.ForgetPlaces(partition, seal), timeout);

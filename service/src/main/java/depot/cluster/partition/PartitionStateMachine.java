@@ -286,6 +286,16 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
           return strict.run(current);
         };
       }
+      case PartitionCommand.Salted(long salt, var entry) -> {
+        StoreAction<PartitionReply> change = step(entry, rules);
+        yield current -> current.withSalt(salt, () -> change.run(current));
+      }
+      case PartitionCommand.EndPurge(int _, long seal) ->
+          current -> {
+            forgetPurgedCheckpoints();
+            current.endPurge(seal);
+            return Optional.of(new PartitionReply(Kind.DONE, seal, 0, 0, ""));
+          };
       case PartitionCommand.SealPlaces _ ->
           current ->
               Optional.of(new PartitionReply(Kind.DONE, current.sealRemovedPlaces(), 0, 0, ""));

@@ -5,6 +5,7 @@ import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.membership.BoundedFanOut;
 import depot.cluster.partition.PartitionHost;
+import depot.cluster.partition.PartitionLeaders;
 import depot.cluster.rpc.MessageCodec;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
@@ -43,6 +44,10 @@ final class PartitionRemovals implements PlanPurge.Removals {
   private final Peers peers;
   private final PartitionHost partitions;
 
+  /// Whether a seal was made below format level 7, when a replica of release 0.3.0 may have
+  /// answered.
+  private volatile boolean sealedBelowLevel7;
+
   PartitionRemovals(Topology topology, Peers peers, PartitionHost partitions) {
     this.topology = topology;
     this.peers = peers;
@@ -62,6 +67,7 @@ final class PartitionRemovals implements PlanPurge.Removals {
     if (!topology.confirmPartitions()) {
       throw new IOException("the catalog does not answer; see 'depot status'");
     }
+    sealedBelowLevel7 = topology.map().formatLevel() < FormatLevels.RELEASE_0_4;
     List<Long> seals =
         ofEachPartition(
             topology.map().partitions(),
@@ -90,13 +96,15 @@ final class PartitionRemovals implements PlanPurge.Removals {
 
   @Override
   public void forget(List<Long> seals) throws IOException {
+    PartitionLeaders leaders = partitions.leaders();
     var _ =
         ofEachPartition(
             seals.size(),
             partition ->
-                partitions
-                    .leaders()
-                    .forgetRemovedPlaces(partition, seals.get(partition), Timing.CLIENT_COMMIT));
+                sealedBelowLevel7
+                    ? leaders.forgetRemovedPlaces(
+                        partition, seals.get(partition), Timing.CLIENT_COMMIT)
+                    : leaders.endPurge(partition, seals.get(partition), Timing.CLIENT_COMMIT));
   }
 
   private <R> R fromAnyReplica(int partition, Function<String, Optional<R>> call)

@@ -23,7 +23,9 @@ final class DropPages {
 
   /// CSV with a count for each place, or for each place and date, and its weight if the page has
   /// any; unless the client accepts a segment.
-  static HttpReply reply(int partition, long version, Segment page, String accepted) {
+  static HttpReply reply(
+      int partition, long version, Optional<Long> digest, Segment page, String accepted) {
+    String named = digest.map("&digest=%016x"::formatted).orElse("");
     Drops rows = page.toDrops();
     HttpReply reply =
         accepted.contains(PartitionClient.SEGMENT_MEDIA_TYPE)
@@ -31,7 +33,8 @@ final class DropPages {
             : HttpReply.of(200, "text/csv", csv(rows));
     return lastOfFull(rows)
         .map(last ->
-            "/v1/partitions/%s/drops?version=%s&after=%s".formatted(partition, version, last))
+            "/v1/partitions/%s/drops?version=%s%s&after=%s"
+                .formatted(partition, version, named, last))
         .map(next -> reply.withHeader("Link", "<%s>; rel=\"next\"".formatted(next)))
         .orElse(reply)
         .withHeader("Depot-Version", Long.toString(version));

@@ -34,6 +34,8 @@ public final class ExportRoutes {
         throws ArchiveUnavailableException;
   }
 
+  private record Wanted(long version, Optional<Long> digest) {}
+
   private final Semaphore pagesInFlight = new Semaphore(MAX_PAGES_IN_FLIGHT, true);
   private final Topology topology;
   private final PartitionLeaders leaders;
@@ -126,18 +128,20 @@ public final class ExportRoutes {
             .map(text -> DropPages.cursor(topology.map().space(), text))
             .orElse(new double[0]);
     var unchecked = new AtomicBoolean();
-    long version =
+    Wanted wanted =
         call.query("version")
-            .map(ExportRoutes::version)
+            .map(text -> new Wanted(version(text), call.query("digest").map(ExportRoutes::digest)))
             .orElseGet(() -> pinWhole(call, partition, unchecked));
+    long version = wanted.version();
     Optional<SkippedDrops> skipped =
         call.query("skip")
             .map(text -> exporter.skip(partition, version, DropPages.dropsToSkip(text, after)));
     return switch (exporter.page(
-        partition, version, skipped.map(SkippedDrops::last).orElse(after))) {
+        partition, version, wanted.digest(), skipped.map(SkippedDrops::last).orElse(after))) {
       case DropExporter.Outcome.Page(Segment page) -> {
         HttpReply reply =
-            DropPages.reply(partition, version, page, call.header("Accept").orElse(""));
+            DropPages.reply(
+                partition, version, wanted.digest(), page, call.header("Accept").orElse(""));
         if (skipped.isPresent()) {
           reply =
               reply.withHeader(
@@ -167,8 +171,10 @@ public final class ExportRoutes {
   /// An export that names no version promises every batch that was acknowledged before it. Two
   /// replicas cannot prove that without the catalog, so a client that is rescuing drops may waive
   /// it.
-  private long pinWhole(HttpCall call, int partition, AtomicBoolean unchecked) {
-
+  private Wanted pinWhole(HttpCall call, int partition, AtomicBoolean unchecked) {
+    if (call.query("digest").isPresent()) {
+      throw new ProblemException(400, "a digest belongs to a version; give 'version' too");
+    }
     Optional<Coverage> confirmed = leaders.pin(partition, Timing.CLIENT_READ);
     Coverage pinned =
         confirmed
@@ -186,7 +192,8 @@ public final class ExportRoutes {
     if (reason.isPresent()) {
       throw new ProblemException(409, reason.get()).with("version", pinned.versionOf(partition));
     }
-    return pinned.versionOf(partition);
+    Coverage.Entry entry = pinned.entries().getFirst();
+    return new Wanted(entry.version(), Optional.of(entry.digest()));
   }
 
   private static boolean rescues(HttpCall call) {
@@ -196,6 +203,14 @@ public final class ExportRoutes {
   /// For a partition whose log does not answer. Empty unless the client is rescuing drops.
   Optional<PartitionReply> rescueLoads(HttpCall call, int partition, LoadQuery query) {
     return rescues(call) ? exporter.unconfirmedLoads(partition, query) : Optional.empty();
+  }
+
+  private static long digest(String text) {
+    if (!text.matches("\\p{XDigit}{16}")) {
+      throw new ProblemException(
+          400, "'%s' is not a digest: give the plan's 16 hexadecimal digits".formatted(text));
+    }
+    return HexFormat.fromHexDigitsToLong(text);
   }
 
   private static long version(String text) {

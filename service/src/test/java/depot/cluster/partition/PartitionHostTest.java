@@ -326,7 +326,8 @@ class PartitionHostTest {
       run.seek(1000);
       run.writeLong(0);
     }
-    var page = (DropExporter.Outcome.Page) exporters.get(3).page(0, 1, new double[0]);
+    var page =
+        (DropExporter.Outcome.Page) exporters.get(3).page(0, 1, Optional.empty(), new double[0]);
     assertThat(page.places().bytes().mismatch(Segment.of(drops(20_000)).bytes())).isEqualTo(-1);
     assertThat(group.damaged).containsExactly("n0");
     assertThat(hosts.getFirst().read(0, 1, PartitionSnapshot::entry)).isEmpty();
@@ -357,10 +358,10 @@ class PartitionHostTest {
   void aVersionIsGoneOnlyIfEveryReplicaSaysSo() throws Exception {
     save("a", 10_000);
     save("b", 10_000);
-    assertThat(exporters.get(3).page(0, 1, new double[0]))
+    assertThat(exporters.get(3).page(0, 1, Optional.empty(), new double[0]))
         .isEqualTo(new DropExporter.Outcome.Gone());
     network.dead.add("n1");
-    assertThat(exporters.get(3).page(0, 1, new double[0]))
+    assertThat(exporters.get(3).page(0, 1, Optional.empty(), new double[0]))
         .isEqualTo(new DropExporter.Outcome.Unavailable());
   }
 
@@ -403,7 +404,8 @@ class PartitionHostTest {
               new WriteQueue(),
               hasRoom::get,
               new BegunLoads(() -> 1),
-              new ErasureFence());
+              new ErasureFence(),
+              () -> FormatLevels.RELEASE_0_4);
       var known =
           new PartitionCommand.OpenLoad(0, new LoadManifest("a", 1, 1, "0".repeat(64), false));
       var other =
@@ -533,7 +535,8 @@ class PartitionHostTest {
     var exporter = new DropExporter(network.topologyOf("n3"), peers, outsider());
     network.paused.addAll(List.of("n0", "n1"));
 
-    assertThat(exporter.page(0, 1, new double[0])).isInstanceOf(DropExporter.Outcome.Page.class);
+    assertThat(exporter.page(0, 1, Optional.empty(), new double[0]))
+        .isInstanceOf(DropExporter.Outcome.Page.class);
     network.paused.add("n2");
     assertThat(exporter.digest(0, 1, 1)).isEmpty();
     assertThat(exporter.receipts(0, 1, Optional.empty())).isEmpty();
@@ -547,7 +550,8 @@ class PartitionHostTest {
     var timedOut = new AtomicLong();
     DropExporter exporter = exporterWithStuckReads(Set.of("n0", "n1"), TIMEOUT, timedOut);
 
-    assertThat(exporter.page(0, 1, new double[0])).isInstanceOf(DropExporter.Outcome.Page.class);
+    assertThat(exporter.page(0, 1, Optional.empty(), new double[0]))
+        .isInstanceOf(DropExporter.Outcome.Page.class);
     assertThat(exporter.digest(0, 1, 1)).isPresent();
     assertThat(exporter.receipts(0, 1, Optional.empty())).isPresent();
 
@@ -561,7 +565,8 @@ class PartitionHostTest {
     DropExporter exporter =
         exporterWithStuckReads(Set.of("n0", "n1", "n2"), Timeouts.SLOW_CALL, timedOut);
 
-    assertThat(exporter.page(0, 1, new double[0])).isEqualTo(new DropExporter.Outcome.Silent());
+    assertThat(exporter.page(0, 1, Optional.empty(), new double[0]))
+        .isEqualTo(new DropExporter.Outcome.Silent());
 
     KnownBug.expectFailure(
         "IC5",
@@ -576,7 +581,8 @@ class PartitionHostTest {
     DropExporter exporter =
         exporterWithStuckReads(Set.of("n0"), Timing.CLIENT_READ, new AtomicLong());
 
-    assertThat(exporter.page(0, 2, new double[0])).isEqualTo(new DropExporter.Outcome.Silent());
+    assertThat(exporter.page(0, 2, Optional.empty(), new double[0]))
+        .isEqualTo(new DropExporter.Outcome.Silent());
   }
 
   /// The stuck nodes answer every ping at once, and let each read time out.

@@ -52,12 +52,21 @@ final class RandomPartitionCommands {
         FormatSamples.samples("partition entry").stream()
             .map(digits -> PartitionCommand.decode(HexFormat.of().parseHex(digits)))
             // The samples of batches have one hash for different drops, as no true batches do.
-            .filter(sample -> !(sample instanceof PartitionCommand.Save))
+            .filter(sample -> !(sample.unwrapped() instanceof PartitionCommand.Save))
             .toList();
     partition = samples.getFirst().partition();
   }
 
   PartitionCommand next(long version) {
+    PartitionCommand command = nextUnsalted(version);
+    boolean takesSalt =
+        command instanceof PartitionCommand.Save || command instanceof PartitionCommand.Ordered;
+    return takesSalt && version % 2 == 0
+        ? new PartitionCommand.Salted(new SplittableRandom(version).nextLong(), command)
+        : command;
+  }
+
+  private PartitionCommand nextUnsalted(long version) {
     long someVersion = random.nextLong(version + 3);
     boolean dryRun = random.nextInt(6) == 0;
     String load = "load-" + random.nextInt(LOADS);
@@ -144,7 +153,7 @@ final class RandomPartitionCommands {
     var key =
         new BatchKey(
             inLoad.map(LoadBatch::batchId).orElse(new Digest(8, number)),
-            new Digest(content + 1, 8));
+            new Digest(content + 1, content + 1));
     int parts = number % 5 == 0 ? 2 : 1;
     var part = new BatchPart(key, random.nextInt(parts), parts);
     Drops drops = drops(new SplittableRandom(2 * content + part.index()), BATCH_ROWS / parts);

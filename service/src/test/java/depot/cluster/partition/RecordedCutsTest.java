@@ -297,8 +297,7 @@ class RecordedCutsTest {
     assertThat(pin(1).drops()).isEqualTo(3);
   }
 
-  @Test
-  void noLostVersionOfAPlanIsExportedOnceTheLossIsAccepted() throws Exception {
+  private List<DropExporter> exporters() {
     List<DropExporter> exporters = new ArrayList<>();
     for (Member member : network.members()) {
       exporters.add(
@@ -307,6 +306,29 @@ class RecordedCutsTest {
               network.peersOf(member.id()),
               hosts.get(exporters.size())));
     }
+    return exporters;
+  }
+
+  @Test
+  void aVersionThatWasUsedAgainIsNotExportedUnderItsLostDigest() throws Exception {
+    DropExporter exporter = exporters().getFirst();
+    Path old = saveFirstBatches();
+    save(0, 3);
+    Coverage.Entry lost = plan(UNSEARCHED).coverage().entryOf(0).orElseThrow();
+    groups.getFirst().putBack(old);
+    save(0, 5);
+    Coverage.Entry present = leaders().pin(0, TIMEOUT).orElseThrow().entries().getFirst();
+
+    assertThat(present.version()).isEqualTo(lost.version());
+    assertThat(exporter.page(0, lost.version(), Optional.of(lost.digest()), new double[0]))
+        .isInstanceOf(DropExporter.Outcome.Gone.class);
+    assertThat(exporter.page(0, lost.version(), Optional.of(present.digest()), new double[0]))
+        .isInstanceOf(DropExporter.Outcome.Page.class);
+  }
+
+  @Test
+  void noLostVersionOfAPlanIsExportedOnceTheLossIsAccepted() throws Exception {
+    List<DropExporter> exporters = exporters();
     Path old = saveFirstBatches();
     plan(UNSEARCHED);
     for (int drops = 3; drops <= 4; drops++) {
@@ -321,7 +343,11 @@ class RecordedCutsTest {
 
     assertThat(List.of(1L, 2L, 3L, plan(UNSEARCHED).coverage().versionOf(0)))
         .map(version ->
-            exporters.getFirst().page(0, version, new double[0]).getClass().getSimpleName())
+            exporters
+                .getFirst()
+                .page(0, version, Optional.empty(), new double[0])
+                .getClass()
+                .getSimpleName())
         .containsExactly("Page", "Gone", "Gone", "Page");
   }
 
@@ -354,9 +380,7 @@ class RecordedCutsTest {
 
     leaders().save(0, batch(3).in(new LoadBatch("another day", 0, 3, "")), TIMEOUT);
 
-    List<MissingPartitions> missing = missing();
-    KnownBug.expectFailure(
-        "WC1", "Expecting actual not to be empty", () -> assertThat(missing).isNotEmpty());
+    assertThat(missing()).isNotEmpty();
   }
 
   @Test
