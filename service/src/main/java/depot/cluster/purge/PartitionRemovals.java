@@ -1,5 +1,6 @@
 package depot.cluster.purge;
 
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.membership.BoundedFanOut;

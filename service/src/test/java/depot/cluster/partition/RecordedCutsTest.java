@@ -472,7 +472,7 @@ class RecordedCutsTest {
   }
 
   @Test
-  void theSameBatchesSentAgainMendALoss() throws Exception {
+  void theSameBatchesSentAgainCountOnceTheLossIsAccepted() throws Exception {
     Path old = saveFirstBatches();
     save(0, 3);
     save(0, 4);
@@ -480,6 +480,9 @@ class RecordedCutsTest {
     groups.getFirst().putBack(old);
     save(0, 4);
     save(0, 3);
+    assertThat(missing()).isNotEmpty();
+
+    administration().acceptLosses(Set.of(0), ExpectedRevision.ANY);
 
     assertThat(plan(UNSEARCHED).coverage().drops()).isEqualTo(1 + 2 + 3 + 4);
   }
