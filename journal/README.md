@@ -64,6 +64,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [The map is one document](decisions/map-page.md) | Vendored libraries, and no Node in the build |
 | [Measurements up to release 0.1.0](decisions/measurements.md) | Every benchmark run, commit by commit, with its goal |
 | [Merging on integer keys](decisions/merging-on-keys.md) |  |
+| [A load is named, and never recognized](decisions/named-loads.md) | Only a partition's first load may go without a name, and a dated load owns its days |
 | [Drops in new places](decisions/new-places.md) | A search leaves a few sites spare, and the coarse levels of a cached net follow every cut |
 | [A nightly plan that runs once](decisions/nightly-schedule.md) | Every planner asks, under one id |
 | [No plan is cold](decisions/no-cold-plans.md) | Planners rehearse on the real drops, data nodes keep their summaries on disk, and a removal costs only what it touched |
