@@ -1,6 +1,5 @@
 package depot.server;
 
-import depot.cluster.archive.LossCheck;
 import depot.cluster.archive.PlanChain;
 import depot.cluster.archive.RecordAdministration;
 import depot.cluster.backup.Backups;
@@ -9,6 +8,7 @@ import depot.cluster.catalog.CatalogTable;
 import depot.cluster.catalog.DiskLevel;
 import depot.cluster.catalog.FenceTable;
 import depot.cluster.catalog.MapCache;
+import depot.cluster.catalog.Topology;
 import depot.cluster.jobs.NightlySchedule;
 import depot.cluster.jobs.NightlyScheduler;
 import depot.cluster.membership.MissingPartitions;
@@ -25,7 +25,6 @@ import depot.cluster.roads.ClusterRoads;
 import depot.cluster.roads.RoadMapTable;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcEndpoint;
-import depot.geometry.Space;
 import depot.raft.Replica;
 import depot.raft.StateMachine;
 import depot.raft.WitnessRecord;
@@ -37,7 +36,6 @@ import depot.server.api.ExpiryRoutes;
 import depot.server.api.ExportRoutes;
 import depot.server.api.GrowthRoutes;
 import depot.server.api.LoadRoutes;
-import depot.server.api.LoadSampleCheck;
 import depot.server.api.PartitionRoutes;
 import depot.server.api.ProbeRoutes;
 import depot.server.api.RecordRoutes;
@@ -85,7 +83,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   private final Backups backups;
   private final JitWarmUp warmUp;
   private final String allowedAreaDigest;
-  private final Supplier<Space> space;
+  private final Topology topology;
   private final Path scratch;
 
   NodeServices(
@@ -97,7 +95,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
       Path directory,
       DataPolicy policy)
       throws IOException {
-    space = () -> topology.map().space();
+    this.topology = topology;
     scratch = directory.resolve("partitions");
     partitions = new PartitionHost(topology, peers, scratch, steadyClock());
     partitions.keepSummariesIn(directory.resolve(NodeDirectory.SUMMARIES));
@@ -133,15 +131,8 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             planning.records()::objectionTo);
     allowedAreaDigest = policy.allowedAreaDigest();
     loadRoutes =
-        new LoadRoutes(
-            topology,
-            partitions.leaders(),
-            partitionRoutes,
-            exportRoutes,
-            recordRoutes,
-            new LoadSampleCheck(planning::drops));
-    LossCheck.serve(peers, partitions);
-    policy.planRetention().ifPresent(retention -> planning.expireNamedPlans(retention));
+        new LoadRoutes(topology, partitions.leaders(), partitionRoutes, exportRoutes, recordRoutes);
+    policy.planRetention().ifPresent(retention -> planning.expireNamedPlans(topology, retention));
     policy
         .dropRetentionMonths()
         .ifPresent(months -> planning.expireOldDrops(topology, partitions.leaders(), months));
@@ -239,7 +230,8 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
 
   @Override
   public PlanCopies countPlanCopies(Set<String> nodes) throws IOException {
-    return planning.archive().countCopies(nodes).withRoadMapsLacking(roads.lackingCopies(nodes));
+    PlanCopies copies = planning.archive().countCopies(nodes);
+    return topology.isServed() ? copies.withRoadMapsLacking(roads.lackingCopies(nodes)) : copies;
   }
 
   @Override
@@ -264,7 +256,8 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
 
   @Override
   public StoredLoads storedLoads(int partition, Replica waiting) throws IOException {
-    var end = ReplayedPartition.read(partition, waiting, space.get(), scratch, steadyClock());
+    var end =
+        ReplayedPartition.read(partition, waiting, topology.map().space(), scratch, steadyClock());
     return new StoredLoads(
         partition, end.contents().version(), end.lastIndex(), end.contents().openLoads());
   }

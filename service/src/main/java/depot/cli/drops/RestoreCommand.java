@@ -46,7 +46,7 @@ import tools.jackson.databind.json.JsonMapper;
     description = {
       "Brings a backup's drops, loads and batch ids into a new cluster. It needs an administrator's token.",
       "Until it has finished a partition, plans treat that one as missing, and the schedule waits.",
-      "Whatever is sent again afterwards counts once. Versions and plans are not carried over, and the ids of new plans and sites are above the old ones."
+      "Whatever is sent again afterwards counts once. Versions and plans are not carried over, and the ids of new plans and sites repeat none of the old ones."
     },
     mixinStandardHelpOptions = true)
 public final class RestoreCommand implements Callable<Integer> {
@@ -245,18 +245,13 @@ public final class RestoreCommand implements Callable<Integer> {
     var page = new ArrayList<Load>();
     var ids = new TreeSet<String>();
     int batches = 0;
-    int parts = 0;
     for (String line : Files.readAllLines(BackupManifest.loadsOf(directory, restore.partition()))) {
       Load load = LoadJson.read(JsonMapper.shared().readTree(line));
       batches += load.manifest().batches();
-      parts += load.manifest().parts().size();
-      if (page.size() == LoadQuery.MAX_LOADS_PER_PAGE
-          || parts > LoadManifest.MAX_PARTS
-          || batches > LoadManifest.MAX_BATCHES) {
+      if (page.size() == LoadQuery.MAX_LOADS_PER_PAGE || batches > LoadManifest.MAX_BATCHES) {
         client.restoreLoads(restore.partition(), restore.id(), page);
         page.clear();
         batches = load.manifest().batches();
-        parts = load.manifest().parts().size();
       }
       page.add(load);
       ids.add(load.id());

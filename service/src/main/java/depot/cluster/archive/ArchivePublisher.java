@@ -206,12 +206,12 @@ public final class ArchivePublisher implements PlanPublisher {
 
   @Override
   public void expectSiteIds(SiteIdRequest request) {
-    siteIds.prefetch(request, currentTicket().cutBegan().timeOfDay());
+    siteIds.prefetch(request);
   }
 
   @Override
   public OptionalLong takeSiteIds(SiteIdRequest request, Deadline timeout) {
-    OptionalLong first = siteIds.await(request, currentTicket().cutBegan().timeOfDay(), timeout);
+    OptionalLong first = siteIds.await(request, timeout);
     if (first.isEmpty()) {
       lastFailure = NO_CATALOG;
     }
@@ -257,8 +257,7 @@ public final class ArchivePublisher implements PlanPublisher {
       failed.addAll(overlooked);
     }
     if (failed.isEmpty()) {
-      boolean belowLevel5 = found.records().equals(PartitionRecords.Snapshot.NONE);
-      return publish(plan, current, belowLevel5 ? null : found.advance());
+      return publish(plan, current, found.advance());
     }
     return fail(
         found.causesAmong(failed).stream()
@@ -271,6 +270,7 @@ public final class ArchivePublisher implements PlanPublisher {
 
   private Optional<Plan> publish(
       Plan plan, PublicationTicket current, RecordCommand.@Nullable Advance compared) {
+    plan = archive.asOwn(plan);
     try {
       PlanBody body = PlanBody.of(plan);
       if (body.bytes().length > MAX_BODY_BYTES) {

@@ -58,9 +58,7 @@ final class StoreUpdate {
   /// Every date that can be the schedule's latest at a time, in any time zone.
   private List<LocalDate> nightsAround(Instant time) {
     LocalDate today = LocalDate.ofInstant(time, ZoneOffset.UTC);
-    return cluster.formatLevel() < FormatLevels.RELEASE_0_3
-        ? List.of()
-        : today.minusDays(2).datesUntil(today.plusDays(2)).toList();
+    return today.minusDays(2).datesUntil(today.plusDays(2)).toList();
   }
 
   private BackupContents storeCut(boolean full, Instant takenAt) throws IOException {
@@ -94,7 +92,9 @@ final class StoreUpdate {
         List.copyOf(images.values()),
         plans,
         archive.ids(),
-        StoredRoadMap.storeAll(cluster, claim, maps));
+        StoredRoadMap.storeAll(cluster, claim, maps),
+        Optional.of(cluster.topology().map().growth().countsUpTo(archive.ids().newestPlan()))
+            .filter(_ -> cluster.formatLevel() >= FormatLevels.RELEASE_0_4));
   }
 
   /// See [BackupJob.StoreRemovals]. It commits even if nothing changes, since a backup from before

@@ -2,8 +2,6 @@ package depot.cluster.roads;
 
 import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.ExpectedRevision;
-import depot.cluster.catalog.FormatLevels;
-import depot.cluster.catalog.Topology;
 import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.Timeouts;
 import depot.formats.RoadMapListing;
@@ -13,12 +11,12 @@ import java.util.function.Predicate;
 
 /// Reads and changes the [RoadMapTable], and remembers the newest list that it has seen.
 final class MapList {
-  private final Topology topology;
+
   private final Catalog catalog;
   private RoadMapTable.State newest = RoadMapTable.State.FIRST;
 
-  MapList(Topology topology, Catalog catalog) {
-    this.topology = topology;
+  MapList(Catalog catalog) {
+
     this.catalog = catalog;
   }
 
@@ -28,9 +26,7 @@ final class MapList {
   }
 
   List<RoadMapListing> current() throws IOException {
-    return topology.map().formatLevel() < FormatLevels.RELEASE_0_2
-        ? List.of()
-        : submit(RoadMapTable.Command.READ).maps();
+    return submit(RoadMapTable.Command.READ).maps();
   }
 
   /// The list's revision is one more than the number of its changes.
@@ -40,8 +36,6 @@ final class MapList {
     expected.require(now.changes() + 1, isMade.test(now.maps()));
   }
 
-  /// Below format level 6 the catalog cannot check the revision, so call [#require] first.
-  ///
   /// @param isMade whether a list has the change
   List<RoadMapListing> change(
       RoadMapTable.Command command,
@@ -50,9 +44,7 @@ final class MapList {
       throws IOException {
     RoadMapTable.State after =
         submit(
-            topology.map().formatLevel() >= FormatLevels.RELEASE_0_3
-                ? new RoadMapTable.Command(command.add(), command.remove(), expected.revision() - 1)
-                : command);
+new RoadMapTable.Command(command.add(), command.remove(), expected.revision() - 1));
     if (!isMade.test(after.maps())) {
       expected.require(after.changes() + 1, false);
     }

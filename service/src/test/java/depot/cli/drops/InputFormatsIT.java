@@ -62,30 +62,27 @@ class InputFormatsIT {
       CommandRun.depot("ingest", csv, dealt, "--partition=1", url).complains("--partition");
       assertThat(held(cluster)).isZero();
 
-      Process first = process("ingest", csv, parquet, dealt, rejects, url, "--parallel=1").start();
+      String night = "--load=night";
+      Process first = process("ingest", csv, night, dealt, rejects, url, "--parallel=1").start();
       try {
         Awaitility.await().atMost(TestCluster.TIMEOUT).until(() -> held(cluster) > 0);
       } finally {
         first.destroyForcibly().waitFor();
       }
       Path gzipped = Files.write(root.resolve("night.csv.gz"), gzip(rows));
-      assertThat(CommandRun.depot("ingest", parquet, gzipped, dealt, rejects, url).exits(0).out())
+      assertThat(CommandRun.depot("ingest", gzipped, night, dealt, rejects, url).exits(0).out())
           .contains("Set 1 bad row aside", "saved before");
+      CommandRun.depot("ingest", parquet, "--load=groups", dealt, rejects, url).exits(0);
       assertThat(held(cluster)).isEqualTo(600_039);
 
       // A longer bad row moves every later row into another block of the file, but not of its load.
-      assertThat(piped(rows("oops".repeat(50)), "ingest", "-", dealt, rejects, url).exits(0).out())
+      assertThat(
+              piped(rows("oops".repeat(50)), "ingest", "-", night, dealt, rejects, url)
+                  .exits(0)
+                  .out())
           .contains("No row was new");
       Files.write(csv, rows("40.5"));
-      String id =
-          cluster
-              .send(cluster.nodes().getFirst(), "GET", "/v1/loads?partition=2", "")
-              .body()
-              .replaceAll(".*\"id\":\"(\\w+)\",\"state\":\"complete\",\"rows\":200000,.*", "$1");
-      assertThat(
-              CommandRun.depot("ingest", csv, dealt, url, "--load", id)
-                  .exits(ExitCode.FAILED)
-                  .err())
+      assertThat(CommandRun.depot("ingest", csv, dealt, url, night).exits(ExitCode.FAILED).err())
           .contains("has other rows than load");
       for (int run = 0; run < 2; run++) {
         piped(
@@ -123,6 +120,24 @@ class InputFormatsIT {
       return run.err().contains("no drops") ? 0 : PlanFiles.read(out).coverage().drops();
     } catch (IOException e) {
       throw new AssertionError(run.toString(), e);
+    }
+  }
+
+  @Test
+  void aEuclideanClusterTakesProjectedFilesInTheirOwnUnits() throws IOException {
+    Path mercator =
+        Path.of(
+            System.getProperty("depot.root"),
+            "service/src/test/resources/planner/mercator.parquet");
+    Path degrees = Files.writeString(root.resolve("degrees.csv"), "x,y\n10.5,60.5\n");
+    try (var plane =
+        TestCluster.up(root.resolve("plane"), 1, 2, "--single-copy", "--space=euclidean:2")) {
+      String url = "--url=" + plane.url();
+      CommandRun.depot("ingest", mercator, url, "--partition=0").exits(0);
+      CommandRun.depot("ingest", degrees, url, "--partition=1").exits(0);
+
+      assertThat(CommandRun.depot("score", mercator, url, "--only=0").exits(0).out())
+          .containsPattern("radius +0(\\.0+)? ");
     }
   }
 

@@ -231,7 +231,6 @@ class PlanJobRunnerTest {
     assertThat(planOf(answer("b", QUICK)).id()).isGreaterThan(ids.newestPlan());
   }
 
-  /// The chain then looks just as it does once a restore from files has skipped the ids.
   @Test
   void norOnceAllThatItHasBroughtBackAreDeleted() throws Exception {
     restoreALargePlan();
@@ -239,15 +238,12 @@ class PlanJobRunnerTest {
 
     RequestState end = answer("a", QUICK);
 
-    KnownBug.expectFailure(
-        "VF2",
-        "PlanListing[id=%s,".formatted(LARGE_ID + 1),
-        () -> assertThat(end).isInstanceOf(RequestState.Unavailable.class));
+    assertThat(end).isInstanceOf(RequestState.Unavailable.class);
   }
 
   @Test
   void plansGoOnBesideARestoreFromFiles() throws Exception {
-    assertThat(archives.getFirst().beginLevel3IfReached()).isTrue();
+    archives.getFirst().beginLevel3();
     beginRestoreOfAnotherPartition();
     archives.getFirst().backup().restore(IDS_OF_A_BACKUP, 0);
     Question scoped = QUICK.withScope(new Scope(List.of(0), List.of(), List.of()));
@@ -265,7 +261,7 @@ class PlanJobRunnerTest {
     await().until(() -> network.underWay.get() == 0);
     catalog = new FakeCatalog();
     startNodes();
-    assertThat(archives.getFirst().beginLevel3IfReached()).isTrue();
+    archives.getFirst().beginLevel3();
     beginRestoreOfAnotherPartition();
     var entry = new ArchiveBackup.Entry(LARGE_ID, old.publishedAt(), "old", old.header().body());
     archives.getFirst().backup().restore(entry, body);
@@ -630,7 +626,7 @@ class PlanJobRunnerTest {
   }
 
   private PlanRequests node() throws Exception {
-    assertThat(archives.getFirst().beginLevel3IfReached()).isTrue();
+    archives.getFirst().beginLevel3();
     var capacity = new PlannerCapacity(1, 1 << 30);
     new PlanJobServer(
             network.topologyOf("n0"),

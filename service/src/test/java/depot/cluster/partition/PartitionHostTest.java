@@ -22,6 +22,7 @@ import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.load.LoadManifest;
+import depot.load.LoadPeriod;
 import depot.plan.Coverage;
 import depot.query.PartitionSnapshot;
 import depot.raft.RaftReply;
@@ -299,10 +300,31 @@ class PartitionHostTest {
     assertThat(outsider().leaders().save(0, batch, TIMEOUT).text())
         .contains("needs format level 5");
     assertThat(outsider().leaders().retract(0, batch, Optional.empty(), false, TIMEOUT).text())
-        .contains("needs format level 5");
+        .contains("needs format level 6");
 
     network.setFormatLevel(FormatLevels.RELEASE_0_2);
     assertThat(outsider().leaders().save(0, batch, TIMEOUT).version()).isEqualTo(1);
+  }
+
+  @Test
+  void theRulesOfNamedLoadsReachNoLogBelowTheirFormatLevel() throws Exception {
+    var plain = new LoadManifest("a", 1, 1, "0".repeat(64), false);
+    var late =
+        new LoadManifest(
+            "b",
+            1,
+            1,
+            plain.sha256(),
+            false,
+            Optional.of(LoadPeriod.parse("2026-01-01..2026-01-02")),
+            true);
+    for (LoadManifest manifest : List.of(plain.withOnlyIfFirst(true), late)) {
+      network.setFormatLevel(FormatLevels.RELEASE_0_3);
+      assertThat(outsider().leaders().openLoad(0, manifest, TIMEOUT).text())
+          .contains("needs format level 7");
+      network.setFormatLevel(FormatLevels.RELEASE_0_4);
+      assertThat(outsider().leaders().openLoad(0, manifest, TIMEOUT).loads()).hasSize(1);
+    }
   }
 
   @Test
@@ -326,7 +348,8 @@ class PartitionHostTest {
       run.seek(1000);
       run.writeLong(0);
     }
-    var page = (DropExporter.Outcome.Page) exporters.get(3).page(0, 1, new double[0]);
+    var page =
+        (DropExporter.Outcome.Page) exporters.get(3).page(0, 1, Optional.empty(), new double[0]);
     assertThat(page.places().bytes().mismatch(Segment.of(drops(20_000)).bytes())).isEqualTo(-1);
     assertThat(group.damaged).containsExactly("n0");
     assertThat(hosts.getFirst().read(0, 1, PartitionSnapshot::entry)).isEmpty();
@@ -357,10 +380,10 @@ class PartitionHostTest {
   void aVersionIsGoneOnlyIfEveryReplicaSaysSo() throws Exception {
     save("a", 10_000);
     save("b", 10_000);
-    assertThat(exporters.get(3).page(0, 1, new double[0]))
+    assertThat(exporters.get(3).page(0, 1, Optional.empty(), new double[0]))
         .isEqualTo(new DropExporter.Outcome.Gone());
     network.dead.add("n1");
-    assertThat(exporters.get(3).page(0, 1, new double[0]))
+    assertThat(exporters.get(3).page(0, 1, Optional.empty(), new double[0]))
         .isEqualTo(new DropExporter.Outcome.Unavailable());
   }
 
@@ -403,7 +426,8 @@ class PartitionHostTest {
               new WriteQueue(),
               hasRoom::get,
               new BegunLoads(() -> 1),
-              new ErasureFence());
+              new ErasureFence(),
+              () -> FormatLevels.RELEASE_0_4);
       var known =
           new PartitionCommand.OpenLoad(0, new LoadManifest("a", 1, 1, "0".repeat(64), false));
       var other =
@@ -533,7 +557,8 @@ class PartitionHostTest {
     var exporter = new DropExporter(network.topologyOf("n3"), peers, outsider());
     network.paused.addAll(List.of("n0", "n1"));
 
-    assertThat(exporter.page(0, 1, new double[0])).isInstanceOf(DropExporter.Outcome.Page.class);
+    assertThat(exporter.page(0, 1, Optional.empty(), new double[0]))
+        .isInstanceOf(DropExporter.Outcome.Page.class);
     network.paused.add("n2");
     assertThat(exporter.digest(0, 1, 1)).isEmpty();
     assertThat(exporter.receipts(0, 1, Optional.empty())).isEmpty();
@@ -547,7 +572,8 @@ class PartitionHostTest {
     var timedOut = new AtomicLong();
     DropExporter exporter = exporterWithStuckReads(Set.of("n0", "n1"), TIMEOUT, timedOut);
 
-    assertThat(exporter.page(0, 1, new double[0])).isInstanceOf(DropExporter.Outcome.Page.class);
+    assertThat(exporter.page(0, 1, Optional.empty(), new double[0]))
+        .isInstanceOf(DropExporter.Outcome.Page.class);
     assertThat(exporter.digest(0, 1, 1)).isPresent();
     assertThat(exporter.receipts(0, 1, Optional.empty())).isPresent();
 
@@ -561,7 +587,8 @@ class PartitionHostTest {
     DropExporter exporter =
         exporterWithStuckReads(Set.of("n0", "n1", "n2"), Timeouts.SLOW_CALL, timedOut);
 
-    assertThat(exporter.page(0, 1, new double[0])).isEqualTo(new DropExporter.Outcome.Silent());
+    assertThat(exporter.page(0, 1, Optional.empty(), new double[0]))
+        .isEqualTo(new DropExporter.Outcome.Silent());
 
     KnownBug.expectFailure(
         "IC5",
@@ -576,7 +603,8 @@ class PartitionHostTest {
     DropExporter exporter =
         exporterWithStuckReads(Set.of("n0"), Timing.CLIENT_READ, new AtomicLong());
 
-    assertThat(exporter.page(0, 2, new double[0])).isEqualTo(new DropExporter.Outcome.Silent());
+    assertThat(exporter.page(0, 2, Optional.empty(), new double[0]))
+        .isEqualTo(new DropExporter.Outcome.Silent());
   }
 
   /// The stuck nodes answer every ping at once, and let each read time out.
@@ -610,14 +638,6 @@ class PartitionHostTest {
         new Peers(
             "n3", transport, id -> network.member(id).map(Member::endpoint), () -> {}, () -> 0);
     return new DropExporter(network.topologyOf("n3"), peers, outsider());
-  }
-
-  @Test
-  void noPurgeBeginsWhileAMemberMayPassOverRemovedDrops() throws Exception {
-    network.setFormatLevel(FormatLevels.FULLER_RECORDS);
-    assertThat(outsider().leaders().beginPurge(0, TIMEOUT)).isEmpty();
-    network.setFormatLevel(FormatLevels.RELEASE_0_2);
-    assertThat(outsider().leaders().beginPurge(0, TIMEOUT)).isPresent();
   }
 
   private PartitionHost outsider() {

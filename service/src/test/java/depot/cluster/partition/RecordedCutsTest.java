@@ -17,7 +17,6 @@ import depot.cluster.archive.RecordAdministration.RestoredDrops;
 import depot.cluster.archive.RecordCheck;
 import depot.cluster.archive.Requester;
 import depot.cluster.catalog.ExpectedRevision;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.PartitionGrowth;
 import depot.cluster.jobs.PlanJobRunner;
@@ -73,6 +72,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /// Real stores, planners and a plan chain, over groups whose disks the test puts back.
 @Timeout(120)
@@ -97,6 +98,7 @@ class RecordedCutsTest {
   private final List<RecordCheck> checks = new ArrayList<>();
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private volatile Consumer<String> beforeCommit = _ -> {};
+  private volatile boolean asLevel4;
 
   @BeforeEach
   void start() throws IOException {
@@ -120,7 +122,7 @@ class RecordedCutsTest {
       var watched =
           catalog.withLog((table, command, timeout) -> {
             beforeCommit.accept(new String(command, UTF_8));
-            return catalog.submit(table, command, timeout);
+            return catalog.submit(table, asLevel4 ? withoutRecords(command) : command, timeout);
           });
       var archive = new PlanArchive(topology, peers, watched, root.resolve(node + "p"), 1 << 30);
       var tree = new AggregationTree(topology, peers, host, threads, 1, 2, System::nanoTime);
@@ -295,8 +297,7 @@ class RecordedCutsTest {
     assertThat(pin(1).drops()).isEqualTo(3);
   }
 
-  @Test
-  void noLostVersionOfAPlanIsExportedOnceTheLossIsAccepted() throws Exception {
+  private List<DropExporter> exporters() {
     List<DropExporter> exporters = new ArrayList<>();
     for (Member member : network.members()) {
       exporters.add(
@@ -305,6 +306,29 @@ class RecordedCutsTest {
               network.peersOf(member.id()),
               hosts.get(exporters.size())));
     }
+    return exporters;
+  }
+
+  @Test
+  void aVersionThatWasUsedAgainIsNotExportedUnderItsLostDigest() throws Exception {
+    DropExporter exporter = exporters().getFirst();
+    Path old = saveFirstBatches();
+    save(0, 3);
+    Coverage.Entry lost = plan(UNSEARCHED).coverage().entryOf(0).orElseThrow();
+    groups.getFirst().putBack(old);
+    save(0, 5);
+    Coverage.Entry present = leaders().pin(0, TIMEOUT).orElseThrow().entries().getFirst();
+
+    assertThat(present.version()).isEqualTo(lost.version());
+    assertThat(exporter.page(0, lost.version(), Optional.of(lost.digest()), new double[0]))
+        .isInstanceOf(DropExporter.Outcome.Gone.class);
+    assertThat(exporter.page(0, lost.version(), Optional.of(present.digest()), new double[0]))
+        .isInstanceOf(DropExporter.Outcome.Page.class);
+  }
+
+  @Test
+  void noLostVersionOfAPlanIsExportedOnceTheLossIsAccepted() throws Exception {
+    List<DropExporter> exporters = exporters();
     Path old = saveFirstBatches();
     plan(UNSEARCHED);
     for (int drops = 3; drops <= 4; drops++) {
@@ -319,7 +343,11 @@ class RecordedCutsTest {
 
     assertThat(List.of(1L, 2L, 3L, plan(UNSEARCHED).coverage().versionOf(0)))
         .map(version ->
-            exporters.getFirst().page(0, version, new double[0]).getClass().getSimpleName())
+            exporters
+                .getFirst()
+                .page(0, version, Optional.empty(), new double[0])
+                .getClass()
+                .getSimpleName())
         .containsExactly("Page", "Gone", "Gone", "Page");
   }
 
@@ -352,9 +380,7 @@ class RecordedCutsTest {
 
     leaders().save(0, batch(3).in(new LoadBatch("another day", 0, 3, "")), TIMEOUT);
 
-    List<MissingPartitions> missing = missing();
-    KnownBug.expectFailure(
-        "WC1", "Expecting actual not to be empty", () -> assertThat(missing).isNotEmpty());
+    assertThat(missing()).isNotEmpty();
   }
 
   @Test
@@ -445,7 +471,7 @@ class RecordedCutsTest {
   }
 
   @Test
-  void theSameBatchesSentAgainMendALoss() throws Exception {
+  void theSameBatchesSentAgainCountOnceTheLossIsAccepted() throws Exception {
     Path old = saveFirstBatches();
     save(0, 3);
     save(0, 4);
@@ -453,6 +479,9 @@ class RecordedCutsTest {
     groups.getFirst().putBack(old);
     save(0, 4);
     save(0, 3);
+    assertThat(missing()).isNotEmpty();
+
+    acceptLosses(0);
 
     assertThat(plan(UNSEARCHED).coverage().drops()).isEqualTo(1 + 2 + 3 + 4);
   }
@@ -540,19 +569,21 @@ class RecordedCutsTest {
     assertThat(plan(SEARCHED).complete()).isTrue();
   }
 
+  private static byte[] withoutRecords(byte[] command) {
+    var entry = (ObjectNode) JsonMapper.shared().readTree(command);
+    entry.remove("compared");
+    return JsonMapper.shared().writeValueAsBytes(entry);
+  }
+
   @Test
-  void plansOfLevel4NeedNoRecordsAndTheirVersionsCountAfterTheUpgrade() throws Exception {
-    network.setFormatLevel(FormatLevels.FULLER_RECORDS);
-    beforeCommit = command -> assertThat(command).doesNotContain("records", "compared");
+  void theVersionsOfAPlanOfLevel4CountAfterTheUpgrade() throws Exception {
+    asLevel4 = true;
     Path old = saveFirstBatches();
     save(0, 3);
-    records().recordAll();
     plan(SEARCHED);
+    asLevel4 = false;
     assertThat(missing()).isEmpty();
 
-    beforeCommit = _ -> {};
-    network.setFormatLevel(FormatLevels.RELEASE_0_2);
-    assertThat(missing()).isEmpty();
     groups.getFirst().putBack(old);
     assertRefused(UNSEARCHED, "version 2 of partition 0 is gone", 0);
   }
