@@ -43,8 +43,7 @@ final class MapList {
       Predicate<List<RoadMapListing>> isMade)
       throws IOException {
     RoadMapTable.State after =
-        submit(
-new RoadMapTable.Command(command.add(), command.remove(), expected.revision() - 1));
+        submit(new RoadMapTable.Command(command.add(), command.remove(), expected.revision() - 1));
     if (!isMade.test(after.maps())) {
       expected.require(after.changes() + 1, false);
     }
