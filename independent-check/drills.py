@@ -52,11 +52,10 @@ class Drills(Faults):
         writer.join()
 
     def catalog_majority_down(self):
-        """A replica dies too. That its partition then takes no write is the open bug K46: once it is mended, want the batch saved."""
+        """A replica dies too. Its partition must then take no write, since only two disks would know of it."""
         group = self.busy_group()
         victims = self.others(*self.random.sample(self.members(group), 2))
         kill(*victims)
-        print("F5 is expected to fail for a partition that also lost a replica (K46)", flush=True)
         batch = self.expect_saved("F5", "with most of the catalog and a replica dead", group["partition"], wanted=False)
         for node in self.others(*victims):
             self.record.expect("F5", f"{node.id} outlives the stall", 200, exchange(node.url, "GET", "/healthz")["status"])

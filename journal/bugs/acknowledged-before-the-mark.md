@@ -25,3 +25,21 @@ The builds ran in turn, on 13 cores that other work shared. That varied more tha
 
 **Tests.** In `WitnessTest`: `anEmptyDiskAndAnOldOneGoOnAndRecordTheirLoss`, which no longer waits for the mark, and `besideAnOmittedMemberOnlyAnOutageOfTheWitnessLetsAWritePrecedeItsMark`. The lab's case `TF3` uses real processes.
 The model, as `TWO_FAULTY_DISKS`, found the old rule's loss at once, and none with the new one in 200,000 schedules. `WitnessTest.twoFaultyDisksLoseNothingSilentlyThoughTheWitnessWasDown` is still expected to fail.
+
+## Every such commit now waits
+
+The outage above was the last way for two faulty disks to hide a loss while all three replicas answer. [No protocol](../decisions/two-machines-alone.md#writes-beside-an-omitted-replica) lets two machines write alone and also notices that, and a delay is allowed where a loss is not. So the third row of that table is built.
+
+| Option | Verdict |
+|---|---|
+| Delete only the branch that commits without the witness | A member would still be omitted after 30 s, for nothing. It would not count at a start, and could not pin or rebuild |
+| **No leader omits anybody** | Built. It is what a new leader did for its first 30 s anyway, so no message or rule is new, and 0.3.0 can run beside it |
+| Delete the field `omitted` too | A leader of 0.3.0 sets it during an upgrade, and its disks hold it. Starts must go on honouring it |
+
+**Cost.** While the catalog is down, a partition that lacks a replica takes no write, however long that has been away. One that lost its replica less than 30 s before had always waited (K46), so that stall is now the promise, and its tests assert it.
+A start beside one silent member no longer waits merely because the other had been away for 30 s.
+
+**Could it deadlock?** The catalog has no witness, and neither its start nor a declared loss goes through a partition's log. `RepairIT` leaves two of five machines with a write waiting, and brings the catalog back in both ways: by a restart, and by `admin lost`.
+
+**Tests.** `WitnessTest.besideAMemberThatHasLongBeenAwayEveryWriteWaitsForItsMark`, and the lab's `TF3b`. The tests of an omitted member now plant the record that 0.3.0 would leave, with the mark behind the log.
+The model keeps the permit under `THREE_DISKS`, since a leader of 0.3.0 may be in the group; `TWO_FAULTY_DISKS` is the present rule.

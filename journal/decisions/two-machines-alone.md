@@ -71,7 +71,7 @@ By TF3's twin, no protocol has all three of these: two replicas write while ever
 | **Unless the catalog has been silent for 4 s** ([built](../bugs/acknowledged-before-the-mark.md)) | Only such an outage, if they fail during it | A commit of the catalog for each write, and those 4 s once |
 | Always (`TWO_FAULTY_DISKS` in the model) | Nothing that the two hold alone | That commit, and all ingestion while a zone is away and the catalog has lost its majority |
 
-The last is the simplest, since nobody would be omitted. We did not take it, because its stall is certain whenever the loss is merely possible.
+The last is the simplest, since nobody would be omitted, and release 0.4.0 [takes it](../bugs/acknowledged-before-the-mark.md#every-such-commit-now-waits). At first we did not, because its stall is certain whenever the loss is merely possible.
 Three dead machines are within the fault model, and ingestion is promised then (`RepairIT`). The loss takes those three, and then both remaining disks, one of them with no sign of damage.
 
 ## A newcomer that nobody knows

@@ -2,9 +2,10 @@
 import os
 import shutil
 import signal
+import time
 
 from cases import mended, open_bug
-from cluster import Node, alike, depot, formed, kill, members, places, start, until
+from cluster import Node, alike, depot, formed, kill, members, places, start, until, unwritable
 
 LOSS_IS_NOTICED = "a plan is refused for the loss"
 
@@ -30,23 +31,49 @@ def describe_plan(node: Node, saved: int) -> str:
     return until(ask) or "there is no plan"
 
 
-@mended("TF3", LOSS_IS_NOTICED)
-def beside_an_omitted_replica() -> str:
-    """Two replicas save a batch beside an omitted one, and die at once. One disk is emptied, and the other put back."""
+def stop_for_long(node: Node) -> None:
+    """Longer than the 30 s after which release 0.3.0 would commit with neither it nor the catalog."""
+    kill([node])
+    time.sleep(35)
+
+
+@mended("TF3b", "the batch waited; a complete plan has 20 of 20 drops")
+def beside_an_absent_replica_and_no_catalog() -> str:
+    """Two replicas get a batch while every other machine is down, and die at once. One disk is emptied, and the other put back."""
     nodes = formed(alike(5, 1, "--repair-after", 3600), catalog_size=5)
     holders = members(nodes[0].settled(catalog_size=5)["partitions"][0])
-    emptied, old, omitted = (node for node in nodes if node.id in holders)
+    emptied, old, absent = (node for node in nodes if node.id in holders)
+    others = [node for node in nodes if node.id not in holders]
+    stop_for_long(absent)
+    others[0].save(0, "first", places(10))
+    kill(others)
+    copy_disk(old)
+    waited = unwritable([emptied, old], [0], "second", 20)
+    kill([emptied, old])
+    shutil.rmtree(emptied.dir)
+    put_back(old)
+    start(nodes)
+    until(lambda: others[0].status().get("catalog", {}).get("leader"))
+    others[0].save(0, "third", places(10, 3))
+    return f"the batch {'waited' if waited else 'was saved'}; {describe_plan(others[0], 20 if waited else 30)}"
+
+
+@mended("TF3", LOSS_IS_NOTICED)
+def beside_an_absent_replica() -> str:
+    """Two replicas save a batch beside an absent one, and die at once. One disk is emptied, and the other put back."""
+    nodes = formed(alike(5, 1, "--repair-after", 3600), catalog_size=5)
+    holders = members(nodes[0].settled(catalog_size=5)["partitions"][0])
+    emptied, old, absent = (node for node in nodes if node.id in holders)
     other = next(node for node in nodes if node.id not in holders)
     other.save(0, "first", places(10))
-    kill([omitted])
-    assert until(lambda: f"it omits {omitted.id}" in str(other.status()))
+    stop_for_long(absent)
     other.save(0, "second", places(10, 1))
     copy_disk(old)
     other.save(0, "third", places(10, 2))
     kill([emptied, old])
     shutil.rmtree(emptied.dir)
     put_back(old)
-    start([emptied, old, omitted])
+    start([emptied, old, absent])
     other.save(0, "fourth", places(10, 3))
     return describe_plan(other, 40)
 

@@ -1,9 +1,9 @@
 """A partition on five machines that has lost one replica, or two."""
 import shutil
 
-from cases import mended, open_bug
+from cases import mended
 from cluster import Node, alike, formed, kill, members, places, until, unwritable
-from two_faulty_disks import copy_disk, describe_plan, put_back
+from two_faulty_disks import copy_disk, describe_plan, put_back, stop_for_long
 
 
 def one_partition(repair_after: int) -> tuple[list[Node], list[Node]]:
@@ -14,8 +14,9 @@ def one_partition(repair_after: int) -> tuple[list[Node], list[Node]]:
     return [node for node in nodes if node.id in holders], [node for node in nodes if node.id not in holders]
 
 
-@open_bug("K46", "1 partitions took no write")
+@mended("K46", "1 partitions took no write")
 def two_replicas_without_the_catalog() -> str:
+    """Only two disks would know of such a write."""
     replicas, others = one_partition(3600)
     assert describe_plan(others[0], 10) == "a complete plan has 10 of 10 drops"
     kill([replicas.pop(), *others])
@@ -39,11 +40,10 @@ def plans_during_a_rebuild() -> str:
 
 @mended("restarts-beside-an-omitted-replica", "a complete plan has 70 of 70 drops")
 def restarts_beside_an_omitted_replica() -> str:
-    """One replica has been dead for so long that it is omitted. Another restarts on its own disk, an old one and an empty one."""
-    (sound, restarted, omitted), _ = one_partition(3600)
-    kill([omitted])
+    """One replica has been dead for long. Another restarts on its own disk, an old one and an empty one."""
+    (sound, restarted, absent), _ = one_partition(3600)
+    stop_for_long(absent)
     for turn, damage in enumerate([lambda _: None, put_back, lambda node: shutil.rmtree(node.dir)]):
-        assert until(lambda: f"it omits {omitted.id}" in str(sound.status()))
         if damage is put_back:
             copy_disk(restarted)
         sound.save(0, f"before-{turn}", places(10, 1 + turn))

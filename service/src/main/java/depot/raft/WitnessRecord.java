@@ -11,7 +11,8 @@ import java.util.Optional;
 /// @param adopted whether every member has been seen to follow these rules
 /// @param term the highest in which it has stood in
 /// @param serial of the latest mark by that term's leader
-/// @param omitted the member that a leader may leave out with no mark, while the registry is down
+/// @param omitted the member that a leader of release 0.3.0 or earlier may have left out with no
+///   mark. A later leader's first mark covers all that, and names nobody
 public record WitnessRecord(
     boolean adopted,
     long term,

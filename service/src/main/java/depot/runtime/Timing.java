@@ -68,15 +68,6 @@ public final class Timing {
     /// this once.
     public static final Duration WITNESS_AFTER = Duration.ofMillis(50);
 
-    /// The catalog stands in for a silent member for this long, which is then omitted. It outlasts
-    /// a restart, and the time that a power cut takes to reach every machine.
-    public static final Duration OMIT_AFTER = Duration.ofSeconds(30);
-
-    /// A leader commits beside an omitted member with no mark only this long after a mark has timed
-    /// out, and if none has been answered since. The two waits outlast a change of the catalog's
-    /// leader.
-    public static final Duration WITNESS_DOWN_AFTER = Duration.ofSeconds(2);
-
     /// Between the polls of a follower that misses its leader.
     public static final Duration TAKEOVER_POLL_INTERVAL = Duration.ofMillis(40);
 

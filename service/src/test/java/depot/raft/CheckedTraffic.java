@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.raft.TestGroup.Node;
 import depot.raft.ratis.RunningReplica;
-import depot.runtime.Timing;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
@@ -24,10 +23,8 @@ import org.apache.ratis.server.DivisionInfo;
 /// checks that all replies and readings fit one history, that a reading has all that came before
 /// it, that a term has one leader, and that a faulty disk catches up before it runs.
 final class CheckedTraffic implements AutoCloseable {
-  /// Leaders take this node's silence for long enough to omit it.
-  volatile Optional<Node> longSilent = Optional.empty();
 
-  /// A follower's reading moves the mark, which hides the faults of an omission.
+  /// A follower's reading moves the mark, which hides a commit that has none.
   volatile Optional<Node> onlyReader = Optional.empty();
 
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -116,11 +113,6 @@ final class CheckedTraffic implements AutoCloseable {
         && info.getCurrentTerm() == term) {
       require(leaders.computeIfAbsent(term, _ -> node).equals(node), "two led term " + term);
     }
-    longSilent
-        .map(it -> replica.adapter().senders().get(it.id()))
-        .ifPresent(it ->
-            Stalls.write(
-                it, "raftReplyAtNanos", System.nanoTime() - Timing.Raft.OMIT_AFTER.toNanos()));
   }
 
   private void check(Node node, List<String> lines, int needed) {

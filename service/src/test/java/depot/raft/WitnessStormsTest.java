@@ -83,10 +83,10 @@ class WitnessStormsTest {
       CheckedTraffic traffic,
       SplittableRandom random) {
 
-    /// @param kind any four in a row have a restart and an omission in every combination
+    /// @param kind any four in a row have a restart and a mute member in every combination
     void play(long kind) throws Exception {
       boolean restarts = kind % 2 == 0;
-      boolean omits = kind / 2 % 2 == 0;
+      boolean mutes = kind / 2 % 2 == 0;
       var members = new ArrayList<>(settle());
       Collections.shuffle(members, random);
       Node first = members.get(0), second = members.get(1), third = members.get(2);
@@ -98,20 +98,19 @@ class WitnessStormsTest {
         pick(members).requestCheckpoint();
       }
 
-      if (omits) {
+      if (mutes) {
         // It still gets entries, and so may reach the mark.
         links.of(first).forEach(it -> it.replies().hold());
         traffic.onlyReader = Optional.of(first);
-        traffic.longSilent = Optional.of(first);
+        long marked = registry.record().witness().orElseThrow().markIndex();
         Stalls.happensWithin(
-            PATIENCE, () -> registry.record().witness().orElseThrow().omits(first.id()));
+            PATIENCE, () -> registry.record().witness().orElseThrow().markIndex() > marked + 5);
       }
       links.of(first).forEach(Link::hold);
       Callable<Path> faultyDisk =
           random.nextInt(3) == 0 || !restarts ? third::wipe : third.backUp();
       int before = traffic.length();
       Stalls.happensWithin(PATIENCE, () -> traffic.length() > before + 5);
-      traffic.longSilent = Optional.empty();
 
       if (random.nextBoolean()) {
         registry.successors =

@@ -6,9 +6,7 @@ import static depot.raft.TestGroup.holdsThroughout;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.KnownBug;
 import depot.raft.TestGroup.Node;
-import depot.runtime.Timing;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -85,12 +83,14 @@ class WitnessTest {
   @ValueSource(booleans = {false, true})
   void anOldDiskAndAMemberThatWasAwayWaitForTheThird(boolean omitted) throws Exception {
     c.stop();
-    if (omitted) {
-      omit(c);
-    }
+    group.assertNothingLost(List.of(a, b));
+    WitnessRecord before = witness();
     Callable<Path> oldDisk = b.backUp();
     group.write(3);
     group.stopAll();
+    if (omitted) {
+      omitSince(before, c);
+    }
     oldDisk.call();
 
     b.start();
@@ -103,7 +103,7 @@ class WitnessTest {
   }
 
   @Test
-  void withNoWitnessWritesNeedEveryMemberThatIsNotOmitted() throws Exception {
+  void withNoWitnessWritesNeedEveryMember() throws Exception {
     registry.down = true;
     group.makeLeader(b);
     group.write(2);
@@ -112,37 +112,36 @@ class WitnessTest {
     CompletableFuture<RaftReply> reply = b.replica().submit(new byte[0], TestGroup.TIMEOUT);
     holdsThroughout(() -> !(reply.getNow(new RaftReply.Overloaded()) instanceof RaftReply.Done));
 
-    registry.down = false;
-    omit(c);
-    registry.delays = FenceCommand.Mark.class::isInstance;
-    group.write(2);
-
-    registry.delays = _ -> false;
     c.start();
-    eventually(() -> witness().omitted().isEmpty());
-    registry.deliverDelayed();
-    assertThat(witness().omitted()).isEmpty();
+    registry.down = false;
     group.assertNothingLost(List.of(a, b, c));
   }
 
   @Test
-  void besideAnOmittedMemberOnlyAnOutageOfTheWitnessLetsAWritePrecedeItsMark() throws Exception {
-    c.stop();
-    omit(c);
+  void besideAMemberThatHasLongBeenAwayEveryWriteWaitsForItsMark() throws Exception {
+    stopForLong(c);
     assertWritesAreMarkedFirst();
 
-    long outageAtNanos = System.nanoTime();
-    registry.delays = FenceCommand.Mark.class::isInstance;
-    long unmarked = commitOne();
-    assertThat(Duration.ofNanos(System.nanoTime() - outageAtNanos))
-        .isGreaterThan(Timing.Raft.WITNESS_DOWN_AFTER);
-    assertThat(witness().markIndex()).isLessThan(unmarked);
-    assertThat(group.leader().replica().status().detail()).contains("the catalog has no record");
+    assertAWriteWaitsThroughAnOutage();
+    assertThat(group.leader().replica().status().detail()).contains("wait for the catalog");
 
     registry.delays = _ -> false;
-    eventually(() -> witness().markIndex() >= unmarked);
-    eventually(() -> !group.leader().replica().status().detail().contains("no record"));
     assertWritesAreMarkedFirst();
+    assertThat(group.leader().replica().status().detail()).doesNotContain("wait for the catalog");
+  }
+
+  /// It outlasts the 2 s after which release 0.3.0 did without the witness.
+  private void assertAWriteWaitsThroughAnOutage() throws Exception {
+    Duration outage = Duration.ofSeconds(6);
+    registry.delays = FenceCommand.Mark.class::isInstance;
+    Node leader = group.leader();
+    CompletableFuture<RaftReply> reply =
+        leader.replica().submit("unmarked".getBytes(UTF_8), outage.multipliedBy(2));
+
+    assertThat(Stalls.happensWithin(outage, () -> leader.machine.lines().contains("unmarked")))
+        .as("it is applied")
+        .isFalse();
+    assertThat(reply.getNow(new RaftReply.Overloaded())).isNotInstanceOf(RaftReply.Done.class);
   }
 
   private void assertWritesAreMarkedFirst() {
@@ -160,8 +159,7 @@ class WitnessTest {
 
   @Test
   void aMemberThatReturnsBesideADeadOneIsNoLongerOmitted() throws Exception {
-    c.stop();
-    omit(c);
+    stopForLong(c);
     Node leader = group.leader();
     var done = new CompletableFuture<Void>();
     Stalls.keepLeading(running(leader), done);
@@ -171,8 +169,10 @@ class WitnessTest {
     dead.listen();
     var reachable = new RaftMember(leader.id(), group.link(dead, leader).address());
     eventually(() -> dead.replication().answers(reachable, List.of()));
+    omitSince(witness(), c);
 
     c.start();
+    var _ = leader.replica().submit(new byte[0], TestGroup.TIMEOUT);
 
     eventually(() -> !witness().omits("c"));
     done.complete(null);
@@ -182,8 +182,7 @@ class WitnessTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void oneSurvivorReadsAllThatWasAcknowledged(boolean leads) throws Exception {
-    c.stop();
-    omit(c);
+    stopForLong(c);
     Node leader = group.leader();
     Node survivor = leads == leader.equals(a) ? a : b;
     group.request(replica -> replica.submit("last".getBytes(UTF_8), TestGroup.TIMEOUT));
@@ -202,11 +201,13 @@ class WitnessTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aMemberThatWasLeftBehindNeitherReadsNorRebuilds(boolean omitted) throws Exception {
+    WitnessRecord before = witness();
     group.isolate(c, true);
-    if (omitted) {
-      omit(c);
-    }
     group.write(1);
+    if (omitted) {
+      registry.delays = FenceCommand.Mark.class::isInstance;
+      omitSince(before, c);
+    }
     var asked = new AtomicBoolean();
     registry.successors =
         silent -> {
@@ -255,14 +256,16 @@ class WitnessTest {
     Node d = group.node("d");
     d.start();
     b.stop();
-    if (omitted) {
-      omit(b);
-    }
     Callable<Path> oldDiskOfA = a.backUp(), oldDiskOfC = c.backUp();
     registry.hosts = TestGroup.peers(List.of(a, b, d));
     group.changeMembers(a, b, d);
+    group.write(1);
+    WitnessRecord afterTheChange = witness();
     group.write(3);
     group.stopAll();
+    if (omitted) {
+      omitSince(afterTheChange, b);
+    }
     oldDiskOfA.call();
     oldDiskOfC.call();
 
@@ -326,10 +329,11 @@ class WitnessTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void anEmptyDiskAndAnOldOneGoOnAndRecordTheirLoss(boolean omitted) throws Exception {
-    c.stop();
-    if (omitted) {
-      omit(c);
+  void anEmptyDiskAndAnOldOneGoOnAndRecordTheirLoss(boolean longAway) throws Exception {
+    if (longAway) {
+      stopForLong(c);
+    } else {
+      c.stop();
     }
     group.assertNothingLost(List.of(a, b));
     Callable<Path> oldDisk = b.backUp();
@@ -348,18 +352,15 @@ class WitnessTest {
     group.assertNothingLost(List.of(a, b, c));
   }
 
-  /// The disks and the witness are the same as if nothing had been sent, and only a were emptied.
+  /// The disks and the witness end up as if nothing had been sent, and only a were emptied.
   @Test
   void twoFaultyDisksLoseNothingSilentlyThoughTheWitnessWasDown() throws Exception {
-    c.stop();
-    omit(c);
+    stopForLong(c);
     group.assertNothingLost(List.of(a, b));
-    // An election may still need the witness, so it goes back instead of down.
-    FenceRecord beforeTheOutage = registry.record();
     Callable<Path> oldDisk = b.backUp();
-    group.request(replica -> replica.submit("lost".getBytes(UTF_8), TestGroup.TIMEOUT));
+    assertAWriteWaitsThroughAnOutage();
     group.stopAll();
-    Stalls.write(registry, "record", beforeTheOutage);
+    registry.delays = _ -> false;
     a.wipe();
     oldDisk.call();
 
@@ -367,10 +368,7 @@ class WitnessTest {
       node.start();
     }
 
-    boolean keptOrRecorded =
-        group.leader().machine.lines().contains("lost") || registry.lossIsRecorded;
-    KnownBug.expectFailure(
-        "TF3", "to be true but was false", () -> assertThat(keptOrRecorded).isTrue());
+    group.assertNothingLost(List.of(a, b, c));
   }
 
   /// c still runs, and its log lists only the two that are lost.
@@ -386,7 +384,7 @@ class WitnessTest {
     group.makeLeader(d);
     a.stop();
     b.stop();
-    omit(a);
+    group.write(1);
     WitnessRecord before = witness();
 
     registry.hosts = TestGroup.peers(List.of(a, d, e));
@@ -431,15 +429,28 @@ class WitnessTest {
     return node.replica().readLocally(() -> Optional.of(node.machine.lines()));
   }
 
-  /// As if the member had been silent for long.
-  private void omit(Node silent) {
-    eventually(() -> {
-      Node leader = group.leader();
-      Optional.ofNullable(running(leader).adapter().senders().get(silent.id()))
-          .ifPresent(it ->
-              Stalls.write(
-                  it, "raftReplyAtNanos", System.nanoTime() - Timing.Raft.OMIT_AFTER.toNanos()));
-      return leader.replica().status().detail().startsWith("it omits " + silent.id());
-    });
+  /// Its leader takes it for silent for an hour.
+  private void stopForLong(Node member) throws IOException {
+    member.stop();
+    group.write(1);
+    long hourAgoNanos = System.nanoTime() - Duration.ofHours(1).toNanos();
+    Optional.ofNullable(running(group.leader()).adapter().senders().get(member.id()))
+        .ifPresent(it -> Stalls.write(it, "raftReplyAtNanos", hourAgoNanos));
+    group.write(1);
+  }
+
+  /// Leaves the record of a leader of release 0.3.0 that has committed without a member and without
+  /// the witness since that mark.
+  private void omitSince(WitnessRecord mark, Node member) {
+    WitnessRecord now = witness();
+    var omitting =
+        new WitnessRecord(
+            true,
+            now.term(),
+            now.serial(),
+            mark.markTerm(),
+            mark.markIndex(),
+            Optional.of(member.id()));
+    Stalls.write(registry, "record", registry.record().with(omitting));
   }
 }

@@ -147,14 +147,14 @@ final class QuorumRaft {
             || model.is(Weakening.QUORUM_DROPS_THE_OLD_LIST));
   }
 
-  /// A partition that has switched needs the catalog in place of any member. Only if that is down
-  /// does it use its permit.
+  /// A partition that has switched needs the catalog in place of any member. Only a leader of
+  /// release 0.3.0, as during an upgrade, uses its permit if that is down.
   private boolean needsNoWitness(QuorumNode x, Set<NodeName> holders) {
-    boolean catalogMayBeDown =
+    boolean mayBeOldLeader =
         !model.allowsTwoFaultyDisks() || model.is(Weakening.ACKNOWLEDGES_BEFORE_THE_MARK);
     return model.kind == Kind.CATALOG
         || !x.switched
-        || voters(x).allMatch(it -> holders.contains(it) || (it == x.permit && catalogMayBeDown));
+        || voters(x).allMatch(it -> holders.contains(it) || (it == x.permit && mayBeOldLeader));
   }
 
   private Stream<NodeName> voters(QuorumNode x) {

@@ -115,11 +115,12 @@ enum Weakening {
   SEAL_IGNORES_THE_MARK,
 
   /// [#THREE_DISKS] beyond the fault model: two disks of a witnessed group may be faulty at once.
-  /// Entries may then be lost, but not in silence. It assumes that the catalog answers, so that no
-  /// permit is used, and that every member answers each start.
+  /// Entries may then be lost, but not in silence. No leader uses a permit, as none does after
+  /// release 0.3.0. It assumes that every member answers each start.
   TWO_FAULTY_DISKS,
 
-  /// As release 0.2.0 always did beside an omitted member, and a leader whose catalog is down does.
+  /// As release 0.2.0 always did beside an omitted member, and 0.3.0 did while its catalog was
+  /// down.
   ACKNOWLEDGES_BEFORE_THE_MARK,
 
   /// Not a change: no start can tell that two disks are faulty.

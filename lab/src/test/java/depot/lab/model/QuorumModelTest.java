@@ -62,6 +62,19 @@ class QuorumModelTest {
     assertThat(model.registry.record()).isEqualTo(witness);
   }
 
+  @Test
+  void noLeaderOfThisReleaseCommitsSoBesideAWitness() {
+    QuorumModel model =
+        ModelScenario.WITNESSED_C_OMITTED.beginQuorumModel(Weakening.TWO_FAULTY_DISKS);
+    ModelLog acknowledged = model.acknowledged();
+
+    ModelStep.parse("WRITE A, APPEND A B, COMMIT A").forEach(model::take);
+    assertThat(model.acknowledged()).isEqualTo(acknowledged);
+
+    ModelStep.parse("ASK_WITNESS A").forEach(model::take);
+    assertThat(model.acknowledged().commands).isGreaterThan(acknowledged.commands);
+  }
+
   /// With no witness, A and B save a batch while C is down, and are both put back. The three disks
   /// are then those of a mere power cut, whether or not they were allowed to admit a newcomer.
   @ParameterizedTest

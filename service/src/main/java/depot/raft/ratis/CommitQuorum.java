@@ -19,7 +19,7 @@ import org.apache.ratis.server.RaftServer;
 /// also follows the [TwoMachineRule], and is a majority of each list of [Voters].
 ///
 /// In a group with a witness, a quorum is every member. What only a majority holds is left to the
-/// [MarkSender]. Only while the witness is down does a quorum do without an omitted member.
+/// [MarkSender], however long the witness or the missing member stays away.
 final class CommitQuorum {
   /// @param listIndex the entry of the list under which it was asked for. It counts under no other,
   ///   since the other members need not have known of a newcomer's starts before
@@ -38,7 +38,6 @@ final class CommitQuorum {
   ///
   /// @param majorityIndex the last entry that is released, or that a majority holds
   /// @param unanimousIndex the last that every member holds
-  /// @param permittedIndex the last that was released with neither a mark nor the omitted member
   /// @param committedListIndex the entry of the present list if that is released and not joint, or
   ///   -1
   /// @param holders the followers on whose acknowledgments `majorityIndex` rests
@@ -46,7 +45,6 @@ final class CommitQuorum {
       long releasedIndex,
       long majorityIndex,
       long unanimousIndex,
-      long permittedIndex,
       long committedListIndex,
       List<Acknowledgment> holders,
       boolean allSwitched) {}
@@ -58,11 +56,7 @@ final class CommitQuorum {
   private final String self;
   private final Map<String, Acknowledgment> byFollower = new HashMap<>();
   private long releasedIndex = -1;
-  private long permittedIndex = -1;
   private boolean forgotten;
-
-  /// The member that the witness has let this leader omit.
-  private Optional<String> permit = Optional.empty();
 
   CommitQuorum(RatisStateMachineAdapter adapter, ReplicationClient peerClient, long term) {
     this.division = adapter.division().orElseThrow();
@@ -110,14 +104,6 @@ final class CommitQuorum {
     return tally;
   }
 
-  synchronized Optional<String> permit() {
-    return permit;
-  }
-
-  synchronized void setPermit(Optional<String> omitted) {
-    permit = omitted;
-  }
-
   /// The leader counts for every entry, since Ratis commits none before it has synced it.
   private Tally tally() {
     GroupMembers members = GroupMembers.of(division.getRaftConf());
@@ -152,17 +138,12 @@ final class CommitQuorum {
       }
       if (all || threeDisks.witness().isEmpty()) {
         releasedIndex = Math.max(releasedIndex, last.index);
-      } else if (last.index > releasedIndex
-          && marks.isWitnessDown()
-          && voters.get().all(id -> holding.contains(id) || permit.equals(Optional.of(id)))) {
-        releasedIndex = permittedIndex = last.index;
       }
     }
     return new Tally(
         releasedIndex,
         majority,
         unanimous,
-        permittedIndex,
         members.previous().isEmpty() && members.index() <= releasedIndex ? members.index() : -1,
         holders,
         unanimous >= members.index() && standing.stream().allMatch(Acknowledgment::switched));

@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.server.RaftServer;
@@ -22,14 +21,10 @@ import org.slf4j.LoggerFactory;
 /// For the leader of one term: has the witness commit what a majority holds and some member lacks.
 ///
 /// The witness is asked only once a member is late, and then for every commit until that member has
-/// caught up. If it stays away, the witness is asked to omit it, so that writes can outlive the
-/// catalog. That is put off, since a start can then not rely on that member's answer, and a power
-/// cut does not reach all machines at once.
+/// caught up. While the witness is down those commits wait: only two disks would know of them, and
+/// their loss could not be noticed. The catalog has no witness, so its own return awaits no mark.
 ///
 /// Each list of members is marked too, once it is committed. The next change waits for that.
-///
-/// A commit without an omitted member still waits for its mark, so that its loss would be noticed.
-/// If the witness [is down][#isWitnessDown], it is marked as soon as that returns.
 final class MarkSender {
   private static final Logger LOG = LoggerFactory.getLogger(MarkSender.class);
   private static final Duration SYNC_POLL_INTERVAL = Duration.ofNanos(200_000);
@@ -41,13 +36,12 @@ final class MarkSender {
   private final AdaptiveTimeout adaptiveTimeout;
   private final AtomicBoolean running = new AtomicBoolean();
   private volatile boolean memberIsLate;
-  private volatile Optional<String> toOmit = Optional.empty();
 
   /// The record that this leader's latest mark led to. Empty while that is not known.
   private volatile Optional<WitnessRecord> recorded = Optional.empty();
 
-  /// When a mark first failed, since the witness last answered one.
-  private volatile OptionalLong silentSinceNanos = OptionalLong.empty();
+  /// Whether the latest mark got no answer.
+  private volatile boolean witnessIsSilent;
 
   /// Only the sending thread uses it.
   private long serial;
@@ -65,26 +59,17 @@ final class MarkSender {
     return memberIsLate;
   }
 
-  boolean isWitnessDown() {
-    long now = System.nanoTime();
-    return now - silentSinceNanos.orElse(now) > Timing.Raft.WITNESS_DOWN_AFTER.toNanos();
-  }
-
   /// For the status.
   Optional<String> describe() {
-    String unmarked = isWitnessDown() ? ", and the catalog has no record of its latest writes" : "";
-    return silentSinceNanos.isPresent() && memberIsLate && quorum.permit().isEmpty()
+    return witnessIsSilent && memberIsLate
         ? Optional.of("its writes wait for the catalog, or for the replica that is behind")
-        : quorum
-            .permit()
-            .map(it -> "it omits %s until that has caught up%s".formatted(it, unmarked));
+        : Optional.empty();
   }
 
   /// Call it after each count. Never blocks.
   void note(CommitQuorum.Tally tally) {
     if (tally.unanimousIndex() >= tally.releasedIndex()) {
       memberIsLate &= tally.unanimousIndex() < tally.majorityIndex();
-      toOmit = tally.unanimousIndex() < 0 ? toOmit : Optional.empty();
     }
     if (hasWork(tally) && running.compareAndSet(false, true)) {
       Thread.startVirtualThread(this::run);
@@ -102,27 +87,12 @@ final class MarkSender {
             .filter(it ->
                 members.includes(it.peer()) && it.timeSinceRaftReply().compareTo(silentAfter) > 0)
             .toList();
-    toOmit =
-        toOmit
-            .filter(it -> members.includes(it) && !hasCaughtUp(it, silent))
-            .or(() ->
-                silent.stream()
-                    .filter(it -> it.timeSinceRaftReply().compareTo(Timing.Raft.OMIT_AFTER) > 0)
-                    .map(LogSender::peer)
-                    .findFirst());
     CommitQuorum.Tally tally = quorum.release(-1);
     note(tally);
     return !silent.isEmpty()
         && tally.unanimousIndex() == division.getRaftLog().getNextIndex() - 1
         && members.majority(
             member -> silent.stream().noneMatch(it -> it.peer().equals(member.id())));
-  }
-
-  private boolean hasCaughtUp(String member, List<LogSender> silent) {
-    LogSender sender = adapter.senders().get(member);
-    return sender != null
-        && !silent.contains(sender)
-        && sender.acknowledgedIndex() >= division.getRaftLog().getLastCommittedIndex();
   }
 
   private boolean hasWork(CommitQuorum.Tally tally) {
@@ -133,9 +103,8 @@ final class MarkSender {
 
   private boolean isRecordOutdated(CommitQuorum.Tally tally) {
     return recorded
-        .filter(it -> it.omitted().equals(toOmit) && (it.adopted() || !tally.allSwitched()))
-        .filter(
-            it -> it.markIndex() >= Math.max(tally.permittedIndex(), tally.committedListIndex()))
+        .filter(it -> it.adopted() || !tally.allSwitched())
+        .filter(it -> it.markIndex() >= tally.committedListIndex())
         .isEmpty();
   }
 
@@ -166,28 +135,19 @@ final class MarkSender {
   }
 
   private void sendMark() throws InterruptedException {
-    Optional<String> omitted = toOmit;
-    if (!quorum.permit().equals(omitted)) {
-      // Before the count, so that the mark covers all that the permit has released.
-      quorum.setPermit(Optional.empty());
-    }
     recorded = Optional.empty();
-    Optional<FenceCommand.Mark> mark = prepare(quorum.release(-1), omitted);
+    Optional<FenceCommand.Mark> mark = prepare(quorum.release(-1));
     if (mark.isEmpty()) {
       Thread.sleep(Timing.Raft.WITNESS_AFTER.dividedBy(10));
       return;
     }
     Optional<WitnessRecord> reply = adapter.threeDisks().witness().orElseThrow().submit(mark.get());
-    silentSinceNanos =
-        reply.isPresent()
-            ? OptionalLong.empty()
-            : OptionalLong.of(silentSinceNanos.orElse(System.nanoTime()));
+    witnessIsSilent = reply.isEmpty();
     if (reply.isPresent() && reply.get().term() > quorum.term()) {
       adapter.senders().values().forEach(sender -> sender.stepDown(reply.get().term()));
     }
     recorded = reply.filter(it -> it.term() == quorum.term() && it.serial() == serial);
     if (recorded.isPresent()) {
-      quorum.setPermit(omitted);
       quorum.release(mark.get().index());
     } else {
       Thread.sleep(Timing.Raft.WITNESS_AFTER);
@@ -195,7 +155,7 @@ final class MarkSender {
   }
 
   /// Empty unless the majority's entry is of this term, and synced here.
-  private Optional<FenceCommand.Mark> prepare(CommitQuorum.Tally tally, Optional<String> omitted)
+  private Optional<FenceCommand.Mark> prepare(CommitQuorum.Tally tally)
       throws InterruptedException {
     var entry = new LogPosition(quorum.term(), tally.majorityIndex());
     var holders = new TreeMap<>(Map.of(division.getId().toString(), starts.own()));
@@ -212,7 +172,12 @@ final class MarkSender {
     return sound
         ? Optional.of(
             new FenceCommand.Mark(
-                entry.term(), entry.index(), holders, ++serial, omitted, tally.allSwitched()))
+                entry.term(),
+                entry.index(),
+                holders,
+                ++serial,
+                Optional.empty(),
+                tally.allSwitched()))
         : Optional.empty();
   }
 

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /// nothing.
 @Execution(ExecutionMode.CONCURRENT)
 class RepairIT {
+  private static final String WAITING_BATCH = "/v1/partitions/0/batches/last";
   private static final int PARTITIONS = 5;
 
   @TempDir Path directory;
@@ -115,10 +116,11 @@ class RepairIT {
       deliveries.saveRound();
       deliveries.assertNothingIsLost();
 
-      assertIngestionNeedsNoCatalog(cluster, replicas);
+      assertIngestionWaitsForTheCatalog(cluster, replicas);
 
       cluster.upAgain();
       cluster.awaitHealthy();
+      assertTheWaitingBatchCountsOnce(cluster);
       assertThat(cluster.status().catalog().replicas()).hasSize(5).allMatch(Copy::caughtUp);
       deliveries.assertNothingIsLost();
     }
@@ -200,6 +202,30 @@ class RepairIT {
     }
   }
 
+  /// Nothing that brings the catalog back may wait for a mark.
+  @Test
+  void writesThatWaitForTheCatalogGoOnOnceItsDeadMembersAreDeclaredLost() throws IOException {
+    try (var cluster = TestCluster.up(directory, 5, 1, "--", "--repair-after", "3600")) {
+      var deliveries = new AcknowledgedBatches(cluster, 1);
+      deliveries.saveRound();
+      List<String> replicas = cluster.replicas(0);
+      cluster.kill(replicas.get(0));
+      awaitDropFromCatalog(cluster, replicas.get(0));
+      deliveries.saveRound();
+      assertIngestionWaitsForTheCatalog(cluster, replicas);
+
+      for (String node : cluster.nodes()) {
+        if (!replicas.subList(1, 3).contains(node)) {
+          succeed("admin", "lost", node, "--accept-risk", "--url", cluster.url().toString());
+        }
+      }
+
+      assertTheWaitingBatchCountsOnce(cluster);
+      deliveries.saveRound();
+      deliveries.assertNothingIsLostByANewSeries();
+    }
+  }
+
   private static void awaitDropFromCatalog(TestCluster cluster, String node) {
     cluster.awaitStatus(status ->
         assertThat(status.catalog().replicas())
@@ -207,31 +233,32 @@ class RepairIT {
             .allMatch(copy -> copy.detail().orElse("").contains("dropped")));
   }
 
-  /// Two replicas of a partition are a majority of it, but not of a catalog of four. They need no
-  /// witness once they have omitted the first, which is dead.
-  private static void assertIngestionNeedsNoCatalog(TestCluster cluster, List<String> replicas)
+  /// Two replicas of a partition are a majority of it, but not of a catalog of four. The first is
+  /// dead.
+  private static void assertIngestionWaitsForTheCatalog(TestCluster cluster, List<String> replicas)
       throws IOException {
-    cluster.awaitStatus(status ->
-        assertThat(status.partitions().getFirst().replicas())
-            .anyMatch(copy -> copy.detail().orElse("").startsWith("it omits " + replicas.get(0))));
     List<String> kept = replicas.subList(1, 3);
     cluster.kill(
         cluster.nodes().stream().filter(node -> !kept.contains(node)).toArray(String[]::new));
     cluster.awaitStatus(status -> assertThat(status.catalog().state()).isEqualTo("unavailable"));
+
+    assertThat(cluster.send(kept.getFirst(), "PUT", WAITING_BATCH, "[[1, 2]]").statusCode())
+        .isEqualTo(503);
+    cluster.awaitStatus(status ->
+        assertThat(status.partitions().getFirst().replicas())
+            .anyMatch(copy -> copy.detail().orElse("").contains("wait for the catalog")));
+  }
+
+  /// It is then retracted, so that a later count of all drops finds any second copy.
+  private static void assertTheWaitingBatchCountsOnce(TestCluster cluster) throws IOException {
     try (ClusterConnection connection = cluster.connect()) {
-      byte[] csv = "lat,lon\n1,2\n".getBytes(UTF_8);
-      assertThat(
-              connection
-                  .send(ApiRequest.of("PUT", "/v1/partitions/0/batches/last", "text/csv", csv))
-                  .statusCode())
-          .isEqualTo(200);
-      assertThat(
-              connection
-                  .send(
-                      ApiRequest.of(
-                          "POST", "/v1/partitions/0/batches/last/retract", "text/csv", csv))
-                  .statusCode())
-          .isEqualTo(200);
+      byte[] drops = "[[1, 2]]".getBytes(UTF_8);
+      for (ApiRequest request :
+          List.of(
+              ApiRequest.of("PUT", WAITING_BATCH, "application/json", drops),
+              ApiRequest.of("POST", WAITING_BATCH + "/retract", "application/json", drops))) {
+        assertThat(connection.send(request).statusCode()).isEqualTo(200);
+      }
     }
   }
 
