@@ -115,7 +115,7 @@ def retraction_that_finds_no_row() -> str:
     return f"the batch got {node.call('PUT', f'{load}/batches/0', batch(places(10, 1)))[0]}"
 
 
-@open_bug("WF4", r"partition 1 waits to be founded, and a plan gets 503")
+@mended("WF4", r"partition 1 is founded, and a plan gets 201")
 def rollback_to_before_a_partition_that_a_planner_knows() -> str:
     nodes = with_store()
     planner = Node(3, "--roles", "planner")

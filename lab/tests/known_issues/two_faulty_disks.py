@@ -79,12 +79,16 @@ def beside_an_absent_replica() -> str:
 
 
 def forget_a_newcomer(leaver: str) -> list[Node]:
-    """While n2 is down, n3 joins a cluster of three, replaces a member, and helps to save a batch. All stop, and n0 is put back."""
+    """While n2 is down, n3 joins a cluster of three, replaces a member, and helps to save a batch. All stop, and n0 is put back.
+
+    If the catalog drops a silent n2 first, it must keep n1. So where n1 leaves, n2 runs and is put back, which gives the same disks.
+    """
     nodes = formed(alike(3, 1, "--repair-after", 3600))
     first = nodes[0]
     first.save(0, "first", places(10))
-    kill(nodes[2:])
-    for node in nodes[:2]:
+    running = nodes[:2] if leaver == "n2" else nodes
+    kill(nodes[len(running):])
+    for node in running:
         copy_disk(node)
     newcomer = Node(3, "--repair-after", 3600)
     newcomer.start()
@@ -93,7 +97,8 @@ def forget_a_newcomer(leaver: str) -> list[Node]:
     assert until(lambda: (status := first.status()) and leaver not in members(status["catalog"]) + members(status["partitions"][0]))
     first.save(0, "second", places(10, 1))
     kill([*nodes, newcomer])
-    put_back(first)
+    for node in (first, *running[2:]):
+        put_back(node)
     return [*nodes, newcomer]
 
 

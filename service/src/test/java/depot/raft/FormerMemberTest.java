@@ -78,6 +78,21 @@ class FormerMemberTest {
     group.close();
   }
 
+  @Test
+  void aReplicaThatIsSetAsideKeepsItsLogWhereAPurgeFindsIt() throws Exception {
+    group.assertNothingLost(List.of(a, b, c));
+    Path directory = b.replicaDir().directory();
+    Path log = directory.relativize(b.replicaDir().log());
+
+    b.replication().setAside(TestGroup.GROUP);
+
+    assertThat(b.replication().stored()).isEmpty();
+    assertThat(b.replicaDir().differing()).doesNotExist();
+    assertThat(ReplicasOnDisk.differing(directory.resolveSibling("")))
+        .singleElement()
+        .satisfies(kept -> assertThat(kept.resolve(log)).isNotEmptyDirectory());
+  }
+
   /// So it is after a crash in the middle of the deletion, or with a new disk.
   @Test
   void oneThatHasNoTombstoneDoesNotReviveTheOldList() throws Exception {

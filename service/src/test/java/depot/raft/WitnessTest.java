@@ -123,8 +123,6 @@ class WitnessTest {
     assertWritesAreMarkedFirst();
 
     assertAWriteWaitsThroughAnOutage();
-    assertThat(group.leader().replica().status().detail()).contains("wait for the catalog");
-
     registry.delays = _ -> false;
     assertWritesAreMarkedFirst();
     assertThat(group.leader().replica().status().detail()).doesNotContain("wait for the catalog");
@@ -133,8 +131,8 @@ class WitnessTest {
   /// It outlasts the 2 s after which release 0.3.0 did without the witness.
   private void assertAWriteWaitsThroughAnOutage() throws Exception {
     Duration outage = Duration.ofSeconds(6);
-    registry.delays = FenceCommand.Mark.class::isInstance;
     Node leader = group.leader();
+registry.delays = FenceCommand.Mark.class::isInstance;
     CompletableFuture<RaftReply> reply =
         leader.replica().submit("unmarked".getBytes(UTF_8), outage.multipliedBy(2));
 
@@ -142,6 +140,7 @@ class WitnessTest {
         .as("it is applied")
         .isFalse();
     assertThat(reply.getNow(new RaftReply.Overloaded())).isNotInstanceOf(RaftReply.Done.class);
+assertThat(leader.replica().status().detail()).contains("wait for the catalog");
   }
 
   private void assertWritesAreMarkedFirst() {

@@ -87,7 +87,7 @@ public final class CatalogTargets {
             first,
             new MapChange.Join(NODES.getLast()),
             new MapChange.PlaceGroups(List.of(move)),
-            new MapChange.Moved(0, 4),
+            new MapChange.Moved(0, 4), new MapChange.Outrank(9),
             new MapChange.SetNodeState("n0", NodeState.DRAINING, 1),
             new MapChange.SetNodeState("n2", NodeState.LOST, 1)),
         FuzzSeeds.rest(CatalogState.founding(FOUNDING)));
@@ -101,7 +101,7 @@ public final class CatalogTargets {
   /// One of each message about the map.
   public static List<Record> calls() {
     return List.of(
-        new MapCache.Offer(2, Optional.of(FORMED.since(1))),
+        new MapCache.Offer(2, Optional.of(FORMED.since(1)), Optional.of(FORMED.digest())),
         new CatalogClient.Answer(Optional.of(new byte[3]), Optional.of("n0")),
         new CatalogState.Verdict(Optional.of("no"), 1, new byte[2]));
   }

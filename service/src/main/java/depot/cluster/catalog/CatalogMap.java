@@ -18,7 +18,13 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Each record carries the epoch of its last change and none is ever deleted, so the changes since
 /// any epoch are found by filtering the records, and no history is kept.
+///
+/// Epochs fall into *generations*. A catalog that has lost entries [begins the next][MapChange.Outrank],
+/// and a map of an earlier generation is replaced whole, since it may have records of those entries.
 public final class CatalogMap implements ClusterMap {
+  private static final long EPOCHS_PER_GENERATION = 1_000_000_000;
+
+
   /// The records that changed after the epoch `since`; all of them if that is 0.
   ///
   /// @param charter the configuration that was fixed when the cluster was founded
@@ -58,6 +64,9 @@ public final class CatalogMap implements ClusterMap {
   private final SortedMap<String, NodeRecord> nodeRecords;
   private final SortedMap<Integer, GroupAssignment> assignments;
 
+  /// 0 until it is first asked for.
+  private volatile int digest;
+
   private CatalogMap(
       Update update,
       SortedMap<String, NodeRecord> nodeRecords,
@@ -92,10 +101,15 @@ public final class CatalogMap implements ClusterMap {
   public CatalogMap updatedBy(Update update) {
     boolean follows =
         update.identity().equals(identity) && update.since() <= epoch && epoch < update.epoch();
-    return follows ? new CatalogMap(update, nodeRecords, assignments) : this;
+    if (!follows) {
+      return this;
+    }
+    return update.since() == 0 ? of(update) : new CatalogMap(update, nodeRecords, assignments);
   }
 
-  public Update since(long known) {
+  /// What a node needs whose map has that epoch.
+  public Update since(long theirEpoch) {
+    long known = generationOf(theirEpoch) < generation() ? 0 : theirEpoch;
     return new Update(
         identity,
         config,
@@ -106,6 +120,54 @@ public final class CatalogMap implements ClusterMap {
         assignments.values().stream().filter(record -> record.epoch() > known).toList(),
         growth,
         backupStore);
+  }
+
+  public long generation() {
+    return generationOf(epoch);
+  }
+
+  static long generationOf(long epoch) {
+    return epoch / EPOCHS_PER_GENERATION;
+  }
+
+  /// This map, as the first of a later generation.
+  CatalogMap inGeneration(long later) {
+    long first = later * EPOCHS_PER_GENERATION;
+    return updatedBy(
+        new Update(
+            identity, config, formatLevel, epoch, first, List.of(), List.of(), growth, backupStore));
+  }
+
+  /// The groups of an earlier map that the catalog has forgotten: this one lacks them, or has placed
+  /// them anew.
+  public List<Integer> groupsForgottenSince(CatalogMap earlier) {
+    if (earlier.generation() >= generation()) {
+      return List.of();
+    }
+    return earlier.assignments().stream()
+        .filter(was ->
+            assignment(was.group())
+                .map(now ->
+                    was.founded() && !now.founded() && generationOf(now.epoch()) > earlier.generation())
+                .orElse(true))
+        .map(GroupAssignment::group)
+        .toList();
+  }
+
+  /// Tells two maps of one epoch apart. Every version must get the same, so it takes only hashes
+  /// that Java specifies, and never gains a field.
+  int digest() {
+    if (digest == 0) {
+      int sum = Objects.hash(formatLevel, partitions(), plannedPartitions(), backupStore().claim());
+      for (NodeRecord node : nodeRecords.values()) {
+        sum = Objects.hash(sum, node.member().id(), node.epoch(), node.standing().name(), node.away());
+      }
+      for (GroupAssignment group : assignments.values()) {
+        sum = Objects.hash(sum, group.epoch(), group.replicas(), group.target(), group.founded());
+      }
+      digest = sum;
+    }
+    return digest;
   }
 
   /// The next epoch's map, with records that carry that epoch; or this one if there are none.

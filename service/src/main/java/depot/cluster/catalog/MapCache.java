@@ -1,5 +1,8 @@
 package depot.cluster.catalog;
 
+import java.util.function.IntSupplier;
+import java.util.OptionalLong;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcException;
@@ -27,14 +30,19 @@ import org.slf4j.LoggerFactory;
 /// A node's copy of the [CatalogMap], kept on disk and spread by [GossipPartners].
 ///
 /// Only committed maps exist, so a newer map always replaces an older one. Two nodes compare
-/// epochs, and whichever is ahead sends the difference.
+/// epochs, and whichever is ahead sends the difference. A catalog that has lost entries breaks that
+/// order, until it is told of [the fork][#forkedAt].
 public final class MapCache implements Topology {
   private static final Logger log = LoggerFactory.getLogger(MapCache.class);
   private static final RpcMethod<Offer, Offer> EXCHANGE =
       RpcMethod.of("map.exchange", Offer.class, Offer.class);
 
   /// @param epoch the sender's; 0 if it has no map
-  record Offer(long epoch, Optional<CatalogMap.Update> update) {}
+  /// @param digest of the sender's map. Release 0.3.0 sends none
+  record Offer(
+      long epoch,
+      Optional<CatalogMap.Update> update,
+      @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Integer> digest) {}
 
   private final Member self;
   private final RpcTransport transport;
@@ -43,6 +51,9 @@ public final class MapCache implements Topology {
   private final AtomicReference<@Nullable CatalogMap> map = new AtomicReference<>();
   private final AtomicBoolean refreshRequested = new AtomicBoolean(true);
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private final AtomicReference<@Nullable CatalogMap> firstMap = new AtomicReference<>();
+  private final AtomicLong forkEpoch = new AtomicLong();
+  private volatile long replicaEpoch;
   private long savedEpoch;
   private volatile Predicate<MapChange> changes = _ -> false;
   private volatile MapConfirmation confirmation =
@@ -52,7 +63,7 @@ public final class MapCache implements Topology {
     this.self = self;
     this.transport = transport;
     this.file = file;
-    read(file).ifPresent(this::adopt);
+    read(file).ifPresent(saved -> accept(saved.since(0)));
     savedEpoch = epoch();
     transport.serve(
         EXCHANGE,
@@ -113,6 +124,11 @@ public final class MapCache implements Topology {
     return Objects.requireNonNull(map.get(), "this node has not found its cluster yet");
   }
 
+  /// The first that this process knew, as from its disk. Call it only once a map is [#known].
+  public CatalogMap firstMap() {
+    return Objects.requireNonNullElseGet(firstMap.get(), this::map);
+  }
+
   public Optional<CatalogMap> known() {
     return Optional.ofNullable(map.get());
   }
@@ -154,15 +170,48 @@ public final class MapCache implements Topology {
 
   /// Takes a map from this node's replica of the catalog.
   public void adopt(CatalogMap committed) {
+    replicaEpoch = committed.epoch();
     if (committed.epoch() > epoch()) {
       accept(committed.since(epoch()));
+    }
+    compare(committed.epoch(), committed::digest);
+  }
+
+  /// Whether the map is newer than the last that was [adopted][#adopt].
+  public boolean isAheadOfOwnReplica() {
+    return epoch() > replicaEpoch;
+  }
+
+  /// An epoch at which some node's map is known to differ from the catalog's, unless this node's is
+  /// of a later generation by now.
+  public OptionalLong forkedAt() {
+    long fork = forkEpoch.get();
+    return fork > 0 && CatalogMap.generationOf(fork) >= map().generation()
+        ? OptionalLong.of(fork)
+        : OptionalLong.empty();
+  }
+
+  void noteFork(long epoch) {
+    forkEpoch.accumulateAndGet(epoch, Math::max);
+  }
+
+  private void compare(long otherEpoch, IntSupplier otherDigest) {
+    CatalogMap mine = map.get();
+    if (mine != null && mine.epoch() == otherEpoch && mine.digest() != otherDigest.getAsInt()) {
+      noteFork(otherEpoch);
     }
   }
 
   private void accept(CatalogMap.Update update) {
     long before = epoch();
-    map.updateAndGet(old ->
-        old != null ? old.updatedBy(update) : update.since() == 0 ? CatalogMap.of(update) : null);
+    try {
+      map.updateAndGet(old ->
+          old != null ? old.updatedBy(update) : update.since() == 0 ? CatalogMap.of(update) : null);
+    } catch (IllegalArgumentException misfit) {
+      log.debug("the update to epoch {} follows another map: {}", update.epoch(), misfit.getMessage());
+      noteFork(update.epoch());
+    }
+    firstMap.compareAndSet(null, map.get());
     if (epoch() > before) {
       listeners.forEach(Runnable::run);
     }
@@ -176,8 +225,7 @@ public final class MapCache implements Topology {
   /// Leaves this node and another with the newer of their maps. Returns whether it answered.
   public boolean exchange(RpcEndpoint other) {
     try {
-      Offer theirs =
-          transport.call(other, EXCHANGE, new Offer(epoch(), Optional.empty()), Timeouts.CALL);
+      Offer theirs = transport.call(other, EXCHANGE, offerTo(Long.MAX_VALUE), Timeouts.CALL);
       Offer mine = answer(theirs);
       if (mine.update().isPresent()) {
         transport.call(other, EXCHANGE, mine, Timeouts.CALL);
@@ -191,7 +239,15 @@ public final class MapCache implements Topology {
 
   private Offer answer(Offer theirs) {
     theirs.update().ifPresent(this::accept);
-    Optional<CatalogMap> newer = known().filter(mine -> mine.epoch() > theirs.epoch());
-    return new Offer(epoch(), newer.map(mine -> mine.since(theirs.epoch())));
+    theirs.digest().ifPresent(digest -> compare(theirs.epoch(), () -> digest));
+    return offerTo(theirs.epoch());
+  }
+
+  private Offer offerTo(long theirEpoch) {
+    Optional<CatalogMap> mine = known();
+    return new Offer(
+        mine.map(CatalogMap::epoch).orElse(0L),
+        mine.filter(it -> it.epoch() > theirEpoch).map(it -> it.since(theirEpoch)),
+        mine.map(CatalogMap::digest));
   }
 }

@@ -202,6 +202,22 @@ public sealed interface MapChange {
     }
   }
 
+  /// Some node has a map of this epoch that the catalog does not remember. The catalog's own then
+  /// [begins a generation][CatalogMap] beyond it, and so replaces it on every node.
+  @JsonTypeName("outrank")
+  record Outrank(long forgottenEpoch) implements MapChange {
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_4;
+    }
+
+    @Override
+    public CatalogMap applyTo(CatalogMap map) {
+      long forgotten = CatalogMap.generationOf(forgottenEpoch);
+      return map.generation() > forgotten ? map : map.inGeneration(forgotten + 1);
+    }
+  }
+
   /// Lets writers use a higher format level. Members that are away count too: they may come back.
   @JsonTypeName("raise-format-level")
   record RaiseFormatLevel(int level) implements MapChange {

@@ -1,5 +1,6 @@
 package depot.cluster.membership;
 
+import depot.cluster.catalog.NodeRecord;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
@@ -62,7 +63,7 @@ final class StuckNewcomers {
     (leadsCatalog ? map.assignments() : led)
         .forEach(group -> group.joining().forEach(node -> joining.put(node, group.group())));
     joining.remove(cache.self().id());
-    stuck.keySet().removeIf(node -> led.isEmpty() || !map.requireNode(node).usable());
+    stuck.keySet().removeIf(node -> led.isEmpty() || map.nodeRecord(node).filter(NodeRecord::usable).isEmpty());
     silentSinceNanos.keySet().retainAll(joining.keySet());
     joining.keySet().removeAll(stuck.keySet());
     BoundedFanOut.map(

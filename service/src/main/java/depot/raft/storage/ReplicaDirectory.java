@@ -112,14 +112,24 @@ public record ReplicaDirectory(UUID cluster, String group, Path directory) {
 
   public void setAsideAsDiffering() throws IOException {
     if (Files.exists(differing())) {
-      Path earlier = directory.resolveSibling(group + "." + UUID.randomUUID() + DIFFERS);
-      Files.move(differing(), earlier, StandardCopyOption.ATOMIC_MOVE);
+      Files.move(differing(), newSetAsideName(), StandardCopyOption.ATOMIC_MOVE);
     }
     Files.move(directory, differing(), StandardCopyOption.ATOMIC_MOVE);
     DurableFiles.sync(directory.resolveSibling(""));
     // An operator may put the files back, to read what only they hold.
     Files.deleteIfExists(
         differing().resolve(directory.relativize(new RepairMarkers(this).outvotedMarker())));
+  }
+
+  /// Unlike [#differing], the directory that it returns keeps no new replica from starting.
+  public Path setAsideAsForgotten() throws IOException {
+    Path kept = Files.move(directory, newSetAsideName(), StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.sync(directory.resolveSibling(""));
+    return kept;
+  }
+
+  private Path newSetAsideName() {
+    return directory.resolveSibling(group + "." + UUID.randomUUID() + DIFFERS);
   }
 
   /// Leaves what an emptied disk has.
