@@ -275,7 +275,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A foreign log file was believed (KL2)](bugs/foreign-log-file.md) | KL2 |
 | [A restore took any receipts, from the ingest token, for ever](bugs/forged-receipts.md) | SE2, ST6, KN2 |
 | [More ways in which a deleted replica revived an old list of members (no id)](bugs/forgetting-a-group.md) | no id |
-| [A map that the catalog has forgotten spreads to every node](bugs/forgotten-map.md) | JB3 |
+| [A map that the catalog has forgotten spreads to every node](bugs/forgotten-map.md) | JB3, WF4 |
 | [A forgotten change of members (RB1)](bugs/forgotten-members.md) | RB1 |
 | [Nobody asked a newcomer that the map had forgotten (no id)](bugs/forgotten-newcomer.md) | no id |
 | [A replica that forgot that it was outvoted (no id)](bugs/forgotten-verdict.md) | no id |

@@ -39,7 +39,7 @@ The outage above was the last way for two faulty disks to hide a loss while all 
 **Cost.** While the catalog is down, a partition that lacks a replica takes no write, however long that has been away. One that lost its replica less than 30 s before had always waited (K46), so that stall is now the promise, and its tests assert it.
 A start beside one silent member no longer waits merely because the other had been away for 30 s.
 
-**Could it deadlock?** The catalog has no witness, and neither its start nor a declared loss goes through a partition's log. `RepairIT` leaves two of five machines with a write waiting, and brings the catalog back in both ways: by a restart, and by `admin lost`.
+**Could it deadlock?** The catalog has no witness, and neither its start nor a declared loss goes through a partition's log. `RepairIT` leaves two of five machines with a write waiting, and brings the catalog back in both ways: by a restart, and by one empty machine with `admin lost` for the other two. (A first version only declared all three lost, and failed: that has never given the catalog a majority.)
 
 **Tests.** `WitnessTest.besideAMemberThatHasLongBeenAwayEveryWriteWaitsForItsMark`, and the lab's `TF3b`. The tests of an omitted member now plant the record that 0.3.0 would leave, with the mark behind the log.
 The model keeps the permit under `THREE_DISKS`, since a leader of 0.3.0 may be in the group; `TWO_FAULTY_DISKS` is the present rule.

@@ -14,10 +14,10 @@
 
 **A plan can still miss the loss while the store does not answer.** Take two clusters that start from the same disks, one after a power cut, and one after the disks were put back. Only the store tells them apart. The first is within the fault model, and must plan though its store is down, so the second does too.
 
-**Tests.** `lab/tests/known_issues/run VB1 VB2 VO5 VO6 VO6b WO1`; `VersionsAtStartTest`. Its second test and the cases `VB1b` and `WF4` are expected to fail.
+**Tests.** `lab/tests/known_issues/run VB1 VB2 VO5 VO6 VO6b WO1`; `VersionsAtStartTest`. Its second test and the case `VB1b` are expected to fail.
 
 **A planner that kept its disk hid the loss** (WO1). The mark of what has been compared is in the map, and that planner spread its later map to all. Each process now also compares the versions that the mark covers, unless the catalog's own records allow that their loss was accepted.
 A running planner asks the store again once another process leads the catalog. That costs each plan of a cluster with a store one small call.
-**If that map has a partition which the catalog has lost, the cluster stalls** (WF4): the nodes wait for it, and it is not added again. That is open, and no fix was tried. Maps would have to be able to go back.
+**If that map has a partition which the catalog has lost, the cluster stalls** (WF4): the nodes wait for it, and it is not added again. [That is mended](forgotten-map.md).
 
 **A race in the fix.** `ClusterBackupsIT` failed once on crowded cores: a lost partition opened while the status was made, and so was in neither list. `accept-loss` then passed it over. The status now asks partitions that open meanwhile, and `accept-loss` gets a 503, not a 400, for one that is still being added.

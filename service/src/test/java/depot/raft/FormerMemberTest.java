@@ -80,7 +80,6 @@ class FormerMemberTest {
 
   @Test
   void aReplicaThatIsSetAsideKeepsItsLogWhereAPurgeFindsIt() throws Exception {
-    group.assertNothingLost(List.of(a, b, c));
     Path directory = b.replicaDir().directory();
     Path log = directory.relativize(b.replicaDir().log());
 

@@ -122,17 +122,16 @@ class WitnessTest {
     stopForLong(c);
     assertWritesAreMarkedFirst();
 
-    assertAWriteWaitsThroughAnOutage();
+    assertAWriteWaitsThroughAnOutage(group.leader());
     registry.delays = _ -> false;
     assertWritesAreMarkedFirst();
     assertThat(group.leader().replica().status().detail()).doesNotContain("wait for the catalog");
   }
 
   /// It outlasts the 2 s after which release 0.3.0 did without the witness.
-  private void assertAWriteWaitsThroughAnOutage() throws Exception {
+  private void assertAWriteWaitsThroughAnOutage(Node leader) throws Exception {
     Duration outage = Duration.ofSeconds(6);
-    Node leader = group.leader();
-registry.delays = FenceCommand.Mark.class::isInstance;
+    registry.delays = FenceCommand.Mark.class::isInstance;
     CompletableFuture<RaftReply> reply =
         leader.replica().submit("unmarked".getBytes(UTF_8), outage.multipliedBy(2));
 
@@ -140,7 +139,7 @@ registry.delays = FenceCommand.Mark.class::isInstance;
         .as("it is applied")
         .isFalse();
     assertThat(reply.getNow(new RaftReply.Overloaded())).isNotInstanceOf(RaftReply.Done.class);
-assertThat(leader.replica().status().detail()).contains("wait for the catalog");
+    assertThat(leader.replica().status().detail()).contains("wait for the catalog");
   }
 
   private void assertWritesAreMarkedFirst() {
@@ -356,8 +355,8 @@ assertThat(leader.replica().status().detail()).contains("wait for the catalog");
   void twoFaultyDisksLoseNothingSilentlyThoughTheWitnessWasDown() throws Exception {
     stopForLong(c);
     group.assertNothingLost(List.of(a, b));
-    Callable<Path> oldDisk = b.backUp();
-    assertAWriteWaitsThroughAnOutage();
+    Node leader = group.leader();
+Callable<Path> oldDisk = b.backUp(); assertAWriteWaitsThroughAnOutage(leader);
     group.stopAll();
     registry.delays = _ -> false;
     a.wipe();

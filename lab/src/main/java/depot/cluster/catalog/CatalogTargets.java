@@ -87,7 +87,8 @@ public final class CatalogTargets {
             first,
             new MapChange.Join(NODES.getLast()),
             new MapChange.PlaceGroups(List.of(move)),
-            new MapChange.Moved(0, 4), new MapChange.Outrank(9),
+            new MapChange.Moved(0, 4),
+            new MapChange.Outrank(9),
             new MapChange.SetNodeState("n0", NodeState.DRAINING, 1),
             new MapChange.SetNodeState("n2", NodeState.LOST, 1)),
         FuzzSeeds.rest(CatalogState.founding(FOUNDING)));

@@ -86,7 +86,8 @@ final class SimulatedReplication implements Replication {
     report.accept(Promise.REAL_COPIES.broken("%s set its replica of %s aside", self.id(), group));
   }
 
-  @Override public void discard(String group, List<RaftMember> successors) throws IOException {
+  @Override
+  public void discard(String group, List<RaftMember> successors) throws IOException {
     Optional.ofNullable(hosted.remove(group)).ifPresent(SimulatedReplica::close);
     SimulatedDisk.LogCopy deleted = process.machine().disk().logs().remove(group);
     if (deleted != null && deleted.group.reliesOn(self.id(), deleted.held)) {

@@ -184,7 +184,9 @@ public final class CatalogClient implements Catalog {
   /// Whether a change was accepted, and this node's map is now the catalog's, and at least as new.
   public boolean confirmAndRefresh(MapChange change, Duration timeout) {
     return commitAndRefresh(change, timeout)
-        .filter(verdict -> verdict.refusal().isEmpty() && verdict.epoch() <= cache.map().epoch()).filter(_ -> cache.forkedAt().isEmpty()).isPresent();
+        .filter(verdict -> verdict.refusal().isEmpty() && verdict.epoch() <= cache.map().epoch())
+        .filter(_ -> cache.forkedAt().isEmpty())
+        .isPresent();
   }
 
   private Optional<Verdict> commitAndRefresh(MapChange change, Duration timeout) {
@@ -208,7 +210,13 @@ public final class CatalogClient implements Catalog {
           new Verdict(Optional.of(String.valueOf(invalid.getMessage())), 0, new byte[0]));
     }
     long knownBefore = cache.map().epoch();
-    Optional<Verdict> verdict = askLeader(SUBMIT, Optional.of(RELAY_SUBMIT).filter(_ -> mayRelay), command, Verdict.class, timeout);
+    Optional<Verdict> verdict =
+        askLeader(
+            SUBMIT,
+            Optional.of(RELAY_SUBMIT).filter(_ -> mayRelay),
+            command,
+            Verdict.class,
+            timeout);
     // The command comes after every entry that the catalog remembers.
     if (verdict.filter(it -> it.refusal().isEmpty() && it.epoch() < knownBefore).isPresent()) {
       cache.noteFork(knownBefore);

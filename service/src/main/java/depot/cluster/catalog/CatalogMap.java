@@ -19,11 +19,11 @@ import org.jspecify.annotations.Nullable;
 /// Each record carries the epoch of its last change and none is ever deleted, so the changes since
 /// any epoch are found by filtering the records, and no history is kept.
 ///
-/// Epochs fall into *generations*. A catalog that has lost entries [begins the next][MapChange.Outrank],
-/// and a map of an earlier generation is replaced whole, since it may have records of those entries.
+/// Epochs fall into *generations*. A catalog that has lost entries [begins the
+/// next][MapChange.Outrank], and a map of an earlier generation is replaced whole, since it may
+/// have records of those entries.
 public final class CatalogMap implements ClusterMap {
   private static final long EPOCHS_PER_GENERATION = 1_000_000_000;
-
 
   /// The records that changed after the epoch `since`; all of them if that is 0.
   ///
@@ -135,11 +135,19 @@ public final class CatalogMap implements ClusterMap {
     long first = later * EPOCHS_PER_GENERATION;
     return updatedBy(
         new Update(
-            identity, config, formatLevel, epoch, first, List.of(), List.of(), growth, backupStore));
+            identity,
+            config,
+            formatLevel,
+            epoch,
+            first,
+            List.of(),
+            List.of(),
+            growth,
+            backupStore));
   }
 
-  /// The groups of an earlier map that the catalog has forgotten: this one lacks them, or has placed
-  /// them anew.
+  /// The groups of an earlier map that the catalog has forgotten: this one lacks them, or has
+  /// placed them anew.
   public List<Integer> groupsForgottenSince(CatalogMap earlier) {
     if (earlier.generation() >= generation()) {
       return List.of();
@@ -148,7 +156,9 @@ public final class CatalogMap implements ClusterMap {
         .filter(was ->
             assignment(was.group())
                 .map(now ->
-                    was.founded() && !now.founded() && generationOf(now.epoch()) > earlier.generation())
+                    was.founded()
+                        && !now.founded()
+                        && generationOf(now.epoch()) > earlier.generation())
                 .orElse(true))
         .map(GroupAssignment::group)
         .toList();
@@ -160,7 +170,9 @@ public final class CatalogMap implements ClusterMap {
     if (digest == 0) {
       int sum = Objects.hash(formatLevel, partitions(), plannedPartitions(), backupStore().claim());
       for (NodeRecord node : nodeRecords.values()) {
-        sum = Objects.hash(sum, node.member().id(), node.epoch(), node.standing().name(), node.away());
+        sum =
+            Objects.hash(
+                sum, node.member().id(), node.epoch(), node.standing().name(), node.away());
       }
       for (GroupAssignment group : assignments.values()) {
         sum = Objects.hash(sum, group.epoch(), group.replicas(), group.target(), group.founded());

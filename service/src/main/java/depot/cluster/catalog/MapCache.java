@@ -1,7 +1,5 @@
 package depot.cluster.catalog;
 
-import java.util.function.IntSupplier;
-import java.util.OptionalLong;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.RpcEndpoint;
@@ -17,11 +15,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,7 +38,7 @@ public final class MapCache implements Topology {
       RpcMethod.of("map.exchange", Offer.class, Offer.class);
 
   /// @param epoch the sender's; 0 if it has no map
-  /// @param digest of the sender's map. Release 0.3.0 sends none
+  /// @param digest of the sender's map, if the receiver is to end up with that. Release 0.3.0 sends none
   record Offer(
       long epoch,
       Optional<CatalogMap.Update> update,
@@ -208,7 +208,8 @@ public final class MapCache implements Topology {
       map.updateAndGet(old ->
           old != null ? old.updatedBy(update) : update.since() == 0 ? CatalogMap.of(update) : null);
     } catch (IllegalArgumentException misfit) {
-      log.debug("the update to epoch {} follows another map: {}", update.epoch(), misfit.getMessage());
+      log.debug(
+          "the update to epoch {} follows another map: {}", update.epoch(), misfit.getMessage());
       noteFork(update.epoch());
     }
     firstMap.compareAndSet(null, map.get());
@@ -248,6 +249,6 @@ public final class MapCache implements Topology {
     return new Offer(
         mine.map(CatalogMap::epoch).orElse(0L),
         mine.filter(it -> it.epoch() > theirEpoch).map(it -> it.since(theirEpoch)),
-        mine.map(CatalogMap::digest));
+        mine.filter(it -> it.epoch() >= theirEpoch).map(CatalogMap::digest));
   }
 }

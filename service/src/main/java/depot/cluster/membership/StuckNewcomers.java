@@ -1,10 +1,10 @@
 package depot.cluster.membership;
 
-import depot.cluster.catalog.NodeRecord;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.Member;
+import depot.cluster.catalog.NodeRecord;
 import depot.raft.ReplicaStatus.Phase;
 import java.time.Duration;
 import java.util.Collection;
@@ -63,7 +63,10 @@ final class StuckNewcomers {
     (leadsCatalog ? map.assignments() : led)
         .forEach(group -> group.joining().forEach(node -> joining.put(node, group.group())));
     joining.remove(cache.self().id());
-    stuck.keySet().removeIf(node -> led.isEmpty() || map.nodeRecord(node).filter(NodeRecord::usable).isEmpty());
+    stuck
+        .keySet()
+        .removeIf(
+            node -> led.isEmpty() || map.nodeRecord(node).filter(NodeRecord::usable).isEmpty());
     silentSinceNanos.keySet().retainAll(joining.keySet());
     joining.keySet().removeAll(stuck.keySet());
     BoundedFanOut.map(

@@ -41,7 +41,8 @@ class ForgottenMapsTest {
   private final PartitionLifecycle partitions =
       fake(
           PartitionLifecycle.class,
-          (_, method, arguments) -> method.getName().equals("recordLoss") && lost.add(arguments[0]));
+          (_, method, arguments) ->
+              method.getName().equals("recordLoss") && lost.add(arguments[0]));
   private TestNode leader;
   private CatalogMap common;
   private int commands;

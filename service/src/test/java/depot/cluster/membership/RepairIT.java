@@ -204,7 +204,7 @@ class RepairIT {
 
   /// Nothing that brings the catalog back may wait for a mark.
   @Test
-  void writesThatWaitForTheCatalogGoOnOnceItsDeadMembersAreDeclaredLost() throws IOException {
+  void writesThatWaitForTheCatalogGoOnThoughNoDeadDiskReturns() throws IOException {
     try (var cluster = TestCluster.up(directory, 5, 1, "--", "--repair-after", "3600")) {
       var deliveries = new AcknowledgedBatches(cluster, 1);
       deliveries.saveRound();
@@ -214,11 +214,13 @@ class RepairIT {
       deliveries.saveRound();
       assertIngestionWaitsForTheCatalog(cluster, replicas);
 
-      for (String node : cluster.nodes()) {
-        if (!replicas.subList(1, 3).contains(node)) {
-          succeed("admin", "lost", node, "--accept-risk", "--url", cluster.url().toString());
-        }
-      }
+      List<String> others = cluster.nodes().stream().filter(it -> !replicas.contains(it)).toList();
+      cluster.wipe(others.get(0));
+      cluster.start(others.get(0));
+      String dead = replicas.get(0) + "," + others.get(1);
+      String url = cluster.url(replicas.get(1)).toString();
+      // It is to be given again until the catalog can record it.
+      await().atMost(TestCluster.TIMEOUT).until(() -> depot("admin", "lost", dead, "--accept-risk", "--url", url).exitCode() == 0);
 
       assertTheWaitingBatchCountsOnce(cluster);
       deliveries.saveRound();
