@@ -356,7 +356,8 @@ class WitnessTest {
     stopForLong(c);
     group.assertNothingLost(List.of(a, b));
     Node leader = group.leader();
-Callable<Path> oldDisk = b.backUp(); assertAWriteWaitsThroughAnOutage(leader);
+    Callable<Path> oldDisk = b.backUp();
+    assertAWriteWaitsThroughAnOutage(leader);
     group.stopAll();
     registry.delays = _ -> false;
     a.wipe();

@@ -38,7 +38,8 @@ public final class MapCache implements Topology {
       RpcMethod.of("map.exchange", Offer.class, Offer.class);
 
   /// @param epoch the sender's; 0 if it has no map
-  /// @param digest of the sender's map, if the receiver is to end up with that. Release 0.3.0 sends none
+  /// @param digest of the sender's map, if the receiver is to end up with that. Release 0.3.0 sends
+  ///   none
   record Offer(
       long epoch,
       Optional<CatalogMap.Update> update,

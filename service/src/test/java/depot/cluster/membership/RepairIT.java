@@ -220,10 +220,11 @@ class RepairIT {
       String dead = replicas.get(0) + "," + others.get(1);
       String url = cluster.url(replicas.get(1)).toString();
       // It is to be given again until the catalog can record it.
-      await().atMost(TestCluster.TIMEOUT).until(() -> depot("admin", "lost", dead, "--accept-risk", "--url", url).exitCode() == 0);
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> depot("admin", "lost", dead, "--accept-risk", "--url", url).exitCode() == 0);
 
       assertTheWaitingBatchCountsOnce(cluster);
-      deliveries.saveRound();
       deliveries.assertNothingIsLostByANewSeries();
     }
   }
