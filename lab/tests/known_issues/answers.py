@@ -76,9 +76,9 @@ def abandoned_restore():
     return f"{planned(node)} of 10 drops"
 
 
-@open_bug("OR2", r"the restore exited with 0, and its map gets 404")
+@mended("OR2", r"the restore exited with 0, and its map gets 404")
 def old_backup_without_its_maps():
-    """A backup of 0.2.0 loses its folder of road maps, and is restored."""
+    """A backup of 0.2.0 loses its folder of road maps, which nothing in it shows. No question gets a wrong map."""
     old = formed(alike(3, 1, launcher=os.environ["OLD"]))
     old[0].save(0, "first", places(10))
     depot("roads", "add", road_grid(3)[0], "--name", "grid", "--url", old[0].url)
@@ -108,7 +108,7 @@ def place_that_an_old_release_expired(expired_first=False, purged=False):
     kill([old])
     node = Node(0, *options, seed_count=1)
     node.start()
-    assert until(lambda: node.status().get("formatLevel", 0) > 5)
+    assert until(lambda: node.status().get("formatLevel", 0) > 6)
     depot("purge", "--url", node.url)
     return f"the plan gets {node.call('GET', '/v1/plans/1')[0]}"
 
@@ -118,6 +118,6 @@ def place_that_was_given_after_an_old_release_expired_it():
     return place_that_an_old_release_expired(expired_first=True)
 
 
-@open_bug("VG7b", r"the plan gets 200")
+@mended("VG7b", r"the plan gets 410")
 def the_same_if_that_release_has_purged_since():
     return place_that_an_old_release_expired(expired_first=True, purged=True)
