@@ -1,4 +1,6 @@
 """A map from a history that the catalog has lost, after faults beyond the fault model."""
+import zlib
+
 from cases import mended
 from cluster import Node, alike, depot, formed, kill, places, start, until
 from two_faulty_disks import copy_disk, describe_plan, forget_a_newcomer, put_back
@@ -6,6 +8,12 @@ from two_faulty_disks import copy_disk, describe_plan, forget_a_newcomer, put_ba
 
 def standings(node: Node) -> str:
     return ", ".join(f"{member['id']} {member['standing']}" for member in node.status().get("nodes", []))
+
+
+def saved_map(node: Node) -> bytes:
+    """A large one is compressed, after a first byte."""
+    saved = (node.dir / "map").read_bytes()
+    return zlib.decompressobj(wbits=31).decompress(saved[1:]) if saved[1:3] == b"\x1f\x8b" else saved
 
 
 def set_aside(node: Node) -> list[str]:
@@ -39,7 +47,7 @@ def forgotten_partition() -> str:
     assert until(lambda: len(nodes[0].status().get("nodes", [])) == 4)
     depot("admin", "add-partitions", 1, "--url", newcomer.url)
     newcomer.save(1, "later", places(10, 1))
-    assert until(lambda: '"open":2' in (newcomer.dir / "map").read_text() and (newcomer.dir / "groups/partition-1").exists())
+    assert until(lambda: b'"open":2' in saved_map(newcomer) and (newcomer.dir / "groups/partition-1").exists())
     kill([*nodes, newcomer])
     for node in nodes:
         put_back(node)
