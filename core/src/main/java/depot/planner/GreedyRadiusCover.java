@@ -48,7 +48,19 @@ final class GreedyRadiusCover {
   Points covering(Points drops) {
     return sitesFor(
         FarthestFirst.traverse(
-            drops, fixed, Question.MAX_SITES + 1, coverRadius(), cut::isCancelled));
+            unreachedBy(fixed, drops),
+            fixed,
+            Question.MAX_SITES + 1,
+            coverRadius(),
+            cut::isCancelled));
+  }
+
+  private Points unreachedBy(Points sites, Points drops) {
+    var nearest = new NearestNeighbourIndex(sites);
+    return drops.select(
+        IntStream.range(0, drops.size())
+            .filter(drop -> !isMetBy(nearest.distance(drops, drop)))
+            .toArray());
   }
 
   /// Adds sites until an audit finds every drop within reach. Each round brings at least its
@@ -61,12 +73,7 @@ final class GreedyRadiusCover {
                 .formatted(Question.MAX_SITES, format(question.radius())));
       }
       Points violators = cut.audit(fixed.concat(sites), coverRadius()).violators();
-      var nearest = new NearestNeighbourIndex(fixed.concat(sites));
-      Points unreached =
-          violators.select(
-              IntStream.of(ZOrder.of(violators))
-                  .filter(drop -> !isMetBy(nearest.distance(violators, drop)))
-                  .toArray());
+      Points unreached = unreachedBy(fixed.concat(sites), violators.select(ZOrder.of(violators)));
       if (unreached.isEmpty()) {
         return sites;
       }

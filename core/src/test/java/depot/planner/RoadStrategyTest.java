@@ -50,6 +50,16 @@ class RoadStrategyTest {
   }
 
   @Test
+  void aPlanGivenBackWithItsOwnRadiusIsEnough() {
+    KCenter planner = KCenter.of(all).reproducible(1);
+    Plan plan = planner.solve(Question.of(5, 0).withEpsilon(1).withRoads(ByRoad.on(map)));
+
+    Question again = Question.fewestSites(plan.radius()).withFixed(plan.sites()).withSeconds(0);
+
+    assertThat(planner.solve(again.withRoads(ByRoad.on(map))).k()).isZero();
+  }
+
+  @Test
   void removedDropsLeaveTheCertificate() {
     assertThat(KCenter.verify(planWhile(all, corner, 2), corner)).isEmpty();
   }

@@ -148,7 +148,7 @@ public final class BottleneckAssignment {
     double wanted = Math.min(enough, needed * (1 + tolerance()));
     if (wanted <= chord * (1 + tolerance() / 2)
         && enough > wanted
-        && splitOnRims(blockage, shortfall)) {
+        && splitOnRims(blockage, shortfall, tolerance())) {
       return true;
     }
     if (depots.newSites() < maxSites) {
@@ -166,7 +166,9 @@ public final class BottleneckAssignment {
   }
 
   private boolean open(Blockage blockage, long shortfall, int maxSites) {
-    if (blockage.chordFor(shortfall, -1) <= chord && splitOnRims(blockage, shortfall)) {
+    // Whether the fixed depots do by themselves is settled exactly.
+    double tolerance = depots.newSites() == 0 ? 0 : tolerance();
+    if (blockage.chordFor(shortfall, -1) <= chord && splitOnRims(blockage, shortfall, tolerance)) {
       return true;
     }
     var opener = new SiteOpener(problem, flow, depots, blockage, chord);
@@ -191,8 +193,8 @@ public final class BottleneckAssignment {
   }
 
   /// In each cluster, splits the cells that have the most weight within the chord of their exits.
-  private boolean splitOnRims(Blockage blockage, long shortfall) {
-    double minReach = tolerance() * chord / 4;
+  private boolean splitOnRims(Blockage blockage, long shortfall, double tolerance) {
+    double minReach = tolerance * chord / 4;
     var gains = new double[blockage.cells.size()];
     Arrays.setAll(
         gains,
