@@ -15,9 +15,10 @@ from cover import CoverCase, from_command_line, most_left_out, places_in, rows_o
 
 @dataclass
 class CapacityCase(CoverCase):
-    """Also the text of the plan's assignment.csv, and its `capacityMeanOf` in thousandths."""
+    """Also the text of the plan's assignment.csv, and its `capacityMeanOf` in thousandths, and its `perCandidate` or 0."""
     assignment: str
     mean_of: int
+    per_candidate: int
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -34,6 +35,16 @@ class CapacityCase(CoverCase):
 
     def capacities(self, sites: list[list[float]], field: str) -> list[int]:
         return [thousandths(own) * self.days if own else self.usual for own in self.question.get(field) or [None] * len(sites)]
+
+    def room(self) -> dict[tuple[float, ...], list[int]]:
+        """At each place, the capacities of the new sites that its candidates take, the greatest first."""
+        room: dict[tuple[float, ...], list[int]] = {}
+        for place, capacity in sorted(zip(self.candidates, self.of_candidates), reverse=True):
+            room.setdefault(tuple(place), []).extend([capacity] * self.per_candidate)
+        for place, capacity in zip(self.fixed, self.of_fixed):
+            if there := room.get(tuple(place)):
+                there.remove(capacity if capacity in there else there[0])
+        return room
 
     def breaches_of_radius(self, plan: dict[str, Any]) -> Iterator[str]:
         total, sites = int(self.weights.sum()), plan["sites"]
@@ -58,6 +69,11 @@ class CapacityCase(CoverCase):
             yield f"boxes share a drop, or {unserved} thousandths have no depot"
         at_candidate = dict(zip(map(tuple, self.candidates), self.of_candidates))
         of_new = [at_candidate.get(tuple(site["at"]), -1) if self.candidates else self.usual for site in sites[len(self.fixed):]]
+        if self.per_candidate:
+            room = {place: iter(there) for place, there in self.room().items()}
+            of_new = [next(room.get(tuple(site["at"]), iter(())), -1) for site in sites[len(self.fixed):]]
+        if (self.per_candidate or 1) != self.question.get("perCandidate", 1):
+            yield "the limit on a candidate's depots is misstated"
         for stated, capacity in zip(sites, self.of_fixed + of_new):
             weight = thousandths(stated.get("weight", stated["drops"]))
             if not weight == loads[stated["id"]] <= capacity or not self.is_rounded_up(stated["radius"], trips[stated["id"]]):
@@ -114,6 +130,11 @@ class CapacityCase(CoverCase):
             limit = math.nextafter(total / max(k, 1), 0)
             if total <= 0:
                 return "the new sites need earn nothing"
+            if self.per_candidate:
+                room = self.room()
+                centres = self.vectors([list(place) for place in room])
+                worths = [worth(touched(centre), capacity) for centre, there in zip(centres, room.values()) for capacity in there]
+                return f"{k} sites are worth {total}" if sum(sorted(worths, reverse=True)[:k]) >= total else None
             if k > 0 and (any(worth(touched(centre), capacity) > limit for centre, capacity in zip(self.vectors(self.candidates), self.of_candidates))
                           if self.candidates else self.some_ball_exceeds(limit, middles, ranges, worth)):
                 return f"a ball is worth at least {total} / {k}"
@@ -138,7 +159,8 @@ def main() -> None:
     directory, given, plan, certificate = from_command_line(__doc__)
     question = given.question | {"fixed": given.question.get("score") or given.question.get("fixed", [])}
     assignment, mean_of = (directory / "assignment.csv").read_text(), thousandths(plan.get("capacityMeanOf", 0))
-    sys.exit("\n".join(CapacityCase(given.space, question, given.places, given.weights, assignment, mean_of).breaches(plan, certificate)) or 0)
+    case = CapacityCase(given.space, question, given.places, given.weights, assignment, mean_of, plan.get("perCandidate", 0))
+    sys.exit("\n".join(case.breaches(plan, certificate)) or 0)
 
 
 if __name__ == "__main__":

@@ -178,6 +178,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A repair that was called off late could leave two copies for good (no id)](bugs/called-off-too-late.md) | KL20, in part |
 | [Calls that outlived their run of a replica (no id)](bugs/calls-that-outlive-their-run.md) | no id |
 | [A cancelled request ran on, and filled the disks (RQ3)](bugs/cancelled-request-runs-on.md) | RQ3 |
+| [Under a capacity, one candidate was opened several times](bugs/candidate-opened-several-times.md) | FL4 |
 | [A capacity changed on its way through a plan](bugs/capacity-changed-through-a-plan.md) | VL1 |
 | [A question under a capacity ran far past its time](bugs/capacity-past-its-time.md) | K47 |
 | [A catalog that never had five members kept two of four in one zone](bugs/catalog-of-four-in-zones.md) | KL3, the cost of its fix |
@@ -383,6 +384,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [More sites moved than were allowed](bugs/moves-at-nanometres.md) | PL8 |
 | [A NaN in the metadata of pandas made a Parquet file "damaged"](bugs/nan-in-the-metadata-of-pandas.md) | WH8 |
 | [Sound Parquet was called damaged (OP13)](bugs/native-codecs.md) | OP13 |
+| [Depots that reached exactly the radius got a further site](bugs/needless-site-at-the-radius.md) | FL6 |
 | [One-round plans ended their planners](bugs/nets-beyond-a-slot.md) | KN4 |
 | [New scans at old places were refused as a repeat](bugs/new-scans-taken-for-a-repeat.md) | WL3, WL3b, WH1, WJ1 |
 | [A dead newcomer that blocked a busy group (RA2)](bugs/newcomer-dies.md) | RA2 |

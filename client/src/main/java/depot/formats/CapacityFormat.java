@@ -15,11 +15,13 @@ import tools.jackson.databind.node.ObjectNode;
 
 /// `capacity` is a weight, or a text such as `"2x"` or `"300/day"`. `fixedCapacities` and
 /// `candidateCapacities` have the depots' own, with null for none; they are filled from the column
-/// `capacity`. A plan states the resulting figure as its own `capacity`.
+/// `capacity`. A plan states the resulting figure as its own `capacity`. A question has
+/// `perCandidate` only if that is above 1.
 final class CapacityFormat implements RuleFormat<Capacity> {
   static final String CAPACITY = "capacity";
   static final String MEAN_OF = "capacityMeanOf";
   private static final String GUARANTEED = "factorGuaranteed";
+  private static final String PER_CANDIDATE = "perCandidate";
   private static final String FIXED = "fixedCapacities";
   private static final String CANDIDATES = "candidateCapacities";
 
@@ -30,13 +32,17 @@ final class CapacityFormat implements RuleFormat<Capacity> {
 
   @Override
   public List<String> fields() {
-    return List.of(CAPACITY, FIXED, CANDIDATES);
+    return List.of(CAPACITY, FIXED, CANDIDATES, PER_CANDIDATE);
   }
 
   @Override
   public Capacity read(JsonValue question, Supplier<Space> space) {
+    if (question.has(PER_CANDIDATE) && !question.has(CAPACITY)) {
+      throw new IllegalArgumentException(Capacity.PER_CANDIDATE_NEEDS_CAPACITY);
+    }
     return Capacity.parse(text(question.get(CAPACITY)))
-        .withOwn(texts(question, FIXED), texts(question, CANDIDATES));
+        .withOwn(texts(question, FIXED), texts(question, CANDIDATES))
+        .withPerCandidate(perCandidate(question, 1));
   }
 
   @Override
@@ -54,6 +60,9 @@ final class CapacityFormat implements RuleFormat<Capacity> {
           .putArray(CANDIDATES)
           .addAll(rule.candidates().stream().map(CapacityFormat::node).toList());
     }
+    if (rule.perCandidate() > 1) {
+      question.put(PER_CANDIDATE, rule.perCandidate());
+    }
   }
 
   @Override
@@ -70,6 +79,9 @@ final class CapacityFormat implements RuleFormat<Capacity> {
     if (outcome.meanOf() > 0) {
       document.put(MEAN_OF, Weights.decimal(outcome.meanOf()));
     }
+    if (outcome.perCandidate() > 0) {
+      document.put(PER_CANDIDATE, outcome.perCandidate());
+    }
     document.put(GUARANTEED, outcome.factorGuaranteed());
   }
 
@@ -78,7 +90,12 @@ final class CapacityFormat implements RuleFormat<Capacity> {
     return new Capacity.Outcome(
         document.get(GUARANTEED).flag(),
         thousandths(document, CAPACITY),
-        thousandths(document, MEAN_OF));
+        thousandths(document, MEAN_OF),
+        perCandidate(document, 0));
+  }
+
+  private static int perCandidate(JsonValue object, int absent) {
+    return object.has(PER_CANDIDATE) ? object.get(PER_CANDIDATE).integer() : absent;
   }
 
   private static long thousandths(JsonValue document, String field) {

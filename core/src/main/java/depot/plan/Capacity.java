@@ -11,18 +11,24 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /// Limits the weight that one depot serves. The plan then has an [Assignment], and its radius is
-/// the longest trip which that allows. Several depots may stand at one place, and a place's weight
-/// may be split among depots. No factor is guaranteed beforehand.
+/// the longest trip which that allows. Several depots may stand at one place, unless that is a
+/// candidate's, and a place's weight may be split among depots. No factor is guaranteed beforehand.
 ///
 /// @param unit what the amounts mean
 /// @param amount in thousandths, for every depot that has none of its own
 /// @param fixed each fixed depot's own capacity in thousandths, or 0; empty if none has one. It is
 ///   a weight, and for [Unit#PER_DAY] that of one day
 /// @param candidates the same for each candidate site
-public record Capacity(Unit unit, long amount, List<Long> fixed, List<Long> candidates)
+/// @param perCandidate the most depots that one candidate takes, with any fixed depot at its place
+public record Capacity(
+    Unit unit, long amount, List<Long> fixed, List<Long> candidates, int perCandidate)
     implements ServiceRule {
   /// The column of the fixed depots' and the candidates' own capacities, in upper or lower case.
   public static final String COLUMN = "capacity";
+
+  /// Why a limit on the depots at a candidate is refused in a question with no capacity.
+  public static final String PER_CANDIDATE_NEEDS_CAPACITY =
+      "perCandidate needs a capacity; without one, a second depot at a candidate would serve nothing";
 
   private static final String NO_AMOUNT = "column";
   private static final Pattern LIKE_THE_COLUMN = Pattern.compile("(?is).*capacity.*");
@@ -56,7 +62,9 @@ public record Capacity(Unit unit, long amount, List<Long> fixed, List<Long> cand
   ///   [Unit#NONE]
   /// @param meanOf for [Unit#TIMES_MEAN], the weight whose mean was taken, in thousandths;
   ///   otherwise 0
-  public record Outcome(boolean factorGuaranteed, long perDepot, long meanOf)
+  /// @param perCandidate the limit that the plan keeps; 0 if it has no candidates, or is from
+  ///   before format level 7, when a candidate could take any number of depots
+  public record Outcome(boolean factorGuaranteed, long perDepot, long meanOf, int perCandidate)
       implements ServiceRule.Details {}
 
   /// Checks that the amounts are in range.
@@ -72,6 +80,21 @@ public record Capacity(Unit unit, long amount, List<Long> fixed, List<Long> cand
         Stream.concat(fixed.stream(), candidates.stream())
             .anyMatch(own -> own < 0 || own > Weights.MAX_TOTAL),
         "a depot's own capacity must be a positive weight");
+    Arguments.require(
+        perCandidate >= 1 && perCandidate <= Question.MAX_SITES,
+        "perCandidate",
+        perCandidate,
+        "1 to " + Question.MAX_SITES);
+  }
+
+  /// With at most one depot at each candidate.
+  public Capacity(Unit unit, long amount, List<Long> fixed, List<Long> candidates) {
+    this(unit, amount, fixed, candidates, 1);
+  }
+
+  /// The same, but each candidate may take this many depots.
+  public Capacity withPerCandidate(int depots) {
+    return new Capacity(unit, amount, fixed, candidates, depots);
   }
 
   /// Reads `5000`, `2x`, `300/day` or `column`.
@@ -101,7 +124,8 @@ public record Capacity(Unit unit, long amount, List<Long> fixed, List<Long> cand
         unit,
         amount,
         ofFixed.isEmpty() ? fixed : own("fixed depot", ofFixed),
-        ofCandidates.isEmpty() ? candidates : own("candidate site", ofCandidates));
+        ofCandidates.isEmpty() ? candidates : own("candidate site", ofCandidates),
+        perCandidate);
   }
 
   /// The same with the capacities in the sites' [column][#COLUMN], where they have one.
@@ -135,7 +159,7 @@ public record Capacity(Unit unit, long amount, List<Long> fixed, List<Long> cand
 
   @Override
   public int formatLevel() {
-    return FormatLevel.RELEASE_0_2;
+    return perCandidate == 1 ? FormatLevel.RELEASE_0_2 : FormatLevel.RELEASE_0_4;
   }
 
   @Override
@@ -166,6 +190,9 @@ public record Capacity(Unit unit, long amount, List<Long> fixed, List<Long> cand
     Arguments.refuse(
         space.axes() > 2,
         "capacity is for the plane and the sphere, and cannot be combined with " + space);
+    Arguments.refuse(
+        perCandidate > 1 && !(question.siting() instanceof Siting.Among),
+        "perCandidate needs candidate sites; elsewhere any number of depots may stand at one place");
     DateWindow window = question.scope().window();
     Arguments.refuse(
         unit == Unit.PER_DAY

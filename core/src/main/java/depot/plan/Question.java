@@ -206,7 +206,17 @@ public record Question(
 
   /// Limits the weight that one depot serves: `5000`, `2x` the mean, or `300/day`. See [Capacity].
   public Question withCapacity(String capacity) {
-    return withRules(rules.with(Capacity.parse(capacity)));
+    int perCandidate = rules.find(Capacity.class).map(Capacity::perCandidate).orElse(1);
+    return withRules(rules.with(Capacity.parse(capacity).withPerCandidate(perCandidate)));
+  }
+
+  /// Lets each candidate take this many depots, and not just one. Set the capacity first.
+  public Question withPerCandidate(int depots) {
+    Capacity rule =
+        rules
+            .find(Capacity.class)
+            .orElseThrow(() -> new IllegalArgumentException(Capacity.PER_CANDIDATE_NEEDS_CAPACITY));
+    return withRules(rules.with(rule.withPerCandidate(depots)));
   }
 
   /// Measures by drive time, as in `withRoads(ByRoad.on(map))`. A radius is then in seconds.

@@ -11,7 +11,7 @@ import depot.plan.PartialCover;
 import depot.plan.Plan;
 import depot.query.NearestDropsQuery;
 import depot.query.TripQuery;
-import depot.search.cells.CellBalls;
+import depot.search.cells.Openings;
 import depot.search.cells.SiteCapacities;
 import depot.solver.capacity.CellAssignment;
 import depot.spatial.CellBoxes;
@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /// Turns an assignment of a cut's cells into the figures that a plan publishes, and checks on that
@@ -137,12 +138,17 @@ record CapacityAudit(CapacityCells on, CellAssignment assigned) {
 
   private void requireWithinCapacities(long[] weights) {
     SiteCapacities capacities = on.limits().capacities();
+    var openings = new Openings(on.context().question().siting(), capacities);
     for (int site = 0; site < weights.length; site++) {
-      long capacity =
-          site < capacities.fixed().length
-              ? capacities.fixed()[site]
-              : capacities.at(CellBalls.vectorOf(assigned.sites(), site), on.places());
-      require(weights[site] <= capacity, "a depot is over its capacity");
+      if (site < capacities.fixed().length) {
+        require(weights[site] <= capacities.fixed()[site], "a fixed depot is over its capacity");
+      } else {
+        long weight = weights[site];
+        Optional<Openings.Opening> opening =
+            openings.at(assigned.sites().select(site)).filter(it -> weight <= it.capacity());
+        require(opening.isPresent(), "a site is over its capacity, or its candidate is taken");
+        opening.ifPresent(openings::take);
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package depot.planner;
 
 import depot.bound.boxes.BoxBoundSearch;
 import depot.bound.boxes.BoxWeights;
+import depot.bound.boxes.CandidateShortage;
 import depot.bound.boxes.TownPacking;
 import depot.cut.BoxFetcher;
 import depot.cut.Cut;
@@ -102,7 +103,7 @@ record CapacityCells(
                 && earlier.standFor(total, cut.inArea().drops())
                 && earlier.sitesToHold(allowance.needed()) <= newSites
             ? earlier
-            : CapacityLimits.of(question, context.space(), total, cut.inArea().drops());
+            : CapacityLimits.of(question, cut, total);
     limits.requireRoom(allowance.needed(), newSites);
     AllowedPlaces places =
         known == null || question.siting() instanceof Siting.AtDrops
@@ -189,7 +190,7 @@ record CapacityCells(
             refiner().evenly(start, allowance.stake(), sites, budget(budgeted, ROWS_PER_SITE)),
             MAX_CELLS,
             found)
-        .withPrices(limits.capacities(), pricedCells(start, budgeted, chord, loop));
+        .withPrices(limits.forBound(), pricedCells(start, budgeted, chord, loop));
   }
 
   /// @param byReach whether a town may count on the candidates in its reach alone
@@ -200,6 +201,23 @@ record CapacityCells(
             : null;
     return TownPacking.forK(
         cells, context.fixed(), limits.capacities(), candidates, allowance.uncovered(), k, ceiling);
+  }
+
+  /// Empty unless there are candidates, and too few of them.
+  Optional<BoxWeights> candidateShortage(int k, double ceiling) {
+    return context.question().siting() instanceof Siting.Among among
+        ? context
+            .untimedScheduler()
+            .compute(loop ->
+                CandidateShortage.forK(
+                    Problem.of(context.question(), context.space(), k),
+                    among.candidates(),
+                    cells,
+                    limits.forBound(),
+                    allowance.uncovered(),
+                    ceiling,
+                    loop))
+        : Optional.empty();
   }
 
   private CellBalls pricedCells(CellBalls cells, int sites, double chord, ParallelLoop loop) {
@@ -234,6 +252,7 @@ record CapacityCells(
   private CapacityProblem problem() {
     return new CapacityProblem(
         context.fixed(),
+        context.question().siting(),
         places,
         limits.capacities(),
         allowance,

@@ -1,49 +1,108 @@
 package depot.planner;
 
+import depot.cut.Cut;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Weights;
 import depot.plan.Capacity;
 import depot.plan.DateWindow;
+import depot.plan.FormatLevel;
 import depot.plan.Question;
+import depot.plan.SiteCodes;
 import depot.plan.Siting;
-import depot.search.cells.CellBalls;
+import depot.search.cells.Openings;
 import depot.search.cells.SiteCapacities;
-import depot.spatial.KdTree;
-import depot.spatial.Vectors;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.stream.IntStream;
 
 /// The figures that a question's [Capacity] comes to, in thousandths.
 ///
+/// @param supply see [SiteCapacities#supply]
 /// @param wholeDrops whether a multiple of the mean was rounded to whole drops
-record CapacityLimits(SiteCapacities capacities, Capacity.Outcome outcome, boolean wholeDrops) {
+record CapacityLimits(
+    SiteCapacities capacities,
+    SortedMap<Long, Long> supply,
+    Capacity.Outcome outcome,
+    boolean wholeDrops) {
   /// @param total the weight of the drops in scope
-  /// @param drops how many they are
-  static CapacityLimits of(Question question, Space space, long total, long drops) {
+  static CapacityLimits of(Question question, Cut cut, long total) {
+    Space space = cut.drops().space();
+    long drops = cut.inArea().drops();
     Capacity rule = question.rules().find(Capacity.class).orElseThrow();
     int fixed = question.fixedIn(space).size();
-    long days = rule.unit() == Capacity.Unit.PER_DAY ? days(question.scope().window()) : 1;
+
     boolean ofMean = rule.unit() == Capacity.Unit.TIMES_MEAN;
     boolean whole = ofMean && total == drops * Weights.UNIT;
     long usual =
         ofMean
             ? timesMean(rule.amount(), total, question.k() + fixed, whole)
-            : times(rule.amount(), days);
-    Points candidates =
-        question.siting() instanceof Siting.Among among ? among.candidates() : Points.of(space);
-    long[] ofCandidates = each(rule.candidates(), candidates.size(), days, usual);
-    if (!rule.candidates().isEmpty()) {
-      requireOneForEachPlace(candidates, ofCandidates);
-    }
+            : times(rule.amount(), days(question, rule));
+    // Older nodes know nothing of the limit on candidates. The sites keep it all the same.
+    boolean statesLimit =
+        question.siting() instanceof Siting.Among
+            && (rule.perCandidate() > 1 || cut.drops().formatLevel() >= FormatLevel.RELEASE_0_4);
+    SiteCapacities capacities = capacitiesOf(question, space, usual == 0 ? total : usual);
     return new CapacityLimits(
-        new SiteCapacities(
-            usual == 0 ? total : usual, each(rule.fixed(), fixed, days, usual), ofCandidates),
-        new Capacity.Outcome(false, usual, ofMean ? total : 0),
+        capacities,
+        capacities.supply(),
+        new Capacity.Outcome(
+            false, usual, ofMean ? total : 0, statesLimit ? rule.perCandidate() : 0),
         whole);
+  }
+
+  /// @param usual that of a depot which has none of its own
+  static SiteCapacities capacitiesOf(Question question, Space space, long usual) {
+    Capacity rule = question.rules().find(Capacity.class).orElseThrow();
+    long days = days(question, rule);
+    long[] ofFixed = each(rule.fixed(), question.fixedIn(space).size(), days, usual);
+    int candidates =
+        question.siting() instanceof Siting.Among among ? among.candidates().size() : 0;
+    var capacities =
+        new SiteCapacities(usual, ofFixed, each(rule.candidates(), candidates, days, usual));
+    return question.siting() instanceof Siting.Among among
+        ? capacities.withOpenings(openings(question, among, rule.perCandidate(), capacities))
+        : capacities;
+  }
+
+  /// A fixed depot takes an opening of a candidate at its place: of one with its own capacity if it
+  /// can, and otherwise of the greatest. Among equals, it is the one with its id or code.
+  private static int[] openings(
+      Question question, Siting.Among among, int each, SiteCapacities capacities) {
+    var left = new int[among.candidates().size()];
+    Arrays.fill(left, each);
+    Points fixed = question.fixedIn(among.candidates().space());
+    var fixedCodes = new SiteCodes(question.columns().fixed());
+    var codes = new SiteCodes(question.columns().candidates());
+    long[] own = capacities.candidates();
+    IntStream.range(0, fixed.size())
+        .forEach(depot ->
+            IntStream.of(Openings.rowsAt(among, fixed.select(depot)))
+                .filter(row -> left[row] > 0)
+                .boxed()
+                .max(
+                    Comparator.<Integer, Boolean>comparing(
+                            row -> own[row] == capacities.fixed()[depot])
+                        .thenComparingLong(row -> own[row])
+                        .thenComparing(row ->
+                            codes.number(row).equals(fixedCodes.number(depot))
+                                && codes.code(row).equals(fixedCodes.code(depot))))
+                .ifPresent(row -> left[row]--));
+    return left;
+  }
+
+  /// The capacities for which a bound is proved: with the limit on candidates only if the plan
+  /// states it.
+  SiteCapacities forBound() {
+    return outcome.perCandidate() > 0
+        ? capacities
+        : new SiteCapacities(capacities.usual(), capacities.fixed(), capacities.candidates());
   }
 
   /// Whether a cut of this weight would give them, were it the first.
@@ -59,21 +118,39 @@ record CapacityLimits(SiteCapacities capacities, Capacity.Outcome outcome, boole
         || (first <= total && total <= 2 * first && wholeDrops == (total == drops * Weights.UNIT));
   }
 
-  /// The fewest new sites that hold a weight, with the fixed depots.
+  /// The fewest new sites that hold a weight, with the fixed depots. It is more than any question
+  /// has if the candidates run out.
   long sitesToHold(long weight) {
-    return Math.ceilDiv(capacities.beyondFixed(weight), capacities.greatest());
+    long sites = 0;
+    long left = capacities.beyondFixed(weight);
+    for (Map.Entry<Long, Long> equal : supply.entrySet()) {
+      long taken = Math.min(equal.getValue(), Math.ceilDiv(left, equal.getKey()));
+      sites += taken;
+      left = Math.max(0, left - taken * equal.getKey());
+    }
+    return left > 0 ? Long.MAX_VALUE : sites;
   }
 
   void requireRoom(long weight, int newSites) {
-    if (sitesToHold(weight) > newSites) {
-      throw new PlanStrategy.UnanswerableException(
-          "the capacity of all %s depots is %s, but drops that weigh %s must be served; raise the capacity or add depots"
-              .formatted(
-                  capacities.fixed().length + newSites,
-                  Weights.decimal(
-                      weight - capacities.beyondFixed(weight) + newSites * capacities.greatest()),
-                  Weights.decimal(weight)));
+    if (sitesToHold(weight) <= newSites) {
+      return;
     }
+    long sites = 0;
+    long held = weight - capacities.beyondFixed(weight);
+    for (Map.Entry<Long, Long> equal : supply.entrySet()) {
+      long taken = Math.min(equal.getValue(), newSites - sites);
+      sites += taken;
+      held += taken * equal.getKey();
+    }
+    throw new PlanStrategy.UnanswerableException(
+        "the capacity of all %s depots is %s, but drops that weigh %s must be served; raise the capacity or %s"
+            .formatted(
+                capacities.fixed().length + sites,
+                Weights.decimal(held),
+                Weights.decimal(weight),
+                sitesToHold(weight) == Long.MAX_VALUE
+                    ? "add candidates, or let each take more depots with --per-candidate (over HTTP, \"perCandidate\")"
+                    : "add depots"));
   }
 
   /// Rounded up: to whole drops if they have no weights, so that none need be split.
@@ -94,7 +171,11 @@ record CapacityLimits(SiteCapacities capacities, Capacity.Outcome outcome, boole
     return amount * factor;
   }
 
-  private static long days(DateWindow window) {
+  private static long days(Question question, Capacity rule) {
+    if (rule.unit() != Capacity.Unit.PER_DAY) {
+      return 1;
+    }
+    DateWindow window = question.scope().window();
     long days =
         Objects.requireNonNull(window.since())
             .datesUntil(Objects.requireNonNull(window.until()).plusDays(1))
@@ -117,18 +198,5 @@ record CapacityLimits(SiteCapacities capacities, Capacity.Outcome outcome, boole
         .mapToLong(
             depot -> own.isEmpty() || own.get(depot) == 0 ? usual : times(own.get(depot), days))
         .toArray();
-  }
-
-  /// A plan names a candidate only by its place.
-  private static void requireOneForEachPlace(Points candidates, long[] capacities) {
-    var tree = new KdTree(Vectors.of(candidates));
-    for (int candidate = 0; candidate < capacities.length; candidate++) {
-      int first = tree.nearest(CellBalls.vectorOf(candidates, candidate), 0);
-      if (capacities[first] != capacities[candidate]) {
-        throw new PlanStrategy.UnanswerableException(
-            "candidate sites number %s and %s are at one place, but differ in capacity; keep one of them"
-                .formatted(Math.min(first, candidate) + 1, Math.max(first, candidate) + 1));
-      }
-    }
   }
 }

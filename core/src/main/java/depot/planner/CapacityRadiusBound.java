@@ -99,6 +99,9 @@ final class CapacityRadiusBound {
       on.packTowns(k, radius.getAsDouble(), true).ifPresent(packing -> offer(packing, on));
     }
     if (!holdsOn(on)) {
+      on.candidateShortage(k, radius.getAsDouble()).ifPresent(shortage -> offer(shortage, on));
+    }
+    if (!holdsOn(on)) {
       PlainSearches.anyBound(context, on.cut(), on.allowance()).ifPresent(it -> offer(it, on));
     }
     if (!holdsOn(on)) {

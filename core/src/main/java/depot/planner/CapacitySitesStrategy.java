@@ -9,6 +9,7 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
+import depot.plan.Siting;
 import depot.search.schedule.GrowingRuns;
 import depot.search.schedule.Scheduler;
 import depot.solver.capacity.CapacitySearch;
@@ -133,8 +134,12 @@ final class CapacitySitesStrategy implements PlanStrategy {
 
   private UnanswerableException unreachable() {
     return new UnanswerableException(
-        "no choice of up to %s allowed sites was found that serves enough within the radius and the capacities; raise one of those"
-            .formatted(Question.MAX_SITES));
+        "no choice of up to %s allowed sites was found that serves enough within the radius and the capacities; raise one of those%s"
+            .formatted(
+                Question.MAX_SITES,
+                context.question().siting() instanceof Siting.Among
+                    ? ", or let each candidate take more depots with --per-candidate (over HTTP, \"perCandidate\")"
+                    : ""));
   }
 
   private void reduceSites(CapacityCells on, Scheduler scheduler) {

@@ -2,7 +2,9 @@ package depot.spatial;
 
 import java.util.concurrent.ForkJoinTask;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /// A k-d tree over fixed vectors, split at the median of the widest component. Safe to share
 /// between threads.
@@ -46,6 +48,14 @@ public final class KdTree {
   /// The index of the nearest vector other than `excluded`, or -1 if there is none.
   public int nearestExcept(double[] query, int offset, int excluded) {
     var search = new NearestSearch(query, offset, excluded, -1);
+    search.visit(0, vectorAtSlot.length);
+    return search.nearest;
+  }
+
+  /// The index of the nearest vector that passes a test, or -1 if there is none.
+  public int nearestAmong(double[] query, int offset, IntPredicate eligible) {
+    var search = new NearestSearch(query, offset, -1, -1);
+    search.eligible = eligible;
     search.visit(0, vectorAtSlot.length);
     return search.nearest;
   }
@@ -240,6 +250,7 @@ public final class KdTree {
     /// On each component, how far the query lies outside the cell that is being visited.
     private final double[] gaps = new double[4];
 
+    private @Nullable IntPredicate eligible;
     private int nearest = -1;
     private double leastSquare = Double.POSITIVE_INFINITY;
 
@@ -284,7 +295,9 @@ public final class KdTree {
 
     private void consider(int slot) {
       double square = Vectors.squaredChord(values, slot * components, query, offset, components);
-      if (square < leastSquare && vectorAtSlot[slot] != excluded) {
+      if (square < leastSquare
+          && vectorAtSlot[slot] != excluded
+          && (eligible == null || eligible.test(vectorAtSlot[slot]))) {
         leastSquare = square;
         nearest = vectorAtSlot[slot];
       }

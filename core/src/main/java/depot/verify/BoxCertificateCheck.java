@@ -13,9 +13,13 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -31,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Under a capacity, a box needs a ball for each *piece* of its demand that fills a depot, and one
 /// for the remainder. Its weight counts once for each, and pieces are what is left out. The balls
-/// must also earn the [prices][BoxPrices].
+/// must also earn the [prices][BoxPrices]. Where a candidate takes only so many sites, it is enough
+/// that the k best balls which can be had together fall short.
 final class BoxCertificateCheck {
   /// Some equal pieces of one box.
   private record Pieces(long count, long demand, long weight) {}
@@ -195,9 +200,48 @@ final class BoxCertificateCheck {
     return (plan.question().siting() instanceof Siting.Among among
             ? balls.heavyCentreAmong(among.candidates(), limit, prices)
             : balls.heavyCentreAnywhere(limit, prices))
+        .filter(_ -> !bestSitesFallShort(balls, prices, kept))
         .map(centre ->
             "a ball of that radius at %s touches boxes that weigh at least %s / %s"
                 .formatted(centre, kept, k));
+  }
+
+  /// Whether no k sites that the candidates have room for are worth a total. False if the plan
+  /// states no limit.
+  private boolean bestSitesFallShort(TouchedBoxes balls, @Nullable BoxPrices prices, long total) {
+    if (capacities == null || capacities.room().isEmpty()) {
+      return false;
+    }
+    var places = new Points.Builder(plan.space());
+    capacities.room().keySet().forEach(places::addAll);
+    Points centres = places.build();
+    var weights = new long[centres.size()];
+    IntFunction<int[]> touching = balls.touching(centres);
+    for (int row = 0; row < claim.weights().length; row++) {
+      for (int centre : touching.apply(row)) {
+        weights[centre] += claim.weights()[row];
+      }
+    }
+    BoxPrices.Earnings earnings = prices == null ? (_, _) -> 0 : prices.at(centres);
+    var sitesByWorth = new TreeMap<Long, Long>(Comparator.reverseOrder());
+    int centre = 0;
+    for (SortedMap<Long, Long> there : capacities.room().values()) {
+      for (Map.Entry<Long, Long> sites : there.entrySet()) {
+        sitesByWorth.merge(
+            Math.addExact(weights[centre], earnings.of(centre, sites.getKey())),
+            sites.getValue(),
+            Long::sum);
+      }
+      centre++;
+    }
+    BigInteger worth = BigInteger.ZERO;
+    long left = k;
+    for (Map.Entry<Long, Long> sites : sitesByWorth.entrySet()) {
+      long taken = Math.min(left, sites.getValue());
+      worth = worth.add(product(taken, sites.getKey()));
+      left -= taken;
+    }
+    return worth.compareTo(BigInteger.valueOf(total)) < 0;
   }
 
   /// What the new sites must serve of each box, after the fixed depots that touch it are full.

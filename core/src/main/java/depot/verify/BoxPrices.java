@@ -45,19 +45,37 @@ final class BoxPrices {
   ///
   /// @param allowed the weight that may be left out, in thousandths
   long owed(Points fixed, long allowed) {
-    var byDepot = new HashMap<Integer, List<Lot>>();
-    IntFunction<int[]> touching = boxes.touching(fixed);
-    for (Lot lot : dearestFirst) {
-      for (int depot : touching.apply(lot.box)) {
-        byDepot.computeIfAbsent(depot, _ -> new ArrayList<>()).add(lot);
-      }
-    }
+    Map<Integer, List<Lot>> byDepot = lotsByCentre(fixed);
     double excused = earnings(dearestFirst, allowed);
     for (Map.Entry<Integer, List<Lot>> depot : byDepot.entrySet()) {
       excused += earnings(depot.getValue(), capacities.ofSite(depot.getKey()));
     }
     return (long)
         Math.floor(earnings(dearestFirst, Long.MAX_VALUE) * (1 - error) - excused * (1 + error));
+  }
+
+  /// No less than a new site earns at one of some centres.
+  interface Earnings {
+    long of(int centre, long capacity);
+  }
+
+  Earnings at(Points centres) {
+    Map<Integer, List<Lot>> byCentre = lotsByCentre(centres);
+    return (centre, capacity) ->
+        (long)
+            Math.ceil(earnings(byCentre.getOrDefault(centre, List.of()), capacity) * (1 + error));
+  }
+
+  /// What each centre's ball may touch, the dearest first.
+  private Map<Integer, List<Lot>> lotsByCentre(Points centres) {
+    var byCentre = new HashMap<Integer, List<Lot>>();
+    IntFunction<int[]> touching = boxes.touching(centres);
+    for (Lot lot : dearestFirst) {
+      for (int centre : touching.apply(lot.box)) {
+        byCentre.computeIfAbsent(centre, _ -> new ArrayList<>()).add(lot);
+      }
+    }
+    return byCentre;
   }
 
   Offer everywhere() {

@@ -10,8 +10,11 @@ import java.math.BigInteger;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /// Each depot's capacity in thousandths, from a plan's question and the figure that the plan
 /// states.
@@ -26,10 +29,15 @@ final class ReferenceCapacities {
   private final Map<Points, Long> byCandidate = new HashMap<>();
   private final long greatest;
 
+  private final Map<Points, SortedMap<Long, Long>> room = new LinkedHashMap<>();
+
+  /// For each new site, its capacity; 0 if its place had no room for it. Empty with no limit.
+  private final long[] ofNewSites;
+
   ReferenceCapacities(Capacity rule, Plan plan) {
     this.rule = rule;
     this.plan = plan;
-    stated = plan.details(Capacity.Outcome.class).orElse(new Capacity.Outcome(false, -1, 0));
+    stated = plan.details(Capacity.Outcome.class).orElse(new Capacity.Outcome(false, -1, 0, 0));
     days = rule.unit() == Capacity.Unit.PER_DAY ? countDays(plan.question().scope().window()) : 1;
     if (plan.question().siting() instanceof Siting.Among among && !rule.candidates().isEmpty()) {
       for (int candidate = 0; candidate < among.candidates().size(); candidate++) {
@@ -41,14 +49,66 @@ final class ReferenceCapacities {
     }
     greatest =
         Math.max(1, byCandidate.values().stream().max(Long::compare).orElse(stated.perDepot()));
+    if (stated.perCandidate() > 0 && plan.question().siting() instanceof Siting.Among among) {
+      findRoom(among.candidates());
+    }
+    ofNewSites = room.isEmpty() ? new long[0] : fillRoom();
+  }
+
+  /// A fixed depot counts against a candidate at its place: one of its own capacity, or else the
+  /// greatest.
+  private void findRoom(Points candidates) {
+    for (int candidate = 0; candidate < candidates.size(); candidate++) {
+      room.computeIfAbsent(withoutSignedZeros(candidates.select(candidate)), _ -> new TreeMap<>())
+          .merge(own(rule.candidates(), candidate), (long) stated.perCandidate(), Long::sum);
+    }
+    Points fixed = plan.question().fixedIn(plan.space());
+    for (int depot = 0; depot < fixed.size(); depot++) {
+      SortedMap<Long, Long> there = room.get(withoutSignedZeros(fixed.select(depot)));
+      if (there != null && !there.isEmpty()) {
+        long own = own(rule.fixed(), depot);
+        takeOne(there, there.containsKey(own) ? own : there.lastKey());
+      }
+    }
+  }
+
+  /// The new sites at one place get its capacities in their order, the greatest first.
+  private long[] fillRoom() {
+    Points added = plan.newSites();
+    var left = new HashMap<Points, SortedMap<Long, Long>>();
+    var capacities = new long[added.size()];
+    for (int site = 0; site < added.size(); site++) {
+      SortedMap<Long, Long> there =
+          left.computeIfAbsent(
+              withoutSignedZeros(added.select(site)),
+              place -> new TreeMap<>(room.getOrDefault(place, new TreeMap<>())));
+      if (!there.isEmpty()) {
+        capacities[site] = there.lastKey();
+        takeOne(there, capacities[site]);
+      }
+    }
+    return capacities;
+  }
+
+  private static void takeOne(SortedMap<Long, Long> sites, long capacity) {
+    sites.computeIfPresent(capacity, (_, count) -> count == 1 ? null : count - 1);
+  }
+
+  /// For each place of a candidate, how many new sites of each capacity it takes. Empty if the plan
+  /// states no limit.
+  Map<Points, SortedMap<Long, Long>> room() {
+    return room;
   }
 
   long ofSite(int site) {
     return site < plan.fixedSites()
         ? own(rule.fixed(), site)
-        : ofNewSite(plan.sites().select(site));
+        : room.isEmpty()
+            ? ofNewSite(plan.sites().select(site))
+            : ofNewSites[site - plan.fixedSites()];
   }
 
+  /// The greatest that a new site at a place can have.
   long ofNewSite(Points place) {
     return byCandidate.getOrDefault(withoutSignedZeros(place), stated.perDepot());
   }
@@ -66,6 +126,24 @@ final class ReferenceCapacities {
         List.of(0, plan.fixedSites()).contains(rule.fixed().size())
             && List.of(0, candidates).contains(rule.candidates().size()),
         "the question does not have one capacity for each fixed depot or candidate");
+    errors.require(
+        stated.perCandidate() == (candidates == 0 ? 0 : rule.perCandidate())
+            // Before format level 7 there was no limit, and no question could name one.
+            || (stated.perCandidate() == 0 && rule.perCandidate() == 1),
+        "the plan says that a candidate takes %s depots, but its question says %s",
+        stated.perCandidate(),
+        candidates == 0 ? "nothing of candidates" : rule.perCandidate());
+    errors.require(
+        candidates > 0 || rule.perCandidate() == 1,
+        "the question limits the depots at a candidate, but has no candidates");
+    Points added = plan.newSites();
+    for (int site = 0; site < ofNewSites.length; site++) {
+      errors.require(
+          ofNewSites[site] != 0,
+          "there are more depots at %s than the %s that each candidate there takes",
+          Verifier.text(added, site),
+          stated.perCandidate());
+    }
     errors.require(
         !stated.factorGuaranteed(),
         "the plan says that a factor was guaranteed, but none is under a capacity");

@@ -53,6 +53,9 @@ class CapacityBruteForceTest {
   /// A depot, by the set of places in its reach.
   private record Depot(int reach, long capacity) {}
 
+  /// A depot that may be opened so many times.
+  private record Option(Depot depot, int times) {}
+
   private static final class Case {
     static final int MAX_K = 5;
 
@@ -70,6 +73,7 @@ class CapacityBruteForceTest {
     final long usual;
     final long[] ofFixed;
     final long[] ofChoices;
+    final int perCandidate;
     final ServiceRules rules;
     final List<Drops> drops;
 
@@ -104,6 +108,7 @@ class CapacityBruteForceTest {
       ofFixed = capacities(fixed.size(), true);
       ofChoices =
           capacities(choices.size(), siting instanceof Siting.Among && random.nextBoolean());
+      perCandidate = siting instanceof Siting.Among ? Math.floorMod(seed, 3) + 1 : 1;
       ServiceRules limited =
           ServiceRules.DEFAULT.with(
               new Capacity(
@@ -112,7 +117,8 @@ class CapacityBruteForceTest {
                   LongStream.of(ofFixed).boxed().toList(),
                   siting instanceof Siting.Among
                       ? LongStream.of(ofChoices).boxed().toList()
-                      : List.of()));
+                      : List.of(),
+                  perCandidate));
       rules = percent == 100 ? limited : limited.with(PartialCover.parseShare(percent + "%"));
       var all = new Drops(places, null, weights);
       drops = List.of(all.slice(0, 1), all.slice(1, places.size()));
@@ -171,7 +177,8 @@ class CapacityBruteForceTest {
       if (!hold(
           Stream.concat(
                   fixedDepots(radius),
-                  options(radius).stream().map(it -> new Depot(it.reach, Integer.MAX_VALUE)))
+                  options(radius).stream()
+                      .map(it -> new Depot(it.depot.reach, it.times * it.depot.capacity)))
               .toList())) {
         assertThatThrownBy(() -> solve(Question.fewestSites(radius)))
             .hasMessageContaining("no choice of");
@@ -210,20 +217,27 @@ class CapacityBruteForceTest {
       return completes(new ArrayList<>(fixedDepots(radius).toList()), options(radius), sites);
     }
 
-    boolean completes(List<Depot> chosen, List<Depot> options, int more) {
-      boolean found = more == 0 && hold(chosen);
+    boolean completes(List<Depot> chosen, List<Option> options, int more) {
+      boolean found = (more == 0 || options.isEmpty()) && hold(chosen);
       for (int i = 0; i < options.size() && more > 0 && !found; i++) {
-        chosen.add(options.get(i));
-        found = completes(chosen, options.subList(i, options.size()), more - 1);
+        Option option = options.get(i);
+        var rest = new ArrayList<>(options.subList(i + 1, options.size()));
+        if (option.times > 1) {
+          rest.addFirst(new Option(option.depot, option.times - 1));
+        }
+        chosen.add(option.depot);
+        found = completes(chosen, rest, more - 1);
         chosen.removeLast();
       }
       return found;
     }
 
-    List<Depot> options(double radius) {
+    List<Option> options(double radius) {
+      int times = siting instanceof Siting.Among ? perCandidate : Integer.MAX_VALUE;
       if (!(siting instanceof Siting.Anywhere)) {
         return IntStream.range(0, choices.size())
-            .mapToObj(site -> new Depot(reach(choices, site, radius), ofChoices[site]))
+            .mapToObj(
+                site -> new Option(new Depot(reach(choices, site, radius), ofChoices[site]), times))
             .toList();
       }
       double[] oneSite = BruteForce.oneSiteRadii(places);
@@ -232,7 +246,7 @@ class CapacityBruteForceTest {
           .filter(set ->
               members(oneSite.length - 1 - set)
                   .allMatch(place -> oneSite[set | 1 << place] > radius))
-          .mapToObj(set -> new Depot(set, usual))
+          .mapToObj(set -> new Option(new Depot(set, usual), times))
           .toList();
     }
 

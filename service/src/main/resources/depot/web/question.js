@@ -28,7 +28,7 @@ const rangesIn = (text, kind) => text.replace(/\s*[-–]\s*/g, '-').match(/[^,\s
 async function questionIn(form, space, shown, pinned, corners) {
   const field = form.elements;
   const [depots, candidates] = await Promise.all([field.fixed, field.candidates].map(({files: [file]}) => file && tableIn(file, space)));
-  const {fixed: given = [], direction, candidateCapacities, ...rules} = await keptRules(shown, Boolean(candidates) || field.sites.value === 'drops');
+  const {fixed: given = [], direction, candidateCapacities, perCandidate, ...rules} = await keptRules(shown, Boolean(candidates) || field.sites.value === 'drops');
   const polygons = (input) => (input.files[0] ? jsonIn(input.files[0]) : rules[input.name]);
   const scope = {
     only: rangesIn(field.only.value, 'partitions'), within: await polygons(field.within), exclude: await polygons(field.exclude),
@@ -53,6 +53,7 @@ async function questionIn(form, space, shown, pinned, corners) {
   const radius = (space !== 'geo' && Number(field.radius.value)) || field.radius.value;
   return {
     ...without(rules, field.fresh.checked ? ['from', 'maxMoved'] : []), ...(scope.capacity && {candidateCapacities}),
+    ...(scope.capacity && (candidates ?? rules.sites) && {perCandidate}),
     ...(field.goal.value === 'k' ? {k: Number(field.k.value)} : {radius}),
     seconds: Number(field.seconds.value), fresh: field.fresh.checked,
     fixed: mine, sites: candidates?.points ?? rules.sites ?? field.sites.value, columns: candidates ? {sites: candidates.columns} : rules.columns, ...scope,

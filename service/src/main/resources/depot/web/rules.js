@@ -5,13 +5,13 @@
 const FIELDS_OF_ONE_SEARCH = ['k', 'radius', 'score', 'seconds', 'factor', 'threads', 'oneRound', 'fresh', 'name', 'fixedCapacities'];
 
 /** These limit new depots, of which a score has none. */
-const FIELDS_OF_NEW_DEPOTS = ['fixed', 'sites', 'candidateCapacities', 'from', 'maxMoved', 'shortenTrips', 'epsilon'];
+const FIELDS_OF_NEW_DEPOTS = ['fixed', 'sites', 'candidateCapacities', 'perCandidate', 'from', 'maxMoved', 'shortenTrips', 'epsilon'];
 
 const FORM_RULES = ['cover', 'leaveOut', 'capacity', 'only', 'since', 'until', 'months', 'undated', 'roads', 'offMap', 'allowPartial'];
 
 const KEPT_WORDS = {
   fixed: 'given depots', sites: 'candidate sites', within: 'area', exclude: 'excluded area', from: 'starting sites', maxMoved: 'limit on moves',
-  shortenTrips: 'shorter trips', direction: 'direction of the drives',
+  shortenTrips: 'shorter trips', direction: 'direction of the drives', perCandidate: 'depots for each candidate',
 };
 
 /** The values that a question has if it does not name the field. */

@@ -81,6 +81,34 @@ final class BallSweep {
         .toList();
   }
 
+  /// After [#at]: what the balls of full candidates, which it has passed over, hold beyond 1, once
+  /// for each site that they take.
+  double excessAt(Points centres) {
+    CellPrices priced = prices;
+    if (priced == null) {
+      return 0;
+    }
+    int[] full =
+        IntStream.range(0, centres.size())
+            .filter(at -> priced.isFull(at) && priced.openings(at) > 0)
+            .toArray();
+    return loop
+        .map(
+            full.length,
+            i -> {
+              double[] centre = CellBalls.vectorOf(centres, full[i]);
+              var near = new IntList();
+              rows.near(centre, chord, Double.POSITIVE_INFINITY, near);
+              double held =
+                  priced.earningsAt(full[i], centre)
+                      + IntStream.of(near.toArray()).mapToDouble(row -> weights[row]).sum();
+              return priced.openings(full[i]) * Math.max(0, held - 1);
+            })
+        .stream()
+        .mapToDouble(excess -> excess)
+        .sum();
+  }
+
   /// For balls centred anywhere. On the plane, a centre only comes nearer to every row by moving to
   /// the box around them.
   List<Violation> anywhere() {
@@ -172,10 +200,16 @@ final class BallSweep {
     }
 
     void mendAt(double[] centre, int candidate) {
+      if (prices != null && prices.isFull(candidate)) {
+        return;
+      }
       rows.near(centre, chord, Double.POSITIVE_INFINITY, near);
-      mend(
-          new Violation(centre, near.toArray(), candidate),
-          prices == null ? 0 : prices.earningsAt(candidate, centre));
+      var ball = new Violation(centre, near.toArray(), candidate);
+      int reported = found.size();
+      mend(ball, prices == null ? 0 : prices.earningsAt(candidate, centre));
+      if (found.size() == reported && prices != null && prices.wasTooDear(candidate)) {
+        found.add(ball);
+      }
     }
 
     private void visit(

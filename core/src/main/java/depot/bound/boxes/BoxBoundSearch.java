@@ -285,8 +285,11 @@ public final class BoxBoundSearch {
       programme.solve(
           round == 0 ? 1 : STEPS_PER_SWEEP, step, nearFixed(programme.rows(), toFixed, radius));
       double[] weights = programme.weights().clone();
-      CellPrices frozen = prices == null ? null : prices.frozen(touchingChord(radius), loop);
-      programme.add(
+      CellPrices frozen =
+          prices == null
+              ? null
+              : prices.frozen(touchingChord(radius), programme.fullCandidates(), loop);
+      BallSweep sweep =
           sweep(
               programme.rows(),
               weights,
@@ -294,9 +297,12 @@ public final class BoxBoundSearch {
               radius,
               resolution,
               1 + REPORTED_EXCESS_PER_STEP * step,
-              loop));
+              loop);
+      programme.add(violations(sweep));
+      double excess =
+          problem.siting() instanceof Siting.Among among ? sweep.excessAt(among.candidates()) : 0;
       BoxWeights proved =
-          report(programme.rows(), weights, radius, frozen == null ? null : frozen.demand());
+          report(programme.rows(), weights, radius, frozen == null ? null : frozen.demand(excess));
       radius = nextRadius.applyAsDouble(proved);
     }
   }
@@ -392,7 +398,8 @@ public final class BoxBoundSearch {
 
   private BoxWeights prove(
       CellBalls rows, double[] weights, double radius, double resolution, ParallelLoop loop) {
-    var _ = sweep(rows, weights, null, radius, resolution, Double.POSITIVE_INFINITY, loop);
+    var _ =
+        violations(sweep(rows, weights, null, radius, resolution, Double.POSITIVE_INFINITY, loop));
     return report(rows, weights, radius, null);
   }
 
@@ -403,7 +410,7 @@ public final class BoxBoundSearch {
     return proved;
   }
 
-  private List<BallSweep.Violation> sweep(
+  private BallSweep sweep(
       CellBalls rows,
       double[] weights,
       @Nullable CellPrices prices,
@@ -412,7 +419,10 @@ public final class BoxBoundSearch {
       double reportedLoad,
       ParallelLoop loop) {
     double chord = touchingChord(radius);
-    var sweep = new BallSweep(rows, weights, prices, chord, resolution * chord, reportedLoad, loop);
+    return new BallSweep(rows, weights, prices, chord, resolution * chord, reportedLoad, loop);
+  }
+
+  private List<BallSweep.Violation> violations(BallSweep sweep) {
     return problem.siting() instanceof Siting.Among among
         ? sweep.at(among.candidates())
         : sweep.anywhere();

@@ -5,6 +5,7 @@ import depot.search.cells.CellBalls;
 import depot.search.schedule.ParallelLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -34,7 +35,11 @@ final class BoxProgramme {
 
   private static final class Ball {
     final double[] centre;
+    final int candidate;
     int[] rows;
+
+    /// Whether its multiplier has reached the most sites that its candidate takes.
+    boolean isFull;
 
     /// What it scales its rows by in one step: exp(−step × its multiplier).
     double scale = 1;
@@ -44,7 +49,8 @@ final class BoxProgramme {
     /// Null unless depots have capacities.
     PriceProgramme.@Nullable Shares shares;
 
-    Ball(double[] centre, int[] rows) {
+    Ball(double[] centre, int candidate, int[] rows) {
+      this.candidate = candidate;
       this.centre = centre;
       this.rows = rows;
     }
@@ -108,10 +114,25 @@ final class BoxProgramme {
     return price;
   }
 
-  void add(List<BallSweep.Violation> violations) {
+  /// The candidates that the dual opens as often as it may. Their balls may hold more than 1, and
+  /// the excess counts against the total.
+  BitSet fullCandidates() {
+    var full = new BitSet();
+    pool.stream().filter(ball -> ball.isFull).forEach(ball -> full.set(ball.candidate));
+    return full;
+  }
+
+  void add(List<BallSweep.Violation> found) {
     pool.removeIf(ball -> ball.scale >= 1 && ball.load < MIN_LOAD_IN_POOL);
     int first = pool.size();
-    violations.forEach(found -> pool.add(new Ball(found.centre(), found.rows())));
+    // A second ball at a candidate would double its limit.
+    var limited = new BitSet();
+    pool.stream()
+        .filter(ball -> openings(ball) < Integer.MAX_VALUE)
+        .forEach(ball -> limited.set(ball.candidate));
+    List<BallSweep.Violation> violations =
+        found.stream().filter(it -> it.candidate() < 0 || !limited.get(it.candidate())).toList();
+    violations.forEach(it -> pool.add(new Ball(it.centre(), it.candidate(), it.rows())));
     if (prices != null) {
       loop.forEach(
           violations.size(),
@@ -221,6 +242,10 @@ final class BoxProgramme {
     return rows.weight(row) > uncovered ? maxWeight : Math.min(maxWeight, price * rows.weight(row));
   }
 
+  private int openings(Ball ball) {
+    return prices == null ? Integer.MAX_VALUE : prices.openings(ball.candidate);
+  }
+
   private void project(Ball ball) {
     float[] all = state;
     float load = 0;
@@ -228,11 +253,14 @@ final class BoxProgramme {
       load += Math.min(all[2 * row], all[2 * row + 1]);
     }
     ball.load = load;
-    double scale = load <= ball.scale ? 1 : ball.scale / load;
+    double maxCut = step * openings(ball);
+    double leastScale = openings(ball) == Integer.MAX_VALUE ? 0 : StrictMath.exp(-maxCut);
+    double scale = load <= ball.scale ? 1 : Math.max(leastScale, ball.scale / load);
     if (ball.shares != null && ball.shares.size() > 0) {
-      scale = StrictMath.exp(-ball.shares.project(-StrictMath.log(ball.scale), load));
+      scale = StrictMath.exp(-ball.shares.project(-StrictMath.log(ball.scale), maxCut, load));
       ball.load = ball.shares.lastLoad;
     }
+    ball.isFull = leastScale > 0 && scale <= leastScale;
     if (scale != ball.scale) {
       float factor = (float) (scale / ball.scale);
       ball.scale = scale;

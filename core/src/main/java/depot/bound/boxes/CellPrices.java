@@ -10,12 +10,13 @@ import depot.search.cells.SiteCapacities;
 import depot.search.schedule.ParallelLoop;
 import depot.spatial.CellBoxes;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /// Prices of cells that stay fixed during a [BallSweep]. A ball's *earnings* are the price of the
 /// dearest weight that one depot can serve, among the cells that it touches. No ball of a new site
-/// earns over 1.
+/// earns over 1, unless it is that of a full candidate.
 final class CellPrices {
   /// Prices are rounded to so many steps, so that a region's cells of one price can be added up.
   private static final int STEPS_PER_UNIT = 128;
@@ -89,20 +90,24 @@ final class CellPrices {
   private final CellBalls cells;
   private final double[] prices;
   private final SiteCapacities capacities;
+  private final BitSet full;
+  private final BitSet lowered = new BitSet();
   private final double chord;
   private final double fixedEarnings;
 
-  /// @param wanted of the greatest capacity's weight. Above 1 only if the candidates' capacities
-  ///   differ
+  /// @param wanted of the greatest capacity's weight. Above 1 only among candidates
+  /// @param full see [BoxProgramme#fullCandidates]
   CellPrices(
       CellBalls cells,
       double[] wanted,
       SiteCapacities capacities,
+      BitSet full,
       Problem problem,
       double chord,
       ParallelLoop loop) {
     this.cells = cells;
     this.capacities = capacities;
+    this.full = full;
     this.chord = chord;
     prices =
         Arrays.stream(wanted)
@@ -143,13 +148,28 @@ final class CellPrices {
     return earnings(centre, capacities.candidates()[candidate]);
   }
 
-  PricedDemand demand() {
+  /// Whether a candidate's ball may hold more than 1.
+  boolean isFull(int candidate) {
+    return full.get(candidate) || openings(candidate) == 0;
+  }
+
+  /// Whether prices were lowered for a candidate that could be full instead.
+  boolean wasTooDear(int candidate) {
+    return lowered.get(candidate) && openings(candidate) < Integer.MAX_VALUE;
+  }
+
+  int openings(int candidate) {
+    return capacities.openings()[candidate];
+  }
+
+  /// @param excess what the sites at full candidates hold beyond 1 each
+  PricedDemand demand(double excess) {
     CellBoxes priced = cells.boxes().filter(cell -> prices[cell] > 0);
     return new PricedDemand(
         priced,
         IntStream.of(priced.parents()).mapToDouble(cell -> prices[cell]).toArray(),
         capacities.greatest(),
-        fixedEarnings);
+        fixedEarnings + excess);
   }
 
   private void lowerFor(Points candidates, ParallelLoop loop) {
@@ -157,7 +177,8 @@ final class CellPrices {
         loop.map(candidates.size(), at -> earningsAt(at, CellBalls.vectorOf(candidates, at)));
     double[] before = prices.clone();
     for (int candidate = 0; candidate < candidates.size(); candidate++) {
-      if (earned.get(candidate) > 1) {
+      if (earned.get(candidate) > 1 && !isFull(candidate)) {
+        lowered.set(candidate);
         for (int cell : touched(CellBalls.vectorOf(candidates, candidate)).toArray()) {
           prices[cell] =
               Math.min(

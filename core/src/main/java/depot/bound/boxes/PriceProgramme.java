@@ -8,6 +8,7 @@ import depot.search.cells.SiteCapacities;
 import depot.search.schedule.ParallelLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -75,7 +76,7 @@ final class PriceProgramme {
     /// and returns it.
     ///
     /// @param rowLoad the weight of the rows that the ball touches, under the old cut
-    double project(double cut, double rowLoad) {
+    double project(double cut, double maxCut, double rowLoad) {
       choose(cut, chosen ? Math.max(cut, SHARE_INERTIA * step) : SHARE_INERTIA * step / 10);
       double load = rowLoad;
       double slope = rowLoad;
@@ -87,7 +88,8 @@ final class PriceProgramme {
       lastLoad = load;
       double change = (load - 1) / Math.max(MIN_SLOPE, slope);
       double next =
-          Math.max(0, cut + (rowLoad > 1 ? Math.max(change, StrictMath.log(rowLoad)) : change));
+          Clamp.between(
+              0, cut + (rowLoad > 1 ? Math.max(change, StrictMath.log(rowLoad)) : change), maxCut);
       cut(next - cut);
       return next;
     }
@@ -156,7 +158,11 @@ final class PriceProgramme {
     this.capacities = capacities;
     this.problem = problem;
     masses = Arrays.stream(cells.boxes().weights()).mapToDouble(this::mass).toArray();
-    maxPrice = Math.min(PricedDemand.MAX_PRICE, 1 / mass(capacities.least()));
+    // Where candidates run out, a price has no natural limit.
+    maxPrice =
+        Arrays.stream(capacities.openings()).anyMatch(sites -> sites < Integer.MAX_VALUE)
+            ? PricedDemand.MAX_PRICE
+            : Math.min(PricedDemand.MAX_PRICE, 1 / mass(capacities.least()));
     prices = new double[cells.size()];
     unbounded = new float[cells.size()];
     Arrays.stream(capacities.fixed()).forEach(own -> given.add(new Shares(new int[0], mass(own))));
@@ -167,6 +173,11 @@ final class PriceProgramme {
 
   long capacity() {
     return capacities.greatest();
+  }
+
+  /// The most sites at a candidate, or at any other centre for −1.
+  int openings(int candidate) {
+    return candidate < 0 ? Integer.MAX_VALUE : capacities.openings()[candidate];
   }
 
   /// @param candidate at which the ball is centred, or −1
@@ -201,8 +212,10 @@ final class PriceProgramme {
   }
 
   /// The present prices, for balls of a chord.
-  CellPrices frozen(double chord, ParallelLoop loop) {
-    return new CellPrices(cells, prices, capacities, problem, chord, loop);
+  ///
+  /// @param full see [BoxProgramme#fullCandidates]
+  CellPrices frozen(double chord, BitSet full, ParallelLoop loop) {
+    return new CellPrices(cells, prices, capacities, full, problem, chord, loop);
   }
 
   private double mass(long weight) {

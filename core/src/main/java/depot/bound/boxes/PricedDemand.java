@@ -11,7 +11,8 @@ import java.util.stream.IntStream;
 ///
 /// @param prices of a weight of `capacity` in each box
 /// @param capacity the greatest of a new site, in thousandths
-/// @param fixedEarnings the price of the dearest weight that the fixed depots can serve
+/// @param fixedEarnings the price of the dearest weight that the fixed depots can serve, and what
+///   sites at full candidates hold beyond 1 each
 @SuppressWarnings("ArrayRecordComponent")
 public record PricedDemand(CellBoxes boxes, double[] prices, long capacity, double fixedEarnings) {
   /// With the steps of [CellPrices], a price up to this has so few digits that it sorts exactly.

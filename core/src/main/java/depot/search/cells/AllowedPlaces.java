@@ -8,7 +8,6 @@ import depot.search.IntList;
 import depot.spatial.KdTree;
 import depot.spatial.Vectors;
 import java.util.SplittableRandom;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -34,12 +33,6 @@ public final class AllowedPlaces {
         });
   }
 
-  /// Those at some positions in the list.
-  public AllowedPlaces only(IntPredicate kept) {
-    return new AllowedPlaces(
-        places.select(IntStream.range(0, places.size()).filter(kept).toArray()));
-  }
-
   public boolean isAnywhere() {
     return places.isEmpty();
   }
@@ -47,11 +40,6 @@ public final class AllowedPlaces {
   /// The allowed vector nearest to one of the space.
   public double[] nearest(double[] vector) {
     return isAnywhere() ? vector : vector(tree.nearest(vector, 0));
-  }
-
-  /// The position in the list of the place nearest to a vector.
-  public int indexOf(double[] vector) {
-    return tree.nearest(vector, 0);
   }
 
   /// The listed places within a chord of a vector.

@@ -2,10 +2,12 @@ package depot.solver.capacity;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.plan.Siting;
 import depot.search.Auditor;
 import depot.search.cells.Allowance;
 import depot.search.cells.AllowedPlaces;
 import depot.search.cells.CellRefiner;
+import depot.search.cells.Openings;
 import depot.search.cells.SiteCapacities;
 import java.util.function.BooleanSupplier;
 
@@ -15,6 +17,7 @@ import java.util.function.BooleanSupplier;
 /// @param maxCells the most cells into which the drops may be split
 public record CapacityProblem(
     Points fixed,
+    Siting siting,
     AllowedPlaces places,
     SiteCapacities capacities,
     Allowance allowance,
@@ -26,8 +29,17 @@ public record CapacityProblem(
     return fixed.space();
   }
 
-  /// That of a new site at the vector of an allowed place, in thousandths.
-  long capacityAt(double[] site) {
-    return capacities.at(site, places);
+  /// With none taken yet.
+  Openings openings() {
+    return new Openings(siting, capacities);
+  }
+
+  boolean hasCandidates() {
+    return siting instanceof Siting.Among;
+  }
+
+  /// The allowed place nearest to a vector.
+  Points placeNear(double[] vector) {
+    return places.locate(new double[][] {vector});
   }
 }

@@ -2,15 +2,14 @@ package depot.solver.capacity;
 
 import depot.geometry.Points;
 import depot.search.Solution;
-import depot.search.cells.AllowedPlaces;
 import depot.search.cells.CellBalls;
-import depot.search.cells.SiteCapacities;
+import depot.search.cells.Openings;
+import depot.search.cells.Openings.Opening;
 import depot.search.schedule.ParallelLoop;
 import depot.search.schedule.ReportSchedule;
 import depot.search.schedule.Scheduler;
 import depot.spatial.KdTree;
 import depot.spatial.Vectors;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -120,34 +119,37 @@ public final class CapacitySearch {
   /// Some sites, changed until they hold the weight: it adds sites of the greatest capacity up to a
   /// count, and then puts such in place of the smallest.
   public Points withRoom(Points sites, int count) {
-    SiteCapacities capacities = problem.capacities();
-    var smallestFirst = new ArrayList<>(List.of(AllowedPlaces.vectorsOf(sites)));
-    smallestFirst.sort(Comparator.comparingLong(problem::capacityAt));
+    Openings openings = problem.openings();
+    List<Opening> taken = openings.takeFor(sites);
     long lacking =
-        smallestFirst.stream()
-            .mapToLong(problem::capacityAt)
+        taken.stream()
+            .mapToLong(Opening::capacity)
             .reduce(
-                capacities.beyondFixed(problem.allowance().needed()),
+                problem.capacities().beyondFixed(problem.allowance().needed()),
                 (left, own) -> Math.max(0, left - own));
-    if (lacking == 0) {
-      return sites;
-    }
-    AllowedPlaces greatest =
-        capacities.candidates().length == 0
-            ? problem.places()
-            : problem
-                .places()
-                .only(candidate -> capacities.candidates()[candidate] == capacities.greatest());
-    for (int replaced = 0; lacking > 0; lacking -= capacities.greatest()) {
-      if (smallestFirst.size() < count) {
-        smallestFirst.add(greatest.nearest(cells.centre(smallestFirst.size() % cells.size())));
-      } else {
-        lacking += problem.capacityAt(smallestFirst.get(replaced));
-        smallestFirst.set(replaced, greatest.nearest(smallestFirst.get(replaced)));
-        replaced++;
+    if (lacking > 0) {
+      taken.sort(Comparator.comparingLong(Opening::capacity));
+      var greatest = new GreatestOpenings(problem, openings);
+      for (int replaced = 0; lacking > 0; ) {
+        boolean adds = taken.size() < count;
+        if (!adds) {
+          lacking += taken.get(replaced).capacity();
+          openings.release(taken.get(replaced));
+        }
+        Opening next =
+            greatest.takeNear(
+                adds
+                    ? cells.centre(taken.size() % cells.size())
+                    : CellBalls.vectorOf(taken.get(replaced).place(), 0));
+        lacking -= next.capacity();
+        if (adds) {
+          taken.add(next);
+        } else {
+          taken.set(replaced++, next);
+        }
       }
     }
-    return problem.places().locate(smallestFirst.toArray(double[][]::new));
+    return Openings.placesOf(taken, problem.space());
   }
 
   /// So many of some sites, at random.
@@ -227,6 +229,9 @@ public final class CapacitySearch {
       int rounds,
       Scheduler scheduler,
       Consumer<ParallelLoop> afterRound) {
+    if (annealer.isEmpty()) {
+      return new Result(annealer.sites(), cells, annealer.radius(), true);
+    }
     Scheduler longest = runs++ == 0 && overtime != null ? overtime : scheduler;
     var time = new Time(scheduler.share(ANNEALING_SHARE), longest.share((1 + ANNEALING_SHARE) / 2));
     var reports = new ReportSchedule(scheduler);

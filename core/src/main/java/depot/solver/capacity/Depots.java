@@ -2,6 +2,7 @@ package depot.solver.capacity;
 
 import depot.geometry.Points;
 import depot.search.cells.CellBalls;
+import depot.search.cells.Openings;
 import depot.solver.capacity.CellFlow.Arc;
 import depot.solver.capacity.CellFlow.Cell;
 import depot.solver.capacity.CellFlow.Station;
@@ -19,23 +20,29 @@ import java.util.stream.IntStream;
 final class Depots {
   private final CapacityProblem problem;
   private final Map<Points, Station> stations = new LinkedHashMap<>();
+  private final Openings openings;
   private final Points.Builder sites;
   private final List<Long> capacities = new ArrayList<>();
 
+  /// @param newSites any that a candidate has no room for go to the nearest other
   Depots(CapacityProblem problem, Points newSites) {
+    this.openings = problem.openings();
     this.problem = problem;
     this.sites = new Points.Builder(problem.space());
     for (int depot = 0; depot < problem.fixed().size(); depot++) {
       add(problem.fixed().select(depot), problem.capacities().fixed()[depot]);
     }
-    for (int site = 0; site < newSites.size(); site++) {
-      open(newSites.select(site));
-    }
+    openings.takeFor(newSites).forEach(opening -> add(opening.place(), opening.capacity()));
   }
 
-  /// Adds a new site at one allowed place.
-  void open(Points place) {
-    add(place, problem.capacityAt(CellBalls.vectorOf(place, 0)));
+  /// What is left for further sites. Take from it only by [#open].
+  Openings openings() {
+    return openings;
+  }
+
+  void open(Openings.Opening opening) {
+    openings.take(opening);
+    add(opening.place(), opening.capacity());
   }
 
   Station stationAt(Points place) {

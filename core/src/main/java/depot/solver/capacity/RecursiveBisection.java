@@ -3,6 +3,8 @@ package depot.solver.capacity;
 import depot.geometry.Points;
 import depot.search.cells.AllowedPlaces;
 import depot.search.cells.CellBalls;
+import depot.search.cells.Openings;
+import depot.search.cells.Openings.Opening;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -24,6 +26,9 @@ public final class RecursiveBisection {
 
   private final CapacityProblem problem;
   private final CellBalls cells;
+  private final Openings openings;
+  private final Openings untouched;
+  private final List<Opening> opened;
   private final double[][] depots;
   private final long[] capacities;
   private final List<CellAssignment.Row> rows = new ArrayList<>();
@@ -32,10 +37,14 @@ public final class RecursiveBisection {
   private RecursiveBisection(CapacityProblem problem, CellBalls cells, Points newSites) {
     this.problem = problem;
     this.cells = cells;
-    depots = AllowedPlaces.vectorsOf(problem.fixed().concat(newSites));
+    openings = problem.openings();
+    untouched = problem.openings();
+    opened = openings.takeFor(newSites);
+    depots =
+        AllowedPlaces.vectorsOf(problem.fixed().concat(Openings.placesOf(opened, problem.space())));
     capacities = Arrays.copyOf(problem.capacities().fixed(), depots.length);
     for (int site = problem.fixed().size(); site < depots.length; site++) {
-      capacities[site] = problem.capacityAt(depots[site]);
+      capacities[site] = opened.get(site - problem.fixed().size()).capacity();
     }
   }
 
@@ -67,13 +76,9 @@ public final class RecursiveBisection {
     rows.replaceAll(row ->
         new CellAssignment.Row(row.cell(), Arrays.binarySearch(kept, row.site()), row.weight()));
     Points serving =
-        problem
-            .places()
-            .locate(
-                IntStream.of(kept)
-                    .skip(fixed)
-                    .mapToObj(site -> depots[site])
-                    .toArray(double[][]::new));
+        Openings.placesOf(
+            IntStream.of(kept).skip(fixed).mapToObj(site -> opened.get(site - fixed)).toList(),
+            problem.space());
     return new CellAssignment(cells.boxes(), problem.fixed().concat(serving), chord, rows);
   }
 
@@ -136,10 +141,18 @@ public final class RecursiveBisection {
 
   private void serve(List<Part> parts, int site, double[] middle) {
     if (site >= problem.fixed().size()) {
-      double[] place = CellBalls.vectorOf(problem.places().locate(new double[][] {middle}), 0);
-      if (problem.capacityAt(place) >= capacities[site]
-          && farthest(parts, place) < farthest(parts, depots[site])) {
-        depots[site] = place;
+      Points place = problem.placeNear(middle);
+      double[] vector = CellBalls.vectorOf(place, 0);
+      // Sites at one place take its rows in their order, so none may join a place
+      // where that would leave another with less.
+      Opening next = openings.at(place).orElse(null);
+      if (next != null
+          && next.capacity() >= capacities[site]
+          && next.capacity() == untouched.at(place).orElseThrow().capacity()
+          && farthest(parts, vector) < farthest(parts, depots[site])) {
+        openings.take(next);
+        opened.set(site - problem.fixed().size(), next);
+        depots[site] = vector;
       }
     }
     chord = Math.max(chord, farthest(parts, depots[site]));

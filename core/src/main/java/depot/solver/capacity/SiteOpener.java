@@ -2,11 +2,13 @@ package depot.solver.capacity;
 
 import depot.geometry.Points;
 import depot.search.cells.CellBalls;
+import depot.search.cells.Openings.Opening;
 import depot.solver.capacity.CellFlow.Cell;
 import depot.solver.capacity.CellFlow.Station;
 import depot.spatial.KdTree;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.stream.IntStream;
 
@@ -69,14 +71,14 @@ final class SiteOpener {
         continue;
       }
       if (cell.left == choice.unserved) {
-        Points place = placeFor(cell, lacking[choice.cluster]);
-        double[] site = CellBalls.vectorOf(place, 0);
-        if (!cell.isWithin(chord, site)) {
+        Opening opening = openingFor(cell, lacking[choice.cluster]).orElse(null);
+        if (opening == null) {
           continue;
         }
-        depots.open(place);
-        lacking[choice.cluster] -= problem.capacityAt(site);
-        Station station = depots.stationAt(place);
+        depots.open(opening);
+        lacking[choice.cluster] -= opening.capacity();
+        double[] site = vectorOf(opening);
+        Station station = depots.stationAt(opening.place());
         serve(cell, station);
         tree.within(site, 0, chord, other -> serve(unserved.get(other), station));
       }
@@ -92,33 +94,49 @@ final class SiteOpener {
     return IntStream.range(0, blockage.cells.size())
         .filter(i -> {
           Cell cell = blockage.cells.get(i);
-          double nearest =
-              Math.min(
-                  blockage.chordToExit(i), cell.chord(problem.places().nearest(cell.centre())));
+          double nearest = Math.min(blockage.chordToExit(i), chordToOpening(cell));
           return cell.reach() > 0 && nearest - cell.reach() <= chord;
         })
         .mapToObj(blockage.cells::get)
         .toList();
   }
 
-  /// The nearest allowed place, unless another in reach has room for more of a weight.
-  private Points placeFor(Cell cell, long weight) {
-    var near = new Points.Builder(problem.space(), 1);
-    problem.places().addNearest(cell.source, cell.index, near);
-    if (problem.capacities().candidates().length > 0) {
-      near.addAll(problem.places().within(cell.centre(), chord));
-    }
-    Points places = near.build();
-    int best = 0;
-    long most = 0;
-    for (int place = 0; place < places.size() && most < weight; place++) {
-      double[] site = CellBalls.vectorOf(places, place);
-      if (cell.isWithin(chord, site) && problem.capacityAt(site) > most) {
-        best = place;
-        most = problem.capacityAt(site);
+  private double chordToOpening(Cell cell) {
+    return problem.hasCandidates()
+        ? nearestOpening(cell).map(it -> cell.chord(vectorOf(it))).orElse(Double.POSITIVE_INFINITY)
+        : cell.chord(problem.places().nearest(cell.centre()));
+  }
+
+  private Optional<Opening> nearestOpening(Cell cell) {
+    var nearest = new Points.Builder(problem.space(), 1);
+    problem.places().addNearest(cell.source, cell.index, nearest);
+    Points place = nearest.build();
+    return depots
+        .openings()
+        .at(place)
+        .or(() -> depots.openings().nearest(cell.source.middles().select(cell.index)));
+  }
+
+  /// The nearest that has the whole cell in reach, unless another has room for more of a weight.
+  private Optional<Opening> openingFor(Cell cell, long weight) {
+    Optional<Opening> best = nearestOpening(cell).filter(it -> cell.isWithin(chord, vectorOf(it)));
+    if (best.isPresent() && problem.hasCandidates()) {
+      Points places = problem.places().within(cell.centre(), chord);
+      for (int place = 0; place < places.size() && best.get().capacity() < weight; place++) {
+        long most = best.get().capacity();
+        Optional<Opening> other =
+            depots
+                .openings()
+                .at(places.select(place))
+                .filter(it -> it.capacity() > most && cell.isWithin(chord, vectorOf(it)));
+        best = other.isPresent() ? other : best;
       }
     }
-    return places.select(best);
+    return best;
+  }
+
+  private static double[] vectorOf(Opening opening) {
+    return CellBalls.vectorOf(opening.place(), 0);
   }
 
   private void serve(Cell cell, Station station) {

@@ -1,12 +1,14 @@
 package depot.solver.capacity;
 
 import depot.search.cells.AllowedPlaces;
+import depot.search.cells.Openings;
 import depot.spatial.Vectors;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /// A depot of a [SupplyAnnealer]. It supplies cells within its capacity, and keeps near its
 /// [RimDrops]. For one thread at a time.
@@ -32,6 +34,10 @@ final class SoftDepot {
   }
 
   double[] site;
+
+  /// It may be null where there are no candidates.
+  Openings.@Nullable Opening opening;
+
   Catchment demand;
   final List<RimDrops.Pull> pulls = new ArrayList<>();
 
@@ -76,7 +82,8 @@ final class SoftDepot {
 
   /// Moves by Metropolis steps at its present price, against the cells on its rim that need it.
   ///
-  /// @param capacityAt gives the capacity at an allowed place
+  /// @param capacityAt gives the capacity of a further depot at an allowed place; 0 if it takes
+  ///   none
   void walk(
       double radius,
       double maxStepRadii,
@@ -98,7 +105,7 @@ final class SoftDepot {
       double[] moved = places.displaced(site, step, tools.random);
       if (chord(start, moved) <= RANGE_STEPS * step) {
         double there = capacityAt.applyAsDouble(moved);
-        double after = cost(moved, there, tools);
+        double after = there > 0 ? cost(moved, there, tools) : cost;
         if (after < cost
             || (after > cost && after - cost < temperature * tools.random.nextExponential())) {
           site = moved;

@@ -3,8 +3,9 @@ package depot.solver.capacity;
 import depot.geometry.Points;
 import depot.plan.Question;
 import depot.search.cells.Allowance;
-import depot.search.cells.AllowedPlaces;
 import depot.search.cells.CellBalls;
+import depot.search.cells.Openings;
+import depot.search.cells.Openings.Opening;
 import depot.search.cells.SiteCapacities;
 import depot.search.schedule.ParallelLoop;
 import depot.search.schedule.Scheduler;
@@ -15,6 +16,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
@@ -98,6 +100,7 @@ final class SupplyAnnealer {
   private static final double MAX_STEERING_BOOST = 5;
 
   private final CapacityProblem problem;
+  private final Openings openings;
   private final double unit;
   private final double massPerCapacity;
   private final List<SoftDepot> fixed = new ArrayList<>();
@@ -128,6 +131,7 @@ final class SupplyAnnealer {
   SupplyAnnealer(CapacityProblem problem, CellBalls cells, Points start, double radius) {
     this.problem = problem;
     this.radius = radius;
+    openings = problem.openings();
     Allowance allowance = problem.allowance();
     SiteCapacities capacities = problem.capacities();
     unit = (double) Math.min(capacities.greatest(), allowance.total());
@@ -152,8 +156,14 @@ final class SupplyAnnealer {
               massPerCapacity * capacities.fixed()[depot],
               demand));
     }
-    Stream.of(AllowedPlaces.vectorsOf(start.select(ZOrder.of(start))))
-        .forEach(site -> sites.add(depotAt(site)));
+    openings
+        .takeFor(start.select(ZOrder.of(start)))
+        .forEach(opening -> sites.add(depotAt(opening)));
+  }
+
+  /// Whether fixed depots have taken all the candidates, so that there is nothing to anneal.
+  boolean isEmpty() {
+    return sites.isEmpty();
   }
 
   Points sites() {
@@ -268,8 +278,19 @@ final class SupplyAnnealer {
     fixed.forEach(depot -> depot.pulls.clear());
     forEach(
         sites,
-        (depot, tools) ->
-            depot.walk(radius, maxStep, problem.places(), this::capacityAt, temperature, tools),
+        (depot, tools) -> {
+          double[] before = depot.site;
+          depot.walk(radius, maxStep, problem.places(), this::capacityAt, temperature, tools);
+          if (problem.hasCandidates() && !Arrays.equals(before, depot.site)) {
+            openings
+                .at(problem.placeNear(depot.site))
+                .ifPresent(there -> {
+                  release(depot);
+                  depot.opening = there;
+                  take(depot);
+                });
+          }
+        },
         loop);
     double mean =
         (fromDrops
@@ -331,12 +352,17 @@ final class SupplyAnnealer {
             1,
             Question.MAX_SITES);
     if (count > sites.size()) {
-      List<SoftDepot> opened = bestHoles(loop).stream().limit(count - sites.size()).toList();
-      opened.forEach(depot -> depot.demand.supply());
-      sites.addAll(opened);
+      for (SoftDepot hole : bestHoles(loop)) {
+        if (sites.size() < count && isFree(hole)) {
+          take(hole);
+          hole.demand.supply();
+          sites.add(hole);
+        }
+      }
     } else if (count < sites.size()) {
       List<SoftDepot> closed = cheapestFirst().subList(0, sites.size() - count);
       closed.forEach(depot -> depot.demand.withdraw());
+      closed.forEach(this::release);
       sites.removeAll(new HashSet<>(closed));
     }
   }
@@ -363,11 +389,43 @@ final class SupplyAnnealer {
   }
 
   private double capacityAt(double[] site) {
-    return massPerCapacity * problem.capacityAt(site);
+    return massPerCapacity
+        * (problem.hasCandidates()
+            ? openings.at(problem.placeNear(site)).map(Opening::capacity).orElse(0L)
+            : problem.capacities().usual());
   }
 
-  private SoftDepot depotAt(double[] site) {
-    return new SoftDepot(site, capacityAt(site), demand);
+  private SoftDepot depotAt(Opening opening) {
+    var depot =
+        new SoftDepot(
+            CellBalls.vectorOf(opening.place(), 0), massPerCapacity * opening.capacity(), demand);
+    depot.opening = opening;
+    return depot;
+  }
+
+  /// It has not taken its opening yet. Empty if there is none left.
+  private Optional<SoftDepot> depotNear(double[] vector) {
+    if (!problem.hasCandidates()) {
+      return Optional.of(
+          new SoftDepot(problem.places().nearest(vector), capacityAt(vector), demand));
+    }
+    return openings.nearest(problem.placeNear(vector)).map(this::depotAt);
+  }
+
+  private boolean isFree(SoftDepot hole) {
+    return hole.opening == null || openings.isFree(hole.opening.candidate());
+  }
+
+  private void take(SoftDepot depot) {
+    if (depot.opening != null) {
+      openings.take(depot.opening);
+    }
+  }
+
+  private void release(SoftDepot depot) {
+    if (depot.opening != null) {
+      openings.release(depot.opening);
+    }
   }
 
   /// The greatest price rises while too much is left out.
@@ -387,8 +445,11 @@ final class SupplyAnnealer {
         Stream.concat(
                 demand.draw(count, loop.random()),
                 rimDrops.costliest().map(RimDrops.Pull::drop).stream())
-            .map(middle -> depotAt(problem.places().nearest(middle)))
+            .flatMap(middle -> depotNear(middle).stream())
             .toList();
+    if (holes.isEmpty()) {
+      return holes;
+    }
     rimDrops.costliest().ifPresent(pull -> holes.getLast().premium = pull.costWithout());
     forEach(holes, SoftDepot::fill, loop);
     return holes.stream().sorted(Comparator.comparingDouble(SoftDepot::worth).reversed()).toList();
@@ -407,11 +468,16 @@ final class SupplyAnnealer {
         i < Math.min(holes.size(), cheapest.size())
             && bias * holes.get(i).worth() > cheapest.get(i).worth();
         i++) {
+      if (!isFree(holes.get(i))) {
+        continue;
+      }
       SoftDepot old = cheapest.get(i);
       old.demand.withdraw();
       SoftDepot kept =
           bias * holes.get(i).fill(own).worth() > old.fill(own).worth() ? holes.get(i) : old;
       kept.premium = 0;
+      release(old);
+      take(kept);
       sites.set(sites.indexOf(old), kept);
       kept.demand.supply();
     }

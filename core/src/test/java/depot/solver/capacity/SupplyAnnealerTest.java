@@ -51,6 +51,7 @@ class SupplyAnnealerTest {
     var problem =
         new CapacityProblem(
             Points.of(PLANE),
+            Siting.ANYWHERE,
             AllowedPlaces.of(Siting.ANYWHERE, cells, refiner),
             new SiteCapacities(2_000, new long[0], new long[0]),
             new Allowance(0, 3_000_000),

@@ -98,6 +98,9 @@ final class ExpectedQuestion {
     if (!rules.equals(ServiceRules.DEFAULT) && !rules.equals(asked.rules())) {
       faults.add("the plan was not asked with exactly the rules " + RuleJson.text(rules));
     }
+    if (service.limitsCandidatesUnlike(plan)) {
+      faults.add("the plan does not state a limit on the depots at a candidate");
+    }
     return faults;
   }
 

@@ -54,6 +54,12 @@ final class ServiceOptions {
           "The most drops, or weight, that one depot serves: a number, a multiple of the mean, or so much for each day of the window. A column 'capacity' gives fixed depots and candidates their own; say 'column' if all have one.")
   private @Nullable String capacity;
 
+  @Option(
+      names = "--per-candidate",
+      paramLabel = "N",
+      description = "Under a capacity, the most depots that one candidate takes (default: 1).")
+  private @Nullable Integer perCandidate;
+
   private final List<DistanceLiteral> lengths = new ArrayList<>();
 
   /// The lines that a plan's summary and its verification have for its rules.
@@ -100,10 +106,25 @@ final class ServiceOptions {
                   .filter(own -> own.text().equals(given.text()))
                   .orElse(given));
     }
+    if (perCandidate != null) {
+      Capacity limited =
+          rules
+              .find(Capacity.class)
+              .or(() -> defaults.find(Capacity.class))
+              .orElseThrow(() ->
+                  new IllegalArgumentException(
+                      "--per-candidate needs --capacity; without one, a second depot at a candidate would serve nothing"));
+      rules = rules.with(limited.withPerCandidate(perCandidate));
+    }
     if (shortenTrips != null) {
       rules = rules.with(ShorterTrips.parse(shortenTrips));
     }
     return rules;
+  }
+
+  /// Whether `--per-candidate` was given, and the plan is from before there was such a limit.
+  boolean limitsCandidatesUnlike(Plan plan) {
+    return perCandidate != null && CapacityText.hasUnlimitedCandidates(plan);
   }
 
   RoadOptions roads() {

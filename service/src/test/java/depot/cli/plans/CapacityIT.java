@@ -81,6 +81,46 @@ class CapacityIT {
   }
 
   @Test
+  void aClusterOpensACandidateOnlyAsOftenAsItMay() throws IOException {
+    Path out = directory.resolve("plan");
+    String plots = "--sites=" + write("plots.csv", "lat,lon\n40,-100\n41,-100\n");
+    try (var cluster = TestCluster.up(directory.resolve("cluster"), 3, 1)) {
+      String url = "--url=" + cluster.url();
+      depot("ingest", write("0.csv", "lat,lon\n" + "40,-100\n".repeat(3)), url).exits(0);
+      String question =
+          "{\"k\": 3, \"seconds\": 0, \"capacity\": 1, \"sites\": [[40, -100], [41, -100]]%s}";
+      var node = cluster.nodes().getFirst();
+
+      assertThat(cluster.send(node, "POST", "/v1/plans", question.formatted("")).statusCode())
+          .isEqualTo(422);
+      assertThat(
+              cluster
+                  .send(node, "POST", "/v1/plans", question.formatted(", \"perCandidate\": 2"))
+                  .statusCode())
+          .isEqualTo(201);
+      assertThat(cluster.send(node, "POST", "/v1/plans", "{\"k\": 3, \"perCandidate\": 2}").body())
+          .contains("needs a capacity");
+      depot("plan", "-k=3", "--capacity=1", plots, "--out", out, url).exits(1);
+      assertThat(
+              depot(
+                      "plan",
+                      "-k=3",
+                      "--capacity=1",
+                      plots,
+                      "--per-candidate=2",
+                      "--seconds=0.5",
+                      "--out",
+                      out,
+                      url)
+                  .exits(0)
+                  .out())
+          .contains("up to 2 depots at a candidate");
+      depot("verify", out, "--capacity=1", "--per-candidate=2", url).exits(0);
+      depot("verify", out, "--per-candidate=1", url).exits(1);
+    }
+  }
+
+  @Test
   void assignedRowsGiveEachSiteExactlyItsWeight() throws IOException {
     Path out = directory.resolve("plan");
     Path rows = directory.resolve("rows.csv");

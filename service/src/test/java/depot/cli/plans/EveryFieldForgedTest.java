@@ -69,6 +69,9 @@ class EveryFieldForgedTest {
     forgeEach(plan("cover", drops, "-k=3", "--cover=95%"), drops);
 
     forgeEach(plan("capacity", drops, "-k=3", "--capacity=1.5x", "--cover=95%"), drops);
+    forgeEach(
+        plan("plots", drops, "-k=3", "--capacity=2x", "--sites", fixed, "--per-candidate=2"),
+        drops);
     Path examples = Path.of(System.getProperty("depot.root"), "docs/examples");
     Path map = directory.resolve("andorra.roads");
     depot("roads", "import", examples.resolve("andorra.osm.pbf"), "--out", map).exits(0);
