@@ -80,6 +80,12 @@ final class SimulatedReplication implements Replication {
     return List.copyOf(process.machine().disk().logs().keySet());
   }
 
+  /// The simulated catalog loses no entry.
+  @Override
+  public void setAside(String group) {
+    report.accept(Promise.REAL_COPIES.broken("%s set its replica of %s aside", self.id(), group));
+  }
+
   @Override
   public void discard(String group, List<RaftMember> successors) throws IOException {
     Optional.ofNullable(hosted.remove(group)).ifPresent(SimulatedReplica::close);
