@@ -110,6 +110,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Searches without queries](decisions/searches-without-queries.md) | A short search starts from remembered summaries, and leaves its only audit to the final cut |
 | [One structure for storage, index and net](decisions/segments.md) | Drops in Z-order under the grid's own tree |
 | [Serving only from format level 4](decisions/serving-from-level-4.md) |  |
+| [Serving only from format level 6](decisions/serving-from-level-6.md) |  |
 | [Plans on distributions that the searches were not tuned to](decisions/shapes.md) | Twenty-one terrains; audits look sites up where they outnumber the drops |
 | [Sharing a planner](decisions/sharing-a-planner.md) | Slots with a fixed share of the heap |
 | [Cancelling queries, and sharing a node's cores between them](decisions/sharing-query-cores.md) | A yield point in the segment reader, and fair queueing between plans |

@@ -43,3 +43,4 @@ A start beside one silent member no longer waits merely because the other had be
 
 **Tests.** `WitnessTest.besideAMemberThatHasLongBeenAwayEveryWriteWaitsForItsMark`, and the lab's `TF3b`. The tests of an omitted member now plant the record that 0.3.0 would leave, with the mark behind the log.
 The model keeps the permit under `THREE_DISKS`, since a leader of 0.3.0 may be in the group; `TWO_FAULTY_DISKS` is the present rule.
+On release 0.3.0, `TF3b` has its batch saved, and then a complete plan of 20 of 30 drops. With the change the batch waits, and the plan has 20 of 20.

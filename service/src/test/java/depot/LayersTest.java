@@ -7,6 +7,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyO
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.simpleName;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
@@ -22,6 +23,9 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import depot.cluster.archive.EarlierPlans;
+import depot.cluster.catalog.FenceTable;
+import depot.cluster.catalog.MapChange;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
@@ -53,12 +57,17 @@ import depot.search.Deadline;
 import depot.search.schedule.Scheduler;
 import depot.search.schedule.WorkClock;
 import depot.server.Node;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Timer;
 import java.util.concurrent.AbstractExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -70,6 +79,7 @@ class LayersTest {
           "server",
           "web",
           "cluster",
+          "legacy",
           "raft",
           "store",
           "runtime",
@@ -262,6 +272,46 @@ class LayersTest {
             .isEqualTo(JsonTypeInfo.Id.NAME);
         assertThat(type.getAllSubclasses())
             .allMatch(leaf -> leaf.isInterface() || leaf.isAnnotatedWith(JsonTypeName.class));
+      }
+    }
+  }
+
+  /// These start a cluster of an old level, replay its log, or find the plans that it stored.
+  @Test
+  void onlyReadersOfOldDataUseTheLegacyPackage() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("depot.legacy")
+        .and(
+            not(
+                simpleName("PartitionFences")
+                    .or(
+                        belongToAnyOf(
+                            FenceTable.class,
+                            MapChange.RaiseFormatLevel.class,
+                            EarlierPlans.class))))
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("depot.legacy")
+        .check(SHIPPED);
+  }
+
+  /// The compiler inlines the levels' numbers, so this reads the sources. An entry may still state
+  /// its level, and a start may ask whether the cluster is served.
+  @Test
+  void noOtherCodeComparesALevelWithOneThatIsAlwaysReached() throws IOException {
+    String old = "(FormatLevels?\\.(FIRST|REMOVALS|STRICT_ENTRIES|FULLER_RECORDS|RELEASE_0_[23]))";
+    var comparison =
+        Pattern.compile(
+            "(\\s[<>]=?|[=!]=|objectionToFormatLevel\\()\\s*%1$s|%1$s\\s*([<>]|[=!]=)"
+                .formatted(old));
+    for (String module : List.of("core", "client", "files", "service")) {
+      try (Stream<Path> files = Files.walk(Path.of("..", module, "src/main/java"))) {
+        for (Path source : files.filter(Files::isRegularFile).toList()) {
+          assertThat(comparison.matcher(Files.readString(source)).results().map(MatchResult::group))
+              .as("%s", source)
+              .isEmpty();
+        }
       }
     }
   }

@@ -3,7 +3,6 @@ package depot.planner;
 import depot.coreset.CountedCells;
 import depot.cut.Cut;
 import depot.geometry.Points;
-import depot.plan.FormatLevel;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.ShorterTrips;
@@ -105,12 +104,12 @@ final class TripShortening {
 
   /// How much of its time the search for the radius should leave. None, if that would be too
   /// little. By default a warm plan, whose sites are to stay, uses only time that is left over.
-  double reservedSeconds(double searchSeconds, double auditSeconds, Cut cut, NetSource nets) {
+  double reservedSeconds(double searchSeconds, double auditSeconds, NetSource nets) {
     if (!wasAskedFor() && !moves.origin().isEmpty()) {
       return 0;
     }
     double seconds = timeShare() * searchSeconds;
-    return isWorth(seconds, auditSeconds, cut, nets) ? seconds : 0;
+    return isWorth(seconds, auditSeconds, nets) ? seconds : 0;
   }
 
   /// Other sites, if some with shorter trips are found in time. Their radius is audited on the cut.
@@ -130,7 +129,7 @@ final class TripShortening {
     double leftOver = question.factor() > 1 && !wasAskedFor() ? 0 : MAX_LEFT_OVER_SECONDS;
     double share = timeShare() / (1 - timeShare()) * context.deadline().secondsElapsed();
     double seconds = Math.min(secondsLeft, Math.max(leftOver, share));
-    if (radius == 0 || found.sites().isEmpty() || !isWorth(2 * seconds, auditSeconds, cut, nets)) {
+    if (radius == 0 || found.sites().isEmpty() || !isWorth(2 * seconds, auditSeconds, nets)) {
       return Optional.empty();
     }
     var attempt = new Attempt(found, siteCount, nets, context.deadline().fromNow(seconds));
@@ -144,9 +143,8 @@ final class TripShortening {
     return wasAskedFor() ? ASKED_TIME_SHARE : DEFAULT_TIME_SHARE;
   }
 
-  private boolean isWorth(double seconds, double auditSeconds, Cut cut, NetSource nets) {
+  private boolean isWorth(double seconds, double auditSeconds, NetSource nets) {
     return context.space().axes() == 2
-        && cut.drops().formatLevel() >= FormatLevel.RELEASE_0_2
         && seconds > MIN_AUDITS * auditSeconds
         && seconds
             > MIN_AUDITS * auditSeconds + SECONDS_PER_NET_CELL * coarseNet(nets).points().size();

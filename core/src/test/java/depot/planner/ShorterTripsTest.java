@@ -36,6 +36,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /// Every plan here runs on a clock that counts work, and is verified.
 class ShorterTripsTest {
+  private static final boolean CELLS = true;
+  private static final boolean NO_CELLS = false;
   private static final Space PLANE = Space.EUCLIDEAN_2;
   private static final Question ONE_SECOND = Question.of(30, 1).withThreads(1);
 
@@ -59,8 +61,8 @@ class ShorterTripsTest {
           default -> ONE_SECOND.withFixed(Points.of(space, 9, 9));
         };
 
-    Plan before = plan(drops, question, 4, null);
-    Plan asked = plan(drops, question.withShorterTrips(0.15), 5, null);
+    Plan before = plan(drops, question, NO_CELLS, null);
+    Plan asked = plan(drops, question.withShorterTrips(0.15), CELLS, null);
 
     assertThat(asked.radius()).isLessThanOrEqualTo(1.15 * leastReportedRadius);
     assertThat(mean(asked.sites(), drops)).isLessThan(0.75 * mean(before.sites(), drops));
@@ -74,8 +76,8 @@ class ShorterTripsTest {
     Points drops = towns.concat(Points.of(space, 15, 5));
     Question question = ONE_SECOND.withCandidates(DraftPlan.firstOf(towns, 3_000));
 
-    Plan before = plan(drops, question, 4, null);
-    Plan after = plan(drops, question, 5, null);
+    Plan before = plan(drops, question, NO_CELLS, null);
+    Plan after = plan(drops, question, CELLS, null);
 
     assertThat(after.radius()).isEqualTo(before.radius());
     assertThat(mean(after.sites(), drops)).isLessThan(0.5 * mean(before.sites(), drops));
@@ -86,12 +88,13 @@ class ShorterTripsTest {
     Points drops = towns(PLANE, 7);
     Question question = Question.of(30, 3);
 
-    Plan first = plan(drops, question, 5, null);
+    Plan first = plan(drops, question, CELLS, null);
     assertThat(first.radius()).isEqualTo(leastReportedRadius);
-    Plan second = plan(drops, question, 5, first);
+    Plan second = plan(drops, question, CELLS, first);
 
     assertThat(second.radius()).isLessThanOrEqualTo(first.radius());
-    assertThat(moved(second)).isLessThanOrEqualTo(moved(plan(drops, question, 4, first)) + 1);
+    assertThat(moved(second))
+        .isLessThanOrEqualTo(moved(plan(drops, question, NO_CELLS, first)) + 1);
   }
 
   /// All subsets of a few candidates give the least radius, and the least mean within any radius.
@@ -114,7 +117,7 @@ class ShorterTripsTest {
       int k = 1 + random.nextInt(5);
       Question question = Question.of(k, 0.3).withThreads(1).withCandidates(candidates);
 
-      Plan plan = plan(drops, share > 0 ? question.withShorterTrips(share) : question, 5, null);
+      Plan plan = plan(drops, share > 0 ? question.withShorterTrips(share) : question, CELLS, null);
 
       List<Points> subsets =
           IntStream.range(1, 1 << 8)
@@ -147,8 +150,8 @@ class ShorterTripsTest {
     Points drops = Points.of(space, 0, 0, 2, 0).select(0, 1, 1, 1, 1, 1);
     double least = drops.distance(0, drops, 1) / 2;
 
-    Plan usual = plan(drops, Question.of(1, 1), 5, null);
-    Plan asked = plan(drops, Question.of(1, 1).withShorterTrips(0.1), 5, null);
+    Plan usual = plan(drops, Question.of(1, 1), CELLS, null);
+    Plan asked = plan(drops, Question.of(1, 1).withShorterTrips(0.1), CELLS, null);
 
     assertThat(usual.radius()).isBetween(least, 1.0001 * least);
     assertThat(asked.radius()).isBetween(1.09 * least, 1.1001 * least);
@@ -159,7 +162,7 @@ class ShorterTripsTest {
   void aTargetFactorLimitsTheShare() {
     Points drops = Points.of(PLANE, 0, 0, 2, 0).select(0, 1, 1, 1, 1, 1);
 
-    Plan plan = plan(drops, Question.of(1, 1).withFactor(1.2).withShorterTrips(0.9), 5, null);
+    Plan plan = plan(drops, Question.of(1, 1).withFactor(1.2).withShorterTrips(0.9), CELLS, null);
 
     assertThat(plan.factor()).isBetween(1.1, 1.2);
   }
@@ -168,12 +171,12 @@ class ShorterTripsTest {
   void warmPlansNeitherCompoundTheShareNorMoveTheirSites() {
     Points drops = towns(PLANE, 2);
     Question question = ONE_SECOND.withShorterTrips(0.1);
-    Plan first = plan(drops, question, 5, null);
+    Plan first = plan(drops, question, CELLS, null);
 
     Plan last = first;
     int moved = 0;
     for (int i = 0; i < 4; i++) {
-      last = plan(drops, question, 5, last);
+      last = plan(drops, question, CELLS, last);
       moved += moved(last);
     }
 
@@ -186,13 +189,13 @@ class ShorterTripsTest {
   @ValueSource(ints = {0, 3})
   void theLimitOnMovesHolds(int maxMoved) {
     Points drops = towns(PLANE, 3);
-    Plan start = plan(drops, ONE_SECOND, 4, null);
+    Plan start = plan(drops, ONE_SECOND, NO_CELLS, null);
 
     Plan plan =
         plan(
             drops,
             ONE_SECOND.withFrom(start.sites()).withMaxMoved(maxMoved).withShorterTrips(0.5),
-            5,
+            CELLS,
             null);
 
     assertThat(moved(plan)).isLessThanOrEqualTo(maxMoved);
@@ -207,7 +210,7 @@ class ShorterTripsTest {
     var growing = new GrowingDrops(drops, Segment.of(drops), 0.001);
     growing.saveDuringNextSearch(late);
 
-    Plan plan = plan(growing, ONE_SECOND.withShorterTrips(0.15), 5, null);
+    Plan plan = plan(growing, ONE_SECOND.withShorterTrips(0.15), CELLS, null);
 
     assertThat(plan.coverage().drops()).isEqualTo(drops.size() + late.size());
     assertThat(plan.radius())
@@ -215,7 +218,7 @@ class ShorterTripsTest {
             radius(plan.sites(), drops.concat(late)),
             1.00001 * radius(plan.sites(), drops.concat(late)));
     assertThat(mean(plan.sites(), drops))
-        .isLessThan(0.85 * mean(plan(drops, ONE_SECOND, 4, null).sites(), drops));
+        .isLessThan(0.85 * mean(plan(drops, ONE_SECOND, NO_CELLS, null).sites(), drops));
   }
 
   /// The heavy end draws its site away from the place where a late drop falls.
@@ -226,9 +229,9 @@ class ShorterTripsTest {
     var growing = new GrowingDrops(drops, Segment.of(drops), 0.001);
     growing.saveDuringNextSearch(Points.of(PLANE, 110.02, 0));
 
-    assertThat(plan(drops, question, 4, null).sites().coordinates()).contains(104.0);
-    assertThat(plan(drops, question, 5, null).sites().coordinates()).contains(100.0);
-    assertThat(plan(growing, question, 5, null).radius()).isBetween(10.0, 10.001);
+    assertThat(plan(drops, question, NO_CELLS, null).sites().coordinates()).contains(104.0);
+    assertThat(plan(drops, question, CELLS, null).sites().coordinates()).contains(100.0);
+    assertThat(plan(growing, question, CELLS, null).radius()).isBetween(10.0, 10.001);
   }
 
   @Test
@@ -243,8 +246,8 @@ class ShorterTripsTest {
         drops.select(
             IntStream.range(0, drops.size()).filter(i -> drops.coordinate(i, 1) < 9).toArray());
 
-    List<Plan> before = plan(drops, curve, 4, null).forEachK();
-    List<Plan> asked = plan(drops, curve.withShorterTrips(0.2), 5, null).forEachK();
+    List<Plan> before = plan(drops, curve, NO_CELLS, null).forEachK();
+    List<Plan> asked = plan(drops, curve.withShorterTrips(0.2), CELLS, null).forEachK();
 
     for (int i = 0; i < 2; i++) {
       assertThat(mean(asked.get(i).sites(), inside))
@@ -257,7 +260,7 @@ class ShorterTripsTest {
     Points drops = towns(PLANE, 6);
     var source = new GrowingDrops(drops, Segment.of(drops), 0);
 
-    plan(source, ONE_SECOND.withSeconds(0).withShorterTrips(0.1), 5, null);
+    plan(source, ONE_SECOND.withSeconds(0).withShorterTrips(0.1), CELLS, null);
 
     assertThat(source.queries).isNotEmpty().noneMatch(CountedCellsQuery.class::isInstance);
   }
@@ -307,16 +310,22 @@ class ShorterTripsTest {
     return new Points(space, coordinates);
   }
 
-  private Plan plan(Points drops, Question question, int level, @Nullable Plan earlier) {
-    Plan plan = plan(new GrowingDrops(drops, Segment.of(drops), 0.001), question, level, earlier);
+  private Plan plan(Points drops, Question question, boolean hasCells, @Nullable Plan earlier) {
+    Plan plan =
+        plan(new GrowingDrops(drops, Segment.of(drops), 0.001), question, hasCells, earlier);
     assertThat(KCenter.verify(plan, drops)).isEmpty();
     return plan;
   }
 
-  private Plan plan(GrowingDrops drops, Question question, int level, @Nullable Plan earlier) {
+  private Plan plan(
+      GrowingDrops drops, Question question, boolean hasCells, @Nullable Plan earlier) {
     leastReportedRadius = Double.POSITIVE_INFINITY;
     return Plans.issued(
-        new Planner(new AtLevel(drops, level), PlanPublisher.ALONE, InstantSource.system(), 1)
+        new Planner(
+                hasCells ? drops : new WithoutCells(drops),
+                PlanPublisher.ALONE,
+                InstantSource.system(),
+                1)
             .answer(
                 question.withThreads(1),
                 Deadline.after(question.seconds(), drops.clock),
@@ -345,8 +354,8 @@ class ShorterTripsTest {
         .orElseThrow();
   }
 
-  /// Refuses a query above its format level, as a cluster does.
-  private record AtLevel(DropSource drops, int formatLevel) implements DropSource {
+  /// No partition answers for counted cells, so no trip is shortened.
+  private record WithoutCells(DropSource drops) implements DropSource {
     @Override
     public Space space() {
       return drops.space();
@@ -369,8 +378,7 @@ class ShorterTripsTest {
 
     @Override
     public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline deadline) {
-      assertThat(query.formatLevel()).isLessThanOrEqualTo(formatLevel);
-      return drops.ask(cut, query, deadline);
+      return drops.ask(query instanceof CountedCellsQuery ? Coverage.NONE : cut, query, deadline);
     }
 
     @Override

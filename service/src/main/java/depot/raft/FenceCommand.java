@@ -12,16 +12,6 @@ import java.util.SortedMap;
 public sealed interface FenceCommand {
   FenceRecord applyTo(FenceRecord record);
 
-  /// This command as it is before format level 4.
-  default FenceCommand withoutStarts() {
-    return this;
-  }
-
-  /// Whether it needs format level 5.
-  default boolean concernsWitness() {
-    return false;
-  }
-
   @JsonTypeName("read")
   record Read() implements FenceCommand {
     @Override
@@ -45,11 +35,6 @@ public sealed interface FenceCommand {
   @JsonTypeName("start-as")
   record StartAs(String node, ProcessStart start) implements FenceCommand {
     @Override
-    public FenceCommand withoutStarts() {
-      return new Start();
-    }
-
-    @Override
     public FenceRecord applyTo(FenceRecord record) {
       return record.next(record.fence()).withStarts(Map.of(node, start));
     }
@@ -65,11 +50,6 @@ public sealed interface FenceCommand {
       FenceRecord.Fence fence,
       @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Map<String, ProcessStart>> starts)
       implements FenceCommand {
-    @Override
-    public FenceCommand withoutStarts() {
-      return new SetFence(epoch, fence, Optional.empty());
-    }
-
     @Override
     public FenceRecord applyTo(FenceRecord record) {
       return record.epoch() == epoch && !record.adopted()
@@ -107,11 +87,6 @@ public sealed interface FenceCommand {
   @JsonTypeName("vote")
   record Vote(long term, long lastTerm, long lastIndex) implements FenceCommand {
     @Override
-    public boolean concernsWitness() {
-      return true;
-    }
-
-    @Override
     public FenceRecord applyTo(FenceRecord record) {
       WitnessRecord witness = record.witness().orElse(WitnessRecord.FIRST);
       return witness.isReachedBy(lastTerm, lastIndex) ? record.with(witness.inTerm(term)) : record;
@@ -139,11 +114,6 @@ public sealed interface FenceCommand {
       boolean adopts)
       implements FenceCommand {
     @Override
-    public boolean concernsWitness() {
-      return true;
-    }
-
-    @Override
     public FenceRecord applyTo(FenceRecord record) {
       WitnessRecord witness = record.witness().orElse(WitnessRecord.FIRST);
       if (term < witness.term()
@@ -160,11 +130,6 @@ public sealed interface FenceCommand {
   /// commit, since they would need the survivor or the witness.
   @JsonTypeName("seal")
   record Seal(long epoch, String survivor, FenceRecord.Rebuild rebuild) implements FenceCommand {
-    @Override
-    public boolean concernsWitness() {
-      return true;
-    }
-
     @Override
     public FenceRecord applyTo(FenceRecord record) {
       boolean sound =
@@ -186,11 +151,6 @@ public sealed interface FenceCommand {
   /// lost.
   @JsonTypeName("give-up")
   record GiveUp(WitnessRecord seen, long lastTerm, long lastIndex) implements FenceCommand {
-    @Override
-    public boolean concernsWitness() {
-      return true;
-    }
-
     @Override
     public FenceRecord applyTo(FenceRecord record) {
       return record.witness().equals(Optional.of(seen))

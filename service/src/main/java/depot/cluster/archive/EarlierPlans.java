@@ -1,5 +1,6 @@
 package depot.cluster.archive;
 
+import depot.legacy.Level4Subject;
 import depot.plan.Plan;
 import depot.plan.Question;
 import java.time.Duration;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /// What the catalog keeps of a plan: enough to list it, and to find and check its body.
 ///
 /// @param request the request that it answers; no request is answered twice
-/// @param subject the name of its [PlanSeries], or before format level 5 a [Level4Subject]
+/// @param subject the name of its [PlanSeries], or before format level 5 a `Level4Subject`
 /// @param complete whether it covers every partition that its question asked for
 /// @param scoped whether that was only some of them
 /// @param leftOut the drops outside its scope, and those that a cover leaves beyond its radius

@@ -72,7 +72,7 @@ final class PlanSeries {
     return prefix + HexFormat.of().formatHex(series.mac.doFinal(), 0, NAME_BYTES);
   }
 
-  /// Whether a [PlanHeader#subject] is such a name, and not a [Level4Subject].
+  /// Whether a [PlanHeader#subject] is such a name, and not a `Level4Subject`.
   static boolean isName(String subject) {
     return subject.startsWith(PREFIX);
   }

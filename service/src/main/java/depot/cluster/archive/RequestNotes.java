@@ -111,7 +111,7 @@ final class RequestNotes {
     return NAMED_DROP.matcher(text).replaceAll("a drop is too far from all of them");
   }
 
-  /// Level 4 kept the next site id of deleted plans as a note, under their [Level4Subject].
+  /// Level 4 kept the next site id of deleted plans as a note, under their `Level4Subject`.
   void removeLevel4SiteIds() {
     Predicate<String> isSuch = request -> request.startsWith("\0site ids of ");
     open.keySet().removeIf(isSuch);

@@ -1,6 +1,7 @@
 package depot.cluster.catalog;
 
 import depot.cluster.rpc.JsonCodec;
+import depot.legacy.OldLevels;
 import depot.raft.FenceCommand;
 import depot.raft.FenceRecord;
 import java.util.ArrayList;
@@ -28,12 +29,11 @@ public final class FenceTable implements CatalogTable {
   @Override
   public int validate(byte[] command) {
     List<Item> items = JsonCodec.decodeStored(command, Commands.class).items();
-    if (items.stream().anyMatch(item -> item.command().concernsWitness())) {
-      return FormatLevels.RELEASE_0_2;
-    }
-    return items.stream().anyMatch(item -> !item.command().withoutStarts().equals(item.command()))
-        ? FormatLevels.FULLER_RECORDS
-        : FormatLevels.FIRST;
+    return items.stream()
+        .map(Item::command)
+        .mapToInt(OldLevels::levelOf)
+        .max()
+        .orElse(FormatLevels.FIRST);
   }
 
   @Override

@@ -2,6 +2,7 @@ package depot.cluster.catalog;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import depot.legacy.OldLevels;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -228,7 +229,7 @@ public sealed interface MapChange {
       }
       map.members().forEach(node -> node.formatLevels().require(level, node.id()));
       CatalogMap raised = map.atFormatLevel(level);
-      return map.formatLevel() < FormatLevels.RELEASE_0_3 && level >= FormatLevels.RELEASE_0_3
+      return !OldLevels.recordsBackupStore(map.formatLevel()) && OldLevels.recordsBackupStore(level)
           ? raised.withBackupStore(BackupStoreMark.UNKNOWN)
           : raised;
     }
@@ -237,7 +238,7 @@ public sealed interface MapChange {
     /// releases did not wait for that record, so the level does.
     public boolean isDue(CatalogMap map) {
       return level > map.formatLevel()
-          && (level < FormatLevels.FULLER_RECORDS
+          && (!OldLevels.recordsFoundings(level)
               || map.assignments().stream().allMatch(GroupAssignment::founded));
     }
   }

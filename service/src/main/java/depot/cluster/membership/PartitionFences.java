@@ -3,7 +3,6 @@ package depot.cluster.membership;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.FenceClient;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
@@ -11,6 +10,7 @@ import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRecord;
 import depot.cluster.catalog.NodeState;
 import depot.cluster.catalog.PlacementPolicy;
+import depot.legacy.OldLevels;
 import depot.raft.FenceCommand;
 import depot.raft.FenceRecord;
 import depot.raft.FenceRegistry;
@@ -53,7 +53,7 @@ record PartitionFences(
   /// Whether a group should switch to quorums of three disks. For the catalog that must stay true
   /// once it is, so former members count.
   static boolean switchIsDue(CatalogMap map, int group) {
-    return map.formatLevel() >= FormatLevels.RELEASE_0_2
+    return OldLevels.hasWitnesses(map.formatLevel())
         && (group == GroupAssignment.CATALOG
             ? map.nodeRecords().size() >= MIN_MACHINES
             : map.config().replicas() > 1 && hasMachinesEnough(map));
@@ -67,8 +67,7 @@ record PartitionFences(
 
   @Override
   public Optional<FenceRecord> submit(FenceCommand command) {
-    boolean recordsStarts = cache.map().formatLevel() >= FormatLevels.FULLER_RECORDS;
-    return fences.submit(partition, recordsStarts ? command : command.withoutStarts());
+    return fences.submit(partition, OldLevels.asOf(cache.map().formatLevel(), command));
   }
 
   @Override
@@ -83,7 +82,7 @@ record PartitionFences(
     GroupAssignment group = map.assignment(partition).orElseThrow();
     return !group.founded()
         && waited.compareTo(repairDelay) >= 0
-        && map.formatLevel() >= FormatLevels.FULLER_RECORDS
+        && OldLevels.recordsFoundings(map.formatLevel())
         && catalog.change(
                 new MapChange.Confirm(partition, group.epoch()),
                 Timing.Membership.BACKGROUND_COMMIT)

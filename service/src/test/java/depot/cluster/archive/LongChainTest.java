@@ -6,6 +6,7 @@ import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.LeaderTime;
 import depot.cluster.rpc.JsonCodec;
+import depot.legacy.Level4Subject;
 import depot.plan.Plan;
 import java.io.IOException;
 import java.nio.file.Path;

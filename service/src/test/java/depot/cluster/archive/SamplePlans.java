@@ -4,6 +4,7 @@ import depot.cluster.partition.BegunLoads;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
+import depot.legacy.Level4Subject;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.OpenLoad;

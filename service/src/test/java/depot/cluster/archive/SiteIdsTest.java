@@ -12,6 +12,7 @@ import depot.cluster.catalog.Member;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
+import depot.legacy.Level4Subject;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;

@@ -1,4 +1,4 @@
-package depot.cluster.archive;
+package depot.legacy;
 
 import depot.geometry.Points;
 import depot.geometry.Polygon;
@@ -10,15 +10,15 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/// The [subject][PlanHeader#subject] under which format levels 1 to 4 store a question's plans: k,
-/// the siting, and a 32-bit hash of the candidates, fixed depots, partitions and polygons.
+/// The subject under which format levels 1 to 4 store a question's plans: k, the siting, and a
+/// 32-bit hash of the candidates, fixed depots, partitions and polygons.
 ///
 /// Catalogs hold these strings, so every step is spelled out and none may change. Different
 /// questions can share one.
-final class Level4Subject {
+public final class Level4Subject {
   private Level4Subject() {}
 
-  static String of(Question question) {
+  public static String of(Question question) {
     Points candidates = question.siting() instanceof Siting.Among among ? among.candidates() : null;
     String siting =
         switch (question.siting()) {

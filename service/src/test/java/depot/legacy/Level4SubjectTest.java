@@ -1,4 +1,4 @@
-package depot.cluster.archive;
+package depot.legacy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
