@@ -58,6 +58,7 @@ record PlanDocument(
     Optional<List<OpenLoad>> openLoads,
     Optional<Boolean> exact,
     long drops,
+    Optional<Boolean> weighted,
     Optional<BigDecimal> weight,
     Optional<Long> leftOut,
     Optional<Long> rejectedRows,
@@ -206,6 +207,7 @@ record PlanDocument(
         Optional.of(plan.coverage().openLoads()),
         Optional.of(plan.statistics() != null),
         plan.coverage().drops(),
+        plan.weighted(),
         plan.weight(),
         onlyIf(leavesDropsOut(asked), plan.dropsLeftOut()),
         plan.rejectedRows().stream().boxed().findAny(),
@@ -267,6 +269,7 @@ record PlanDocument(
             .issuedAt(issuedAt)
             .coverage(coverage())
             .missing(missing)
+.weighted(weighted)
             .certificate(
                 certificates.apply(
                     certificate
@@ -318,6 +321,9 @@ record PlanDocument(
         certificate.flatMap(CertificateEntry::kernels),
         Optional.of(plan.certificate().discs().kernelTables() != null),
         faults);
+    if (plan.weighsOtherThanItsDrops()) {
+      compare("weighted", weighted, Optional.of(true), faults);
+    }
     compare("nextSiteId", nextSiteId, Optional.of(plan.nextSiteId()), faults);
     compare("misplaced", misplaced, actual.misplaced, faults);
     compare("leastSites", leastSites, actual.leastSites, faults);

@@ -1,5 +1,6 @@
 package depot.cut;
 
+import java.util.concurrent.CompletableFuture;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.plan.Plan;
@@ -121,6 +122,11 @@ public record ScopedDrops(DropSource all, SortedSet<Integer> only, List<DropFilt
   @Override
   public Set<Integer> onlySlow() {
     return all.onlySlow();
+  }
+
+  @Override
+  public CompletableFuture<Optional<Boolean>> isWeighted(Coverage cut, Deadline deadline) {
+    return all.isWeighted(cut, deadline);
   }
 
   @Override

@@ -53,7 +53,8 @@ public record Plan(
       Coverage coverage,
       List<Integer> missing,
       SortedMap<Integer, Long> leftOut,
-      OptionalLong rejectedRows) {
+      OptionalLong rejectedRows,
+ Optional<Boolean> weighted) {
     /// Copies the collections.
     public CoveredDrops {
       missing = missing.stream().sorted().toList();
@@ -246,6 +247,13 @@ public record Plan(
     return covered.rejectedRows();
   }
 
+  /// Whether weights were given with any drops of its partitions, which [#weight()] cannot show if
+  /// their mean is 1. It may stay true after those drops are removed. Empty for a plan from before
+  /// release 0.4.0.
+  public Optional<Boolean> weighted() {
+    return covered.weighted();
+  }
+
   /// The question's fixed depots in their order, and then the new sites.
   public Points sites() {
     return layout.sites();
@@ -335,7 +343,17 @@ public record Plan(
     return weights().map(all -> Weights.decimal(Arrays.stream(all).sum() + rest));
   }
 
-  /// The same for the drops of one site.
+  /// Whether its figures show that the drops do not each weigh 1. It states no [#weight()] if only
+  /// the drops that a cover leaves unserved have any.
+  public boolean weighsOtherThanItsDrops() {
+    return weight().filter(all -> all.compareTo(BigDecimal.valueOf(coverage().drops())) != 0).isPresent()
+        || details(PartialCover.Outcome.class)
+            .map(PartialCover.Outcome::beyond)
+            .filter(beyond -> weight().isEmpty() && beyond.weight().compareTo(BigDecimal.valueOf(beyond.drops())) != 0)
+            .isPresent();
+  }
+
+  /// What the drops of one site weigh, as [#weight()] has it for all.
   public Optional<BigDecimal> weight(int site) {
     return weights().map(all -> Weights.decimal(all[site]));
   }

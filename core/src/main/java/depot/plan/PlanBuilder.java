@@ -1,5 +1,6 @@
 package depot.plan;
 
+import java.util.Optional;
 import depot.geometry.Points;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ public final class PlanBuilder {
   private SortedMap<Integer, Long> leftOut = new TreeMap<>();
   private final List<ServiceRule.Details> details = new ArrayList<>();
   private OptionalLong rejectedRows = OptionalLong.empty();
+  private Optional<Boolean> weighted = Optional.empty();
   private int leastSites;
   private @Nullable List<SiteLabel> labels;
   private long nextSiteId;
@@ -50,6 +52,7 @@ public final class PlanBuilder {
         .missing(plan.missing())
         .leftOut(plan.leftOut())
         .rejectedRows(plan.rejectedRows())
+.weighted(plan.weighted())
         .addDetails(plan.layout().details())
         .leastSites(plan.leastSites())
         .labels(plan.labels())
@@ -63,7 +66,7 @@ public final class PlanBuilder {
     return new Plan(
         question,
         new Plan.Publication(id, issuedAt, publishedAt, steps),
-        new Plan.CoveredDrops(coverage, missing, leftOut, rejectedRows),
+        new Plan.CoveredDrops(coverage, missing, leftOut, rejectedRows, weighted),
         new Plan.SiteLayout(sites, radius, details),
         new Plan.Proof(certificate, leastSites),
         new Plan.SiteHistory(
@@ -145,6 +148,11 @@ public final class PlanBuilder {
     rejectedRows = value;
     return this;
   }
+
+  public PlanBuilder weighted(Optional<Boolean> value) {
+ weighted = value;
+ return this;
+ }
 
   public PlanBuilder leastSites(int value) {
     leastSites = value;

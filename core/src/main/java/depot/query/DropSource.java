@@ -1,5 +1,6 @@
 package depot.query;
 
+import java.util.concurrent.CompletableFuture;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.plan.FormatLevel;
@@ -72,6 +73,12 @@ public interface DropSource {
   default <R> CoveredResult<R> ask(
       Coverage cut, PartitionQuery<R> query, Deadline retryUntil, Deadline deadline) {
     return ask(cut, query, retryUntil);
+  }
+
+  /// Begins a [WeightedQuery], so that it costs no time beside an audit. The answer is empty if the
+  /// source cannot say.
+  default CompletableFuture<Optional<Boolean>> isWeighted(Coverage cut, Deadline deadline) {
+    return CompletableFuture.completedFuture(Optional.empty());
   }
 
   /// Says that a plan waits for nothing but its queries on this cut. On a cluster they then go

@@ -1,5 +1,7 @@
 package depot.query;
 
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.search.Deadline;
@@ -72,6 +74,11 @@ public final class LocalDropSource implements DropSource {
     var right = snapshot.withLayers(layers.subList(half, layers.size()));
     var rightAnswer = pool.submit(() -> answer(right, query));
     return query.combine(answer(left, query), rightAnswer.join());
+  }
+
+  @Override
+  public CompletableFuture<Optional<Boolean>> isWeighted(Coverage cut, Deadline deadline) {
+    return CompletableFuture.completedFuture(new WeightedQuery(space()).askOf(this, cut, deadline));
   }
 
   @Override

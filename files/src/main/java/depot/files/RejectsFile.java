@@ -1,5 +1,6 @@
 package depot.files;
 
+import java.io.OutputStream;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import depot.formats.FormulaGuard;
@@ -16,9 +17,9 @@ public final class RejectsFile implements AutoCloseable {
 
   private final CsvWriter csv;
 
-  /// Replaces what is at the path, so that an earlier run's rows are not taken for this one's.
-  public RejectsFile(Path path) throws IOException {
-    csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(new OutputFile(path));
+  /// It closes the stream.
+  public RejectsFile(OutputStream file) {
+    csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(file);
     csv.writeRecord(HEADER.split(",", -1));
   }
 

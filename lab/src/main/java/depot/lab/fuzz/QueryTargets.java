@@ -1,5 +1,6 @@
 package depot.lab.fuzz;
 
+import depot.query.WeightedQuery;
 import depot.audit.AuditRequest;
 import depot.audit.BandAudit;
 import depot.audit.TripAudit;
@@ -97,6 +98,7 @@ public final class QueryTargets {
     }
     for (Space space : Space.values()) {
       queries.add(new DensityQuery(space, 0.25, 16));
+      queries.add(new WeightedQuery(space));
       queries.add(new CountedCellsQuery(space, NestedGrid.FINEST, 16));
       if (space.axes() == 2) {
         queries.add(new OccupancyQuery(space, 134, List.of(0L, -1L), Coverage.NONE));

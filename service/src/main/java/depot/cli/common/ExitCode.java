@@ -12,5 +12,8 @@ public final class ExitCode {
 
   public static final int PARTIAL = 3;
 
+  /// All that `depot verify` checked holds, but it could not check a figure that matters.
+  public static final int UNCHECKED = 4;
+
   private ExitCode() {}
 }

@@ -1,5 +1,6 @@
 package depot.cli.common;
 
+import depot.formats.OutputFile;
 import depot.files.ColumnSample;
 import depot.files.DropFile;
 import depot.files.DropFiles;
@@ -100,7 +101,7 @@ public final class FileOptions {
       names = "--rejects",
       paramLabel = "FILE",
       description =
-          "Set bad rows aside in this CSV file, with their reasons (default: a bad row is an error).")
+          "Set bad rows aside in this file, NAME.csv or NAME.csv.gz, with their reasons (default: a bad row is an error).")
   private @Nullable Path rejects;
 
   @Mixin private RowLimits limits = new RowLimits();
@@ -252,7 +253,7 @@ public final class FileOptions {
         && !limits.statesRows()) {
       if (rejects != null) {
         InputPaths.requireNotAnInput(command, "--rejects", rejects);
-        try (var aside = new RejectsFile(rejects)) {
+        try (var aside = open(rejects)) {
           aside.add(rejectedSites);
         }
         report(terminal);
@@ -396,7 +397,7 @@ public final class FileOptions {
             });
     var counts = new RowTally();
     Space space;
-    try (RejectsFile aside = rejects == null ? null : new RejectsFile(rejects)) {
+    try (RejectsFile aside = rejects == null ? null : open(rejects)) {
       if (aside != null) {
         aside.add(rejectedSites);
       }
@@ -428,6 +429,12 @@ public final class FileOptions {
     sitesInDegrees.requireLike(degrees);
     suspicion.ifPresent(terminal::warn);
     return space;
+  }
+
+  /// Replaces what is at the path, so that an earlier run's rows are not taken for this one's.
+  private static RejectsFile open(Path rejects) throws IOException {
+    OutputFormat format = OutputFormat.ofTable("--rejects", rejects);
+    return new RejectsFile(format.encoding(new OutputFile(rejects)));
   }
 
   /// Of the latest reading of drops.

@@ -36,8 +36,17 @@ public final class Terminal implements AutoCloseable {
 
   /// The launcher sets `depot.terminal` if stderr is a terminal, which Java cannot detect.
   public static Terminal of(CommandSpec command) {
+    return of(command, command.commandLine().getOut());
+  }
+
+  /// For a command whose data goes to stdout, so that its results must go to stderr.
+  public static Terminal besideData(CommandSpec command) {
+    return of(command, command.commandLine().getErr());
+  }
+
+  private static Terminal of(CommandSpec command, PrintWriter results) {
     return new Terminal(
-        command.commandLine().getOut(),
+        results,
         command.commandLine().getErr(),
         Boolean.getBoolean("depot.terminal"),
         System::nanoTime);

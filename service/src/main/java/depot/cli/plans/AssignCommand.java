@@ -2,6 +2,8 @@ package depot.cli.plans;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
+import depot.cli.common.OutputFormat;
+import java.io.Reader;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import depot.cli.common.ExitCode;
@@ -59,15 +61,10 @@ public final class AssignCommand implements Callable<Integer> {
       names = "--out",
       required = true,
       paramLabel = "FILE",
-      description = "The CSV file to write.")
+      description = "The file to write, NAME.csv or NAME.csv.gz; or - for the standard output.")
   private Path out;
 
-  @Option(
-      names = "--undated",
-      paramLabel = "include|exclude",
-      description = "Whether rows without a date count (default: as in the plan, or else they do).")
-  private @Nullable String undated;
-
+  @Mixin private RowOptions described;
   @Mixin private RoadOptions roads;
   @Mixin private FileOptions reading;
 
@@ -77,9 +74,11 @@ public final class AssignCommand implements Callable<Integer> {
   /// collects the columns, and a second pass writes the file again.
   @Override
   public Integer call() throws IOException {
+    boolean toStandardOutput = out.equals(OutputFormat.STANDARD_OUTPUT);
+    OutputFormat format = toStandardOutput ? OutputFormat.CSV : OutputFormat.ofTable("--out", out);
     Plan plan = roads.attachTo(PlanFiles.read(directory));
     SiteFinder finder = SiteFinder.of(plan, threads.here());
-    try (Terminal terminal = Terminal.of(spec);
+    try (Terminal terminal = toStandardOutput ? Terminal.besideData(spec) : Terminal.of(spec);
         var spool = new PipeSpool()) {
       var ofPlan =
           new PlanRows(
@@ -87,30 +86,37 @@ public final class AssignCommand implements Callable<Integer> {
               plan.details(Assignment.class).isPresent()
                   ? PlanRows.Use.ASSIGNMENT
                   : PlanRows.Use.NEAREST_SITE,
-              undated);
+              described);
       DropFiles files = ofPlan.open(paths, List.of(directory), reading, spool, terminal);
-      DraftFile draft = InputPaths.draftOfOutput(spec, out);
+      DraftFile draft = toStandardOutput ? new DraftFile(Files.createTempFile("depot-assign", ".csv")) : InputPaths.draftOfOutput(spec, out);
       int readers = Math.min(threads.here(), MAX_READERS);
       var rows = new AssignedRows(plan, ofPlan, finder, List.of());
       try (draft) {
-        try (CsvWriter csv = open(draft)) {
+        try (CsvWriter csv = open(draft, format)) {
           reading.read(files, readers, "Assigning", terminal, rows.writingTo(csv));
           rows.finish(csv);
         }
         if (rows.lacksColumns()) {
           rows = new AssignedRows(plan, ofPlan, finder, rows.columnsSeen());
-          try (CsvWriter csv = open(draft)) {
+          try (CsvWriter csv = open(draft, format)) {
             reading.readAgain(files, readers, rows.writingTo(csv));
           }
         }
-        Files.move(draft.synced(), out, REPLACE_EXISTING);
+        if (toStandardOutput) {
+          try (Reader written = Files.newBufferedReader(draft.path())) {
+            written.transferTo(spec.commandLine().getOut());
+          }
+          spec.commandLine().getOut().flush();
+        } else {
+          Files.move(draft.synced(), out, REPLACE_EXISTING);
+        }
       }
-      terminal.result("%s. They are in %s".formatted(rows.summary(), out));
+      terminal.result(rows.summary() + (toStandardOutput ? "" : ". They are in " + out));
       return ExitCode.DONE;
     }
   }
 
-  private static CsvWriter open(DraftFile draft) throws IOException {
-    return CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(draft.open());
+  private static CsvWriter open(DraftFile draft, OutputFormat format) throws IOException {
+    return CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(format.encoding(draft.open()));
   }
 }

@@ -22,8 +22,7 @@ final class AssignmentDealer {
   record Part(int site, long weight) {}
 
   private final Assignment assignment;
-  private final int[] boxStarts;
-  private final double[] corners;
+  private final AssignmentBoxes boxes;
   private final long[] room;
   private final long[] boxWeights;
   private final long[] boxRoom;
@@ -31,25 +30,16 @@ final class AssignmentDealer {
 
   AssignmentDealer(Assignment assignment) {
     this.assignment = assignment;
-    boxStarts = assignment.boxStarts();
-    corners = CellBoxes.between(assignment.boxLows(), assignment.boxHighs()).corners();
-    if (!CellBoxes.areInOrder(corners)) {
-      throw new BadInputException(
-          PlanFiles.ASSIGNMENT,
-          "its rows are not in the order in which the plan had them; use the file as it was written");
-    }
+    boxes = new AssignmentBoxes(assignment);
     room = assignment.weights().clone();
-    boxWeights =
-        IntStream.range(0, boxStarts.length - 1)
-            .mapToLong(box -> Arrays.stream(room, boxStarts[box], boxStarts[box + 1]).sum())
-            .toArray();
+    boxWeights = IntStream.range(0, boxes.size()).mapToLong(boxes::weight).toArray();
     boxRoom = boxWeights.clone();
   }
 
   /// What is beyond the assignment comes last, with [#NO_SITE].
   List<Part> deal(Points places, int place, long count, long weight) {
     var parts = new ArrayList<Part>(1);
-    int box = boxOf(places, place);
+    int box = boxes.boxOf(places, place);
     long left = weight;
     offeredWeight += weight;
     if (box >= 0) {
@@ -74,7 +64,7 @@ final class AssignmentDealer {
   /// Among the rows that have room.
   private int farthestBehind(int box) {
     int farthest = -1;
-    for (int row = boxStarts[box]; row < boxStarts[box + 1]; row++) {
+    for (int row = boxes.start(box); row < boxes.end(box); row++) {
       if (room[row] > 0 && (farthest < 0 || shortfall(box, row) > shortfall(box, farthest))) {
         farthest = row;
       }
@@ -95,31 +85,14 @@ final class AssignmentDealer {
         ? offeredWeight < Arrays.stream(boxWeights).sum() + unservedWeight
         : IntStream.range(0, boxRoom.length)
             .anyMatch(box ->
-                boxStarts[box + 1] - boxStarts[box] > 1
+                boxes.end(box) - boxes.start(box) > 1
                     && boxRoom[box] > 0
                     && boxRoom[box] < boxWeights[box]);
   }
 
   /// For a drop that the plan did not have: the site that serves most of its box, or [#NO_SITE].
   int mainSite(Points places, int place) {
-    int box = boxOf(places, place);
-    return box < 0
-        ? NO_SITE
-        : assignment
-            .sites()[
-            IntStream.range(boxStarts[box], boxStarts[box + 1])
-                .boxed()
-                .max(Comparator.comparingLong(row -> assignment.weights()[row]))
-                .orElseThrow()];
-  }
-
-  private int boxOf(Points places, int place) {
-    int boxes = boxStarts.length - 1;
-    int box =
-        CellBoxes.firstEndingAtOrAfter(
-            corners, places.coordinates(), places.offset(place), 0, boxes);
-    return box < boxes && CellBoxes.holds(corners, box, places.coordinates(), places.offset(place))
-        ? box
-        : -1;
+    int box = boxes.boxOf(places, place);
+    return box < 0 ? NO_SITE : assignment.sites()[boxes.mainRow(box)];
   }
 }

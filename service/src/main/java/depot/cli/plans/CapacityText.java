@@ -25,6 +25,9 @@ final class CapacityText {
                     PlanSummaryText.weight(Weights.decimal(figure)),
                     rule.unit() == Capacity.Unit.WEIGHT ? "" : " (%s)".formatted(rule.text()),
                     someOwn ? " that has none of its own" : ""));
+    if (!plan.weighted().orElse(true)) {
+      parts.add("it counts drops, as no weights were read");
+    }
     if (plan.question().kind() == Question.Kind.PLAN
         && plan.question().rules().find(PartialCover.class).isEmpty()) {
       parts.add(CoverText.NO_GUARANTEE);

@@ -1,5 +1,6 @@
 package depot.cli.plans;
 
+import depot.plan.Assignment;
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.ExitCode;
 import depot.cli.common.FileOptions;
@@ -87,12 +88,7 @@ public final class CompareCommand implements Callable<Integer> {
       description = "Gets comparison.json and changes.csv.")
   private @Nullable Path out;
 
-  @Option(
-      names = "--undated",
-      paramLabel = "include|exclude",
-      description = "Whether drops without a date count (default: as in the second plan).")
-  private @Nullable String undated;
-
+  @Mixin private RowOptions described;
   @Mixin private RoadOptions roads;
   @Mixin private FileOptions reading;
   @Mixin private ThreadsOption threads;
@@ -118,9 +114,9 @@ public final class CompareCommand implements Callable<Integer> {
     }
     Plan measuredAs = withRoads(Measure.of(second) == Measure.SECONDS ? second : first);
     List<Band> bands = bands(measuredAs, first, second);
-    var before = new Survey(first, measuredAs, bands);
-    var after = new Survey(second, measuredAs, bands);
-    var ofSecond = new PlanRows(second, PlanRows.Use.TOTALS, undated);
+    var before = survey(firstDirectory, first, measuredAs, bands);
+    var after = survey(secondDirectory, second, measuredAs, bands);
+    var ofSecond = new PlanRows(second, PlanRows.Use.TOTALS, described);
     BiConsumer<Integer, Drops> sink =
         (partition, rows) -> {
           if (rows.space() != second.space()) {
@@ -138,7 +134,7 @@ public final class CompareCommand implements Callable<Integer> {
     try (Terminal terminal = Terminal.of(spec)) {
       SortedMap<Integer, Long> versions = new TreeMap<>();
       if (cluster == null) {
-        readFiles(ofSecond, terminal, sink);
+        readFiles(first, ofSecond, terminal, sink);
       } else {
         versions = readCluster(cluster, second, terminal, sink);
       }
@@ -211,11 +207,14 @@ public final class CompareCommand implements Callable<Integer> {
         .toList();
   }
 
-  private void readFiles(PlanRows ofSecond, Terminal terminal, BiConsumer<Integer, Drops> sink)
+  private void readFiles(Plan first, PlanRows ofSecond, Terminal terminal, BiConsumer<Integer, Drops> sink)
       throws IOException {
     try (var spool = new PipeSpool()) {
       DropFiles files =
           ofSecond.open(paths, List.of(secondDirectory, firstDirectory), reading, spool, terminal);
+      if (first.details(Assignment.class).isPresent()) {
+        new PlanRows(first, PlanRows.Use.ASSIGNMENT, described).requireWeights(files, firstDirectory);
+      }
       reading.read(
           files, threads.here(), "Comparing", terminal, chunk -> chunk.byPartition().forEach(sink));
     }
@@ -250,31 +249,12 @@ public final class CompareCommand implements Callable<Integer> {
     return versions;
   }
 
-  /// Adds up the trips to one plan's sites, from any number of threads.
-  private final class Survey {
-    private final int sites;
-    private final SiteFinder finder;
-    private final double[] bands;
-    private final Map<Thread, TripTotals> byThread = new ConcurrentHashMap<>();
-
-    Survey(Plan plan, Plan measuredAs, List<Band> bands) {
-      sites = plan.sites().size();
-      finder = SiteFinder.of(plan, measuredAs, threads.here());
-      this.bands = bands.stream().mapToDouble(Band::distance).toArray();
+  private TripSurvey survey(Path directory, Plan plan, Plan measuredAs, List<Band> bands) {
+    if (plan.details(Assignment.class).isPresent() && Measure.of(measuredAs) == Measure.SECONDS) {
+      throw new IllegalArgumentException(
+          "%s assigns drops under a capacity, and those trips cannot be measured by road. To compare its sites alone, score them with 'depot score --roads' first"
+              .formatted(directory));
     }
-
-    void add(Drops rows, int[] inScope) {
-      TripTotals own =
-          byThread.computeIfAbsent(Thread.currentThread(), _ -> new TripTotals(sites, bands));
-      for (int row : inScope) {
-        own.add(finder.find(rows.places(), row), rows.count(row), rows.weight(row));
-      }
-    }
-
-    TripTotals totals() {
-      var all = new TripTotals(sites, bands);
-      byThread.values().forEach(all::add);
-      return all;
-    }
+    return new TripSurvey(plan, SiteFinder.of(plan, measuredAs, threads.here()), bands.stream().mapToDouble(Band::distance).toArray());
   }
 }

@@ -2,6 +2,8 @@ package depot.cli.plans;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import depot.plan.Capacity;
+import depot.formats.ColumnMapping;
 import depot.cli.common.FileOptions;
 import depot.cli.common.Measure;
 import depot.cli.common.PlanSummaryText;
@@ -42,6 +44,8 @@ import java.util.function.Consumer;
 /// Drops in files: each is a partition, or else a column assigns their rows to partitions.
 record FilePlanSource(DropFiles files, FileOptions reading, int threads, Terminal terminal)
     implements PlanSource {
+  private static final String USUAL_WEIGHT_COLUMN = "weight";
+
   @Override
   public Answer answer(Question question, Consumer<Space> checkSpace) throws IOException {
     Scope scope = question.scope();
@@ -68,8 +72,23 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
               }
             });
     reading.requireFewRejects(_ -> true);
+    if (question.rules().find(Capacity.class).isPresent()) {
+ warnOfUnreadWeights();
+ }
     scope.requireAmong(accumulators.keySet());
     return plan(question.askedOn(LocalDate.now(ZoneId.systemDefault())), space, accumulators);
+  }
+
+  private void warnOfUnreadWeights() {
+    ColumnMapping read = files.columns();
+    if (read.weight().isEmpty()
+        && read.count().filter(USUAL_WEIGHT_COLUMN::equalsIgnoreCase).isEmpty()
+        && files.byPartition().values().stream()
+            .anyMatch(file -> !file.isPipe() && reading.sample(file).has(USUAL_WEIGHT_COLUMN))) {
+      terminal.warn(
+          "the column '%1$s' was not read, so the capacity counts drops. To limit their weight, give --weight-column %1$s"
+              .formatted(USUAL_WEIGHT_COLUMN));
+    }
   }
 
   private boolean hasPartitionColumn() {

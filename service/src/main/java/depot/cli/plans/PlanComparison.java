@@ -1,5 +1,6 @@
 package depot.cli.plans;
 
+import depot.plan.Assignment;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import depot.cli.common.Measure;
@@ -42,7 +43,11 @@ record PlanComparison(
   static final String FIGURES = "comparison.json";
   static final String CHANGES = "changes.csv";
 
-  record Side(String directory, Plan plan, TripTotals trips) {}
+  record Side(String directory, Plan plan, TripTotals trips) {
+ boolean hasAssignment() {
+ return plan.details(Assignment.class).isPresent();
+ }
+ }
 
   /// @param text as it was given
   record Band(String text, double distance) {}
@@ -78,24 +83,31 @@ record PlanComparison(
     if (someAreUnreached) {
       rows.add(
           row(
-              "Not reached by road",
+              isByRoad() ? "Not reached by road" : "Given no depot",
               it -> (double) it.trips.unservedWeight(),
               it -> weight(it.trips.unservedWeight())));
     }
     TripTotals all = second.trips;
     var lines = new ArrayList<String>();
     lines.add(
-        "On the same %s%s, each at its nearest depot%s, whatever a plan's cover or capacities:"
+        "On the same %s%s, %s:"
             .formatted(
                 PlanSummaryText.count(all.drops(), "drop"),
                 all.weight() == all.drops() * Weights.UNIT
                     ? ""
                     : ", by their weight of " + weight(all.weight()),
-                isByRoad() ? " by road" : ""));
+                first.hasAssignment() || second.hasAssignment()
+ ? "each at its nearest depot, or under a capacity where the plan's assignment sends it"
+ : "each at its nearest depot%s, whatever a plan's cover".formatted(isByRoad() ? " by road" : "")));
     lines.addAll(aligned(rows));
     if (someAreUnreached) {
       lines.add(
           "Each plan's longest and mean trips and the total leave out what it does not reach, so one that reaches more may seem worse. The shares are of all the drops");
+    }
+    for (Side side : List.of(first, second)) {
+      if (side.trips.unplannedWeight() > 0) {
+        lines.add("The assignment of %s has no room for a weight of %s, so its depots may be over their capacities".formatted(side.directory, weight(side.trips.unplannedWeight())));
+      }
     }
     lines.add(
         "%s moved by over %s, %,d stayed, %,d opened and %,d closed"
@@ -127,6 +139,9 @@ record PlanComparison(
               .put("totalDistance", trips.totalDistance())
               .put("greatestDemand", Weights.decimal(trips.greatestDemand()))
               .put("unserved", Weights.decimal(trips.unservedWeight()));
+ if (side.hasAssignment()) {
+ one.put("unplanned", Weights.decimal(trips.unplannedWeight()));
+ }
       for (int band = 0; band < bands.size(); band++) {
         one.withArray("within")
             .addObject()

@@ -59,20 +59,16 @@ final class PlanRows {
   private final Area area;
   private final DayFilter days;
   private final DateWindow window;
-  private final boolean undatedWasGiven;
+  private final RowOptions described;
 
-  /// @param undated as `--undated` gives it, in place of the plan's own rule
-  PlanRows(Plan plan, Use use, @Nullable String undated) {
+  PlanRows(Plan plan, Use use, RowOptions described) {
     this.plan = plan;
     this.use = use;
+    this.described = described;
     scope = plan.question().scope();
     area = Area.ofPlaces(plan.space(), scope.within(), scope.exclude());
     days = DayFilter.of(plan.space(), scope.window());
-    undatedWasGiven = undated != null;
-    window =
-        undated == null
-            ? scope.window()
-            : scope.window().withUndated(DateWindow.Undated.parse(undated));
+    window = described.undated().map(scope.window()::withUndated).orElse(scope.window());
   }
 
   /// @param directories the plan's own, and then any other whose noted columns are to be read too
@@ -88,16 +84,15 @@ final class PlanRows {
     directories.forEach(directory -> reading.restoreColumns(paths, each, directory, terminal));
     var files = new DropFiles(given.byPartition(), reading.columns());
     if (use != Use.NEAREST_SITE) {
-      requireWeights(files, NotedColumns.in(directories.getFirst()));
+      requireWeights(files, directories.getFirst());
     }
-    if (window.filters() && !undatedWasGiven && files.columns().dates().equals(DateSource.NONE)) {
-      each.forEach(file -> requireNoUnreadDates(file, reading));
+    if (window.filters() && described.undated().isEmpty() && files.columns().dates().equals(DateSource.NONE)) {
+      throw new IllegalArgumentException(
+          "the plan is for a window (%s). Name the rows' dates with --date-column or --date, or if they have none, as new orders do, give --undated include"
+              .formatted(window));
     }
     if (!scope.only().isEmpty() || (use != Use.TOTALS && !plan.complete())) {
       requireKnownPartitions(files);
-    }
-    if (use != Use.NEAREST_SITE && files.columns().weight().isEmpty() && statesWeights()) {
-      requireNoUnreadWeights(files, reading);
     }
     return switch (use) {
       case NEAREST_SITE ->
@@ -125,106 +120,26 @@ final class PlanRows {
     return ordered;
   }
 
-  private void requireWeights(DropFiles files, NotedColumns noted) {
+  void requireWeights(DropFiles files, Path planDirectory) {
+    NotedColumns noted = NotedColumns.in(planDirectory);
     boolean weightsAreRead = files.columns().weight().isPresent();
-    if (!weightsAreRead
-        && statesWeights()
-        && (noted.weightColumn() != null || !splitsUnweightedDrops())) {
+    if (weightsAreRead && described.areUnweighted()) {
+      throw new IllegalArgumentException(
+          "--unweighted says that the rows have no weights, but they are read from the column %s"
+              .formatted(BadInputException.quote(files.columns().weight().get())));
+    } else if (!weightsAreRead && plan.weighsOtherThanItsDrops()) {
       throw new IllegalArgumentException(
           "the plan was made for the drops' weights; name their column with --weight-column");
+    } else if (!weightsAreRead && !described.areUnweighted() && plan.weighted().orElse(true)) {
+      throw new IllegalArgumentException(
+          "%s; name their column with --weight-column, or if each of these drops weighs 1, give --unweighted"
+              .formatted(plan.weighted().isPresent() ? "the plan's drops came with weights" : "the plan is too old to say whether its drops had weights"));
     } else if (noted.countColumn() != null
         && files.columns().count().isEmpty()
         && !(weightsAreRead && use == Use.ASSIGNMENT)) {
       throw new IllegalArgumentException(
           "the plan took each row's number of drops from the column %s, which these files lack; name theirs with --count-column"
               .formatted(BadInputException.quote(noted.countColumn())));
-    }
-  }
-
-  /// A plan states no weight if only the drops that it leaves unserved have any.
-  private boolean statesWeights() {
-    return plan.weight().isPresent()
-        || plan.details(PartialCover.Outcome.class)
-            .map(PartialCover.Outcome::beyond)
-            .filter(beyond -> beyond.weight().compareTo(BigDecimal.valueOf(beyond.drops())) != 0)
-            .isPresent();
-  }
-
-  /// A capacity may share a drop between sites, which gives them weights though the drops have
-  /// none. The drops still weigh as much as they number, and each box that is served whole has a
-  /// whole weight.
-  private boolean splitsUnweightedDrops() {
-    Optional<Assignment> assignment = plan.details(Assignment.class);
-    if (assignment.isEmpty()) {
-      return false;
-    }
-    long[] weights = assignment.get().weights();
-    int[] starts = assignment.get().boxStarts();
-    BigDecimal unserved =
-        plan.details(PartialCover.Outcome.class)
-            .map(it -> it.beyond().weight())
-            .orElse(BigDecimal.ZERO);
-    BigDecimal total = Weights.decimal(Arrays.stream(weights).sum()).add(unserved);
-    return total.compareTo(BigDecimal.valueOf(plan.coverage().drops())) == 0
-        && (unserved.signum() > 0
-            || IntStream.range(1, starts.length)
-                .allMatch(box ->
-                    Arrays.stream(weights, starts[box - 1], starts[box]).sum() % Weights.UNIT
-                        == 0));
-  }
-
-  /// A cluster's plan notes no columns, and weights whose mean is 1 may look in it like [split
-  /// drops][#splitsUnweightedDrops]. A column that adds up to the plan's weight gives them away.
-  private void requireNoUnreadWeights(DropFiles files, FileOptions reading) {
-    boolean isOverFiles = plan.issuedAt().equals(plan.publishedAt());
-    if (isOverFiles) {
-      return;
-    }
-    var columns = new TreeSet<String>();
-    for (DropFile file : files.byPartition().values()) {
-      ColumnSample sample = reading.sample(file);
-      sample.columnsWithValuesBelowOne().stream()
-          .filter(column -> !sample.isRead(column, files.columns()))
-          .forEach(columns::add);
-    }
-    for (String column : columns) {
-      var weighted =
-          new DropFiles(files.byPartition(), files.columns().withWeight(Optional.of(column)));
-      if (weighsAsThePlan(weighted, reading)) {
-        throw new IllegalArgumentException(
-            "the column %s adds up to the plan's weight, and is not read. If the cluster has those weights, name it with --weight-column; if not, give the rows without it"
-                .formatted(BadInputException.quote(column)));
-      }
-    }
-  }
-
-  private boolean weighsAsThePlan(DropFiles files, FileOptions reading) {
-    var thousandths = new LongAdder();
-    BiConsumer<Integer, Drops> add =
-        (partition, rows) ->
-            IntStream.range(0, rows.size())
-                .filter(row -> includes(partition, rows, row))
-                .forEach(row -> thousandths.add(rows.weight(row)));
-    try {
-      reading.readAgain(files, 1, chunk -> chunk.byPartition().forEach(add));
-    } catch (BadInputException _) {
-      return false;
-    }
-    return thousandths.sum() == plan.coverage().drops() * Weights.UNIT;
-  }
-
-  private void requireNoUnreadDates(DropFile file, FileOptions reading) {
-    LocalDate issued = LocalDate.ofInstant(plan.issuedAt(), ZoneOffset.UTC);
-    var evidence =
-        new DateEvidence(
-            Stream.of(issued, window.since(), window.until()).filter(Objects::nonNull).toList());
-    Optional<String> column =
-        reading.sample(file).withLateValues().columnOfDates(reading.columns(), evidence);
-    if (column.isPresent()) {
-      throw new BadInputException(
-          file.toString(),
-          "the plan is for a window (%s), and the column %s, which is not read, seems to hold dates. Name the drops' dates with --date-column, or if they have none, give --undated include"
-              .formatted(window, BadInputException.quote(column.get())));
     }
   }
 

@@ -1,5 +1,6 @@
 package depot.cli.plans;
 
+import java.util.function.IntToLongFunction;
 import depot.geometry.Weights;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ final class TripTotals {
   private long drops;
   private long weight;
   private long unservedWeight;
+  private long unplannedWeight;
   private double weightedDistance;
   private double longest;
 
@@ -21,26 +23,42 @@ final class TripTotals {
     demands = new long[sites];
   }
 
-  /// @param trip null if no site serves these drops
-  void add(SiteFinder.@Nullable Trip trip, long count, long thousandths) {
+  /// Their trips are added apart.
+  void addDrops(long count, long thousandths) {
     drops += count;
     weight += thousandths;
+  }
+
+  /// @param trip null if no site serves this weight
+  void add(SiteFinder.@Nullable Trip trip, long thousandths) {
     if (trip == null) {
       unservedWeight += thousandths;
-      return;
+    } else {
+      double distance = trip.distance();
+      addTrips(trip.site(), thousandths, distance, distance, band -> distance <= bands[band] ? thousandths : 0);
     }
-    demands[trip.site()] += thousandths;
-    weightedDistance += trip.distance() * (double) thousandths;
-    longest = Math.max(longest, trip.distance());
+  }
+
+  /// @param within gives the part of the weight that is within each band
+  void addTrips(int site, long thousandths, double mean, double farthest, IntToLongFunction within) {
+    demands[site] += thousandths;
+    weightedDistance += mean * (double) thousandths;
+    longest = Math.max(longest, farthest);
     for (int band = 0; band < bands.length; band++) {
-      weightWithin[band] += trip.distance() <= bands[band] ? thousandths : 0;
+      weightWithin[band] += within.applyAsLong(band);
     }
+  }
+
+  /// Notes that sites serve this weight, though the plan's assignment has no room for it.
+  void addUnplanned(long thousandths) {
+    unplannedWeight += thousandths;
   }
 
   void add(TripTotals other) {
     drops += other.drops;
     weight += other.weight;
     unservedWeight += other.unservedWeight;
+    unplannedWeight += other.unplannedWeight;
     weightedDistance += other.weightedDistance;
     longest = Math.max(longest, other.longest);
     Arrays.setAll(weightWithin, band -> weightWithin[band] + other.weightWithin[band]);
@@ -58,6 +76,10 @@ final class TripTotals {
   long unservedWeight() {
     return unservedWeight;
   }
+
+  long unplannedWeight() {
+ return unplannedWeight;
+ }
 
   long weightWithin(int band) {
     return weightWithin[band];

@@ -38,7 +38,7 @@ import picocli.CommandLine.Spec;
       "Checks a plan against the raw drops, with none of the planner's code.",
       "With --url, also against the cluster's archive and the digests of its versions, and says how far each version lags.",
       "To spread the work over N machines, run it with --share 1/N to --share N/N, and then once with --join.",
-      "Exits with 0 if all that the plan says is true, with 3 if it is true but partial, and with 1 if not."
+      "Exits with 0 if all that the plan says is true, with 3 if it is true but partial, with 1 if it is false, and with 4 if a figure behind its capacity could not be checked."
     },
     mixinStandardHelpOptions = true,
     sortOptions = false)
@@ -277,11 +277,11 @@ public final class VerifyCommand implements Callable<Integer> {
     VerificationResult verdict = verifier.finish(read.partitions(), threads);
     faults.addAll(verdict.faults());
     faults.addAll(falseFields);
+    List<String> unchecked = isArchived ? List.of() : verifier.unconfirmed();
     if (!verifier.dropsMayHaveGrown()) {
       faults.addAll(verifier.unconfirmed());
-    } else if (!isArchived) {
-      verifier.unconfirmed().forEach(figure -> notes.add("Not checked: " + figure));
     }
+    unchecked.forEach(figure -> notes.add("Not checked: " + figure));
     boolean overFiles = !(source instanceof ClusterPlanSource);
     if (overFiles) {
       faults.addAll(FilePlanSource.falseRejectedRows(plan, read.badRows()));
@@ -336,6 +336,9 @@ public final class VerifyCommand implements Callable<Integer> {
           "Not checked: that the plan's question is yours. Give your own files with "
               + String.join(", ", options));
     }
+    if (!unchecked.isEmpty()) {
+ return ExitCode.UNCHECKED;
+ }
     return plan.complete() ? ExitCode.DONE : ExitCode.PARTIAL;
   }
 

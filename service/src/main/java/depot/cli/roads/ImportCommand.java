@@ -2,6 +2,7 @@ package depot.cli.roads;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import depot.cli.common.OutputFormat;
 import depot.RoadMaps;
 import depot.cli.common.ExitCode;
 import depot.cli.common.InputPaths;
@@ -71,7 +72,7 @@ final class ImportCommand implements Callable<Integer> {
           "Leave out groups of fewer vertices that cannot be both reached and left (default: 1000 for an extract, and otherwise 1).")
   private @Nullable Integer minComponent;
 
-  @Option(names = "--out", required = true, paramLabel = "FILE", description = "The map to write.")
+  @Option(names = "--out", required = true, paramLabel = "FILE", description = "The map to write, NAME.roads.")
   private Path out;
 
   @Override
@@ -79,6 +80,7 @@ final class ImportCommand implements Callable<Integer> {
     if ((vertices == null) != (arcs == null) || (extract == null) == (vertices == null)) {
       throw new IllegalArgumentException("give either FILE.osm.pbf, or both --vertices and --arcs");
     }
+    var _ = OutputFormat.of("--out", out, OutputFormat.ROAD_MAP);
     int least = Objects.requireNonNullElse(minComponent, extract == null ? 1 : MIN_OSM_COMPONENT);
     RoadMaps.Builder builder =
         new RoadMaps.Builder()

@@ -1,5 +1,7 @@
 package depot.cluster.tree;
 
+import depot.query.WeightedQuery;
+import java.util.concurrent.CompletableFuture;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
@@ -418,8 +420,16 @@ public final class AggregationTree {
       return run(operation, tasksFor(cut.entries(), true), retryUntil, deadline);
     }
 
-    @Override
-    public long bytesMoved() {
+  @Override
+  public CompletableFuture<Optional<Boolean>> isWeighted(Coverage cut, Deadline deadline) {
+    var query = new WeightedQuery(space());
+return topology.objectionToFormatLevel(query.formatLevel()).isPresent()
+ ? CompletableFuture.completedFuture(Optional.empty())
+ : CompletableFuture.supplyAsync(() -> query.askOf(this, cut, deadline), Thread::startVirtualThread);
+  }
+
+  @Override
+  public long bytesMoved() {
       return bytesMoved.get();
     }
 

@@ -25,6 +25,31 @@ class CapacityIT {
 
   @TempDir private Path directory;
 
+  /// The cluster stores them as two drops of weight 2.
+  @Test
+  void aPlanStatesWeightsWhoseMeanIsOneAtEveryPlace() throws IOException {
+    Path out = directory.resolve("plan");
+    Path assigned = directory.resolve("assigned.csv");
+    Path depots = write("depots.csv", "lat,lon\n40,-100\n40.3,-100\n");
+    Path plain = write("0.csv", "lat,lon\n40.1,-100\n40.1,-100\n");
+    Path weighted = write("1.csv", "lat,lon,kg\n40.1,-100,0.5\n40.1,-100,1.5\n");
+    try (var cluster = TestCluster.up(directory.resolve("cluster"), 3, 2)) {
+      String url = "--url=" + cluster.url();
+      depot("ingest", plain, url).exits(0);
+      depot("ingest", weighted, KG, url).exits(0);
+
+      depot("score", depots, "--capacity=1.25", "--only=0", "--out", out, url).exits(0);
+      assertThat(PlanFiles.read(out).weighted()).contains(false);
+      depot("assign", out, plain, "--out", assigned).exits(0);
+
+      depot("score", depots, "--capacity=1.25", "--only=1", "--out", out, url).exits(0);
+      assertThat(PlanFiles.read(out).weighted()).contains(true);
+      depot("verify", out, url).exits(0);
+      depot("assign", out, weighted, "--out", assigned).complains("--weight-column");
+      depot("assign", out, weighted, KG, "--out", assigned).exits(0);
+    }
+  }
+
   @Test
   void everyGoalIsAnsweredVerifiedAndPurgedOnACluster() throws IOException {
     Path out = directory.resolve("plan");

@@ -31,7 +31,7 @@ class EveryFieldForgedTest {
   /// otherwise `depot verify` says that it has not checked them.
   private static final Pattern HISTORY =
       Pattern.compile(
-          "(/smallerPlans)?/(id|issuedAt|publishedAt|question|steps|openLoads|nextSiteId"
+          "(/smallerPlans)?/(id|issuedAt|publishedAt|question|steps|openLoads|nextSiteId|weighted"
               + "|partitions/(version|digest)|sites/(id|name|columns))(/.*)?");
 
   @TempDir Path directory;

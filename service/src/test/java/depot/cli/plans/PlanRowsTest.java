@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.util.Optional;
 import depot.KnownBug;
 import depot.cli.CommandRun;
 import depot.formats.PlanFiles;
@@ -99,54 +100,20 @@ class PlanRowsTest {
     assign(renamed, option + "=amount").exits(0);
   }
 
+  /// 43586 is 2019-05-01 to a spreadsheet, and could as well be a postcode.
   @ParameterizedTest
-  @CsvSource({
-    "delivered, 2026-05-01",
-    "when, 01/05/2026",
-    "Datum, 1.5.2026",
-    "order_date, 20260501",
-    "delivered_on, 20260501",
-    "Delivered, 46143",
-    "deliveredAt, 1777593600",
-    "date, 13052026",
-    "date, 260501",
-    "fecha, 20260501",
-    "Liefertag, 20260501",
-    "delivery, 20260501",
-    "slot, 2026-May-01",
-    "created_at, 1777593600"
-  })
-  void datesThatAreNotReadAreRefused(String column, String value) throws IOException {
-    score(ROWS, APRIL);
+  @CsvSource({"delivered, 2026-05-01", "dostawa, 43586", "order, 46143", "zip, 46032", "note, ''"})
+  void underAWindowRowsNeedTheirDatesOrUndated(String column, String value) throws IOException {
+    score(ROWS, APRIL + " --undated=include");
     Path orders = write("orders.csv", "lat,lon,%s\n40,-100,%s\n".formatted(column, value));
 
-    compare(orders).complains("'" + column + "'", "--date-column");
-    assign(orders).complains("'" + column + "'", "--date-column");
+    compare(orders).complains("--date-column", "--undated");
+    assign(orders).complains("--date-column", "--undated");
+    assertThat(assigned()).doesNotExist();
     assertThat(assign(orders, "--undated=include").exits(0).out()).contains("Assigned 1 row");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"date, csv", "c3, csv", "date, geojsonl"})
-  void soAreDatesThatFollowManyRowsWithoutOne(String column, String format) throws IOException {
-    score(ROWS, APRIL);
-    String feature = "{\"geometry\":{\"type\":\"Point\",\"coordinates\":[-100,40]}%s}\n";
-    boolean isTable = format.equals("csv");
-    String undated =
-        isTable
-            ? "lat,lon,note,"
-                + column
-                + ("\n40,-100," + "x".repeat(500) + ",").repeat(20_000)
-                + "\n"
-            : feature.formatted("").repeat(70_000);
-    String dated =
-        isTable
-            ? "40,-100,x,2026-05-01\n"
-            : feature.formatted(",\"properties\":{\"date\":\"2026-05-01\"}");
-    Path orders = write("orders." + format, undated + dated);
-
-    assign(orders).complains("'" + column + "'", "--date-column");
-    compare(orders).complains("'" + column + "'", "--date-column");
-    assign(write("orders." + format, undated)).exits(0);
+    assertThat(assign(orders, "--undated=exclude").exits(0).out()).contains("left out 1");
+    assertThat(assign(orders, "--date=2026-05-01").exits(0).out()).contains("left out 1");
+    assertThat(comparison(orders, "--undated=include").path("drops").asLong()).isOne();
   }
 
   @Test
@@ -155,36 +122,8 @@ class PlanRowsTest {
     Path root = Path.of(System.getProperty("depot.root"));
     Path orders = root.resolve("service/src/test/resources/planner/orders-nan-in-attrs.parquet");
 
-    compare(orders).complains("'date'", "--date-column");
+    compare(orders).complains("--date-column");
     assertThat(assign(orders, "--date-column=date").exits(0).out()).contains("left out 1");
-  }
-
-  @Test
-  void aYearOfSomethingIsADateOnlyBesideItsMonth() throws IOException {
-    score(ROWS, APRIL);
-
-    assign(write("orders.csv", "lat,lon,eta_year,eta_month\n40,-100,2026.0,5\n"))
-        .complains("'eta_year'", "--date-column");
-    assign(write("orders.csv", "lat,lon,model_year\n40,-100,2019\n")).exits(0);
-  }
-
-  @Test
-  void soAreThePeriodsOfPandas() throws IOException {
-    score(ROWS, APRIL);
-    Path root = Path.of(System.getProperty("depot.root"));
-
-    assign(root.resolve("service/src/test/resources/planner/orders-period.parquet"))
-        .complains("'slot'", "--date-column");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"year=2026/month=5/day=1, year", "month=2026-05, month", "date=2026%2F05%2F01, date"})
-  void soAreDatesInPartsOrWithEscapes(String folder, String column) throws IOException {
-    score(ROWS, APRIL.replace("--date-column=day", "--date=2026-04-02"));
-    Files.createDirectories(directory.resolve("table").resolve(folder));
-    write("table/" + folder + "/part-0.csv", "lat,lon\n40,-100\n");
-
-    assign(directory.resolve("table")).complains("'" + column + "'", "--date-column");
   }
 
   @ParameterizedTest
@@ -202,8 +141,8 @@ class PlanRowsTest {
     write("table/region=1/" + folder + "/part-0.csv", "lat,lon\n40,-100\n");
     Path table = directory.resolve("table");
 
-    compare(table).complains("'" + column + "'", "--date-column");
-    assign(table).complains("'" + column + "'", "--date-column");
+    compare(table).complains("--date-column");
+    assign(table).complains("--date-column");
     assertThat(assign(table, "--date-column=" + column).exits(0).out()).contains("left out 1");
   }
 
@@ -242,8 +181,8 @@ class PlanRowsTest {
     Path own = score(MEAN_OF_ONE, "--weight-column=kg " + options);
     publishAsAClusterWould();
 
-    assign(own).complains("'kg'", "--weight-column");
-    compare(own).complains("'kg'", "--weight-column");
+    assign(own).complains("--weight-column");
+    compare(own).complains("--weight-column");
     assign(own, "--weight-column=kg").exits(0);
   }
 
@@ -261,9 +200,88 @@ class PlanRowsTest {
     score(MEAN_OF_ONE, "--weight-column=kg --capacity=1.25");
     publishAsAClusterWould();
 
-    CommandRun run = assign(write("other.csv", "lat,lon\n40.1,-100\n40.1,-100\n"));
+    Path other = write("other.csv", "lat,lon\n40.1,-100\n40.1,-100\n");
 
-    KnownBug.expectFailure("VL3b", "Assigned 2 rows", () -> assertThat(run.out()).isEmpty());
+    assign(other).complains("came with weights", "--weight-column");
+    compare(other).complains("came with weights", "--weight-column");
+  }
+
+  @Test
+  void aPlanThatCannotSayAsksWhereWeightsMatter() throws IOException {
+    Path own = score(ROWS, "--capacity=3");
+    forgetWhetherWeighted();
+    assign(own).complains("--weight-column", "--unweighted");
+    assign(own, "--unweighted").exits(0);
+    assign(own, "--weight-column=kg").exits(0);
+    assign(own, "--weight-column=kg", "--unweighted").complains("'kg'");
+
+    score(ROWS, "--seconds=0");
+    forgetWhetherWeighted();
+    assign(own).exits(0);
+    compare(own).complains("--weight-column", "--unweighted");
+    compare(own, "--unweighted").exits(0);
+  }
+
+  @Test
+  void rowsAreNotCalledUnweightedAgainstAPlansFigures() throws IOException {
+    Path own = score(ROWS, "--weight-column=kg --capacity=600");
+    publishAsAClusterWould();
+
+    assign(own, "--unweighted").complains("--weight-column");
+  }
+
+  @Test
+  void aCapacitySaysThatAColumnOfWeightsWasNotRead() throws IOException {
+    Path own = write("own.csv", ROWS.replace("kg", "Weight"));
+    Stream<Object> plan = Stream.of("plan", own, "-k=2", "--seconds=0", "--out", plan());
+    List<Object> command = plan.toList();
+
+    CommandRun unread = run(command.stream(), "--capacity=2x").exits(0);
+    assertThat(unread.err()).contains("'weight' was not read", "--weight-column");
+    assertThat(unread.out()).contains("it counts drops");
+    CommandRun read = run(command.stream(), "--capacity=2x", "--weight-column=Weight").exits(0);
+    assertThat(read.err() + read.out()).doesNotContain("not read", "it counts drops");
+    assertThat(run(command.stream()).exits(0).err()).doesNotContain("not read");
+  }
+
+  /// All the drops are nearest to the first depot.
+  @ParameterizedTest
+  @CsvSource({"--capacity=60, 0", "--capacity=45 --leave-out=10, 10"})
+  void compareFollowsTheAssignmentAsAssignDoes(String options, int unserved) throws IOException {
+    Path own = score("lat,lon\n" + "40.1,-100\n40.2,-100\n".repeat(50), options);
+    Plan plan = PlanFiles.read(plan());
+    long[] served = requireNonNull(plan.statistics()).drops();
+    assign(own).exits(0);
+    double total =
+        Files.readAllLines(assigned()).stream()
+            .skip(1)
+            .map(line -> line.split(",", -1)[3])
+            .filter(distance -> !distance.isEmpty())
+            .mapToDouble(Double::parseDouble)
+            .sum();
+
+    JsonNode figures = comparison(own, "--bands=50km,200km").at("/plans/0");
+
+    assertThat(figures.path("greatestDemand").asLong()).isEqualTo(Math.max(served[0], served[1])).isLessThanOrEqualTo(60);
+    assertThat(figures.path("unserved").asLong()).isEqualTo(unserved);
+    assertThat(figures.path("unplanned").asLong()).isZero();
+    assertThat(figures.path("longestDistance").asDouble()).isCloseTo(plan.radius(), within(1.0));
+    assertThat(figures.path("totalDistance").asDouble()).isCloseTo(total, within(1.0));
+    assertThat(figures.at("/within/0/weight").asLong()).isEqualTo(served[0]);
+    assertThat(figures.at("/within/1/weight").asLong()).isEqualTo(100 - unserved);
+  }
+
+  @Test
+  void compareSaysWhatAnAssignmentHasNoRoomFor() throws IOException {
+    score("lat,lon\n" + "40.1,-100\n".repeat(10), "--capacity=6");
+    Path more = write("more.csv", "lat,lon\n10,10\n" + "40.1,-100\n".repeat(12));
+
+    assertThat(compare(more).exits(0).out()).contains("no room for a weight of 3");
+    assertThat(comparison(more).at("/plans/0/unplanned").asLong()).isEqualTo(3);
+  }
+
+  private void forgetWhetherWeighted() throws IOException {
+    PlanFiles.write(PlanFiles.read(plan()).toBuilder().weighted(Optional.empty()).build(), plan());
   }
 
   private void publishAsAClusterWould() throws IOException {
@@ -337,86 +355,9 @@ class PlanRowsTest {
   }
 
   @Test
-  void soAreDirectoriesThatNeedAFormat() throws IOException {
+  void rowsWithABlankDateAreNewOrdersButAreNotComparedUnasked() throws IOException {
     score(ROWS, APRIL);
-    Files.createDirectories(directory.resolve("slot=2026-May-01"));
-
-    assign(write("slot=2026-May-01/part-0.csv", "lat,lon\n40,-100\n")).complains("'slot'");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "20260501",
-        "20190501 0 0 20190502",
-        "20260501103000",
-        "13052026",
-        "05132026",
-        "260501",
-        "2026_05_01",
-        "46143 46144.5",
-        "20574",
-        "1777593600",
-        "1777593600000"
-      })
-  void bareNumbersUnderAnyNameAreNotTakenForNoDates(String values) throws IOException {
-    score(ROWS, APRIL);
-    Path orders = ordersWith("dostawa", values);
-
-    assign(orders).complains("'dostawa'", "--date-column", "--undated");
-    assertThat(assigned()).doesNotExist();
-    assign(orders, "--undated=include").exits(0);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "c3, 46032 10115 80331",
-    "c3, 20260501 20260577 20260598",
-    "c3, 1 2 3",
-    "c3, 100001 100002",
-    "c3, 5550123456",
-    "PLZ, 46045",
-    "kod pocztowy, 46045",
-    "ship_zip5, 46032",
-    "OrderNo, 20260501",
-    "Bestellnummer, 20260501",
-    "id_pedido, 1777593600"
-  })
-  void numbersOfOrdersAndPostcodesAreNoDates(String column, String values) throws IOException {
-    score(ROWS, APRIL);
-
-    assertThat(assign(ordersWith(column, values)).exits(0).out()).doesNotContain("left out");
-  }
-
-  @Test
-  void norAreTheColumnsThatAreRead() throws IOException {
-    Path own = write("own.csv", "x,y,g,day\n46143,20574,46100,2026-04-01\n");
-    run(Stream.of("score", own, own, "--weight-column=g", "--out", plan()), APRIL.split(" ", -1))
-        .exits(0);
-
-    assign(write("orders.csv", "x,y,g\n46143,20574,46100\n")).exits(0);
-  }
-
-  /// It is 2019-05-01 to a spreadsheet, and could as well be a postcode.
-  @Test
-  void bareNumbersThatLookLikeCodesAreNotTakenForNoDates() throws IOException {
-    score(ROWS, APRIL);
-
-    CommandRun run = assign(ordersWith("dostawa", "43586"));
-
-    KnownBug.expectFailure("VH2", "Assigned 1 row", () -> assertThat(run.out()).isEmpty());
-  }
-
-  private Path ordersWith(String column, String values) throws IOException {
-    return write(
-        "orders.csv",
-        "lat,lon,%s\n40,-100,%s\n".formatted(column, values.replace(" ", "\n40,-100,")));
-  }
-
-  @Test
-  void rowsWithNoDateAreNewOrdersButAreNotComparedUnasked() throws IOException {
-    score(ROWS, APRIL);
-    Path orders = write("orders.csv", "lat,lon,zip,order,billed\n40,-100,46032,20260501,45000\n");
+    Path orders = write("orders.csv", "lat,lon,day\n40,-100,\n");
 
     assertThat(assign(orders).exits(0).out()).contains("Assigned 1 row");
     compare(orders).complains("--undated");
