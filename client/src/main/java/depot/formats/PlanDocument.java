@@ -269,7 +269,7 @@ record PlanDocument(
             .issuedAt(issuedAt)
             .coverage(coverage())
             .missing(missing)
-.weighted(weighted)
+            .weighted(weighted)
             .certificate(
                 certificates.apply(
                     certificate

@@ -1,6 +1,5 @@
 package depot.cut;
 
-import java.util.concurrent.CompletableFuture;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.plan.Plan;
@@ -19,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /// The drops of a [Scope]. The planner sees no others, so none can become a site or a row of a

@@ -54,7 +54,7 @@ public record Plan(
       List<Integer> missing,
       SortedMap<Integer, Long> leftOut,
       OptionalLong rejectedRows,
- Optional<Boolean> weighted) {
+      Optional<Boolean> weighted) {
     /// Copies the collections.
     public CoveredDrops {
       missing = missing.stream().sorted().toList();
@@ -346,10 +346,14 @@ public record Plan(
   /// Whether its figures show that the drops do not each weigh 1. It states no [#weight()] if only
   /// the drops that a cover leaves unserved have any.
   public boolean weighsOtherThanItsDrops() {
-    return weight().filter(all -> all.compareTo(BigDecimal.valueOf(coverage().drops())) != 0).isPresent()
+    return weight()
+            .filter(all -> all.compareTo(BigDecimal.valueOf(coverage().drops())) != 0)
+            .isPresent()
         || details(PartialCover.Outcome.class)
             .map(PartialCover.Outcome::beyond)
-            .filter(beyond -> weight().isEmpty() && beyond.weight().compareTo(BigDecimal.valueOf(beyond.drops())) != 0)
+            .filter(beyond ->
+                weight().isEmpty()
+                    && beyond.weight().compareTo(BigDecimal.valueOf(beyond.drops())) != 0)
             .isPresent();
   }
 

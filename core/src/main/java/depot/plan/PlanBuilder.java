@@ -1,10 +1,10 @@
 package depot.plan;
 
-import java.util.Optional;
 import depot.geometry.Points;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -52,7 +52,7 @@ public final class PlanBuilder {
         .missing(plan.missing())
         .leftOut(plan.leftOut())
         .rejectedRows(plan.rejectedRows())
-.weighted(plan.weighted())
+        .weighted(plan.weighted())
         .addDetails(plan.layout().details())
         .leastSites(plan.leastSites())
         .labels(plan.labels())
@@ -150,9 +150,9 @@ public final class PlanBuilder {
   }
 
   public PlanBuilder weighted(Optional<Boolean> value) {
- weighted = value;
- return this;
- }
+    weighted = value;
+    return this;
+  }
 
   public PlanBuilder leastSites(int value) {
     leastSites = value;

@@ -1,6 +1,5 @@
 package depot.query;
 
-import java.util.concurrent.CompletableFuture;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.plan.FormatLevel;
@@ -10,6 +9,7 @@ import java.util.Collection;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.concurrent.CompletableFuture;
 
 /// All that a planner knows of the drops, whether files hold them or a cluster. Safe to call from
 /// several threads.

@@ -1,12 +1,12 @@
 package depot.query;
 
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.search.Deadline;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 
 /// Drops held by this process, as when they were read from files. They never change or go away.

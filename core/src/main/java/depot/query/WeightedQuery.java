@@ -1,11 +1,11 @@
 package depot.query;
 
-import depot.search.Deadline;
-import depot.plan.Coverage;
-import java.util.Optional;
 import depot.geometry.Space;
 import depot.index.Segment;
+import depot.plan.Coverage;
+import depot.search.Deadline;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 
 /// Asks whether any drops were given weights. Their sums cannot tell: drops of 0.5 and 1.5 at one
 /// place are stored as two drops of weight 2. Merges and removals keep a segment's room for
@@ -50,7 +50,7 @@ public record WeightedQuery(Space space) implements PartitionQuery<Boolean> {
         source,
         bytes -> {
           byte flag = bytes.get();
-          QueryFields.require(flag == 0 || flag == 1, "a flag of %s", flag);
+          QueryFields.require(flag == 0 || flag == 1, "a flag of %s, not 0 or %s", flag, 1);
           return flag == 1;
         });
   }

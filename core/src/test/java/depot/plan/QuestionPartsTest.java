@@ -3,13 +3,13 @@ package depot.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import java.util.Optional;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -83,7 +83,8 @@ class QuestionPartsTest {
                 Coverage.of(new Coverage.Entry(0, 1, 4)),
                 List.of(1),
                 new TreeMap<>(Map.of(0, 2L)),
-                OptionalLong.of(9), Optional.of(true)),
+                OptionalLong.of(9),
+                Optional.of(true)),
             new Plan.SiteLayout(SITE, 3, List.of(statistics)),
             new Plan.Proof(new Certificate(SITE, new long[] {1}, 2), 1),
             new Plan.SiteHistory(

@@ -1,13 +1,11 @@
 package depot.files;
 
-import java.io.OutputStream;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import depot.formats.FormulaGuard;
-import depot.formats.OutputFile;
 import depot.formats.RejectedRow;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.io.OutputStream;
 import java.util.List;
 
 /// Rows that were set aside, as CSV with the columns `file,line,reason,row`. Safe for any number of

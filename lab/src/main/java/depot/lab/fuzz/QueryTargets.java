@@ -1,6 +1,5 @@
 package depot.lab.fuzz;
 
-import depot.query.WeightedQuery;
 import depot.audit.AuditRequest;
 import depot.audit.BandAudit;
 import depot.audit.TripAudit;
@@ -31,6 +30,7 @@ import depot.query.PivotCellsQuery;
 import depot.query.ShrinkBoxesQuery;
 import depot.query.SplitBoxesQuery;
 import depot.query.TripQuery;
+import depot.query.WeightedQuery;
 import depot.spatial.Area;
 import depot.spatial.NestedGrid;
 import java.nio.ByteBuffer;

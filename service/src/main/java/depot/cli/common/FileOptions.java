@@ -1,6 +1,5 @@
 package depot.cli.common;
 
-import depot.formats.OutputFile;
 import depot.files.ColumnSample;
 import depot.files.DropFile;
 import depot.files.DropFiles;
@@ -11,6 +10,7 @@ import depot.files.RejectsFile;
 import depot.formats.BadInputException;
 import depot.formats.ColumnMapping;
 import depot.formats.DateSource;
+import depot.formats.OutputFile;
 import depot.formats.ParsedRows;
 import depot.formats.PlanFiles;
 import depot.formats.RejectedRow;

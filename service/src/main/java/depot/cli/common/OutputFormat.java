@@ -24,7 +24,7 @@ public enum OutputFormat {
   private final List<String> extensions;
 
   OutputFormat(String... extensions) {
- this.extensions = List.of(extensions);
+    this.extensions = List.of(extensions);
   }
 
   /// Of a file of rows.
@@ -39,7 +39,8 @@ public enum OutputFormat {
     if (name.lastIndexOf('.') <= 0 && !file.equals(STANDARD_OUTPUT)) {
       return formats[0];
     }
-    List<String> extensions = Stream.of(formats).map(format -> format.extensions.getFirst()).toList();
+    List<String> extensions =
+        Stream.of(formats).map(format -> format.extensions.getFirst()).toList();
     return Stream.of(formats)
         .filter(format -> format.extensions.stream().anyMatch(name::endsWith))
         .findFirst()

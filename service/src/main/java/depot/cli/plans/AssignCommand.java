@@ -2,13 +2,12 @@ package depot.cli.plans;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
-import depot.cli.common.OutputFormat;
-import java.io.Reader;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import depot.cli.common.ExitCode;
 import depot.cli.common.FileOptions;
 import depot.cli.common.InputPaths;
+import depot.cli.common.OutputFormat;
 import depot.cli.common.PipeSpool;
 import depot.cli.common.Terminal;
 import depot.cli.common.ThreadsOption;
@@ -18,11 +17,11 @@ import depot.formats.PlanFiles;
 import depot.plan.Assignment;
 import depot.plan.Plan;
 import java.io.IOException;
+import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -88,7 +87,10 @@ public final class AssignCommand implements Callable<Integer> {
                   : PlanRows.Use.NEAREST_SITE,
               described);
       DropFiles files = ofPlan.open(paths, List.of(directory), reading, spool, terminal);
-      DraftFile draft = toStandardOutput ? new DraftFile(Files.createTempFile("depot-assign", ".csv")) : InputPaths.draftOfOutput(spec, out);
+      DraftFile draft =
+          toStandardOutput
+              ? new DraftFile(Files.createTempFile("depot-assign", ".csv"))
+              : InputPaths.draftOfOutput(spec, out);
       int readers = Math.min(threads.here(), MAX_READERS);
       var rows = new AssignedRows(plan, ofPlan, finder, List.of());
       try (draft) {

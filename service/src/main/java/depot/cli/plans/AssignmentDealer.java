@@ -1,13 +1,9 @@
 package depot.cli.plans;
 
-import depot.formats.BadInputException;
-import depot.formats.PlanFiles;
 import depot.geometry.Points;
 import depot.plan.Assignment;
-import depot.spatial.CellBoxes;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 

@@ -1,6 +1,5 @@
 package depot.cli.plans;
 
-import depot.plan.Assignment;
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.ExitCode;
 import depot.cli.common.FileOptions;
@@ -20,6 +19,7 @@ import depot.formats.OutputFile;
 import depot.formats.PlanFiles;
 import depot.formats.TimeLiteral;
 import depot.geometry.Drops;
+import depot.plan.Assignment;
 import depot.plan.Plan;
 import depot.plan.Scope;
 import java.io.IOException;
@@ -27,12 +27,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
@@ -207,13 +205,15 @@ public final class CompareCommand implements Callable<Integer> {
         .toList();
   }
 
-  private void readFiles(Plan first, PlanRows ofSecond, Terminal terminal, BiConsumer<Integer, Drops> sink)
+  private void readFiles(
+      Plan first, PlanRows ofSecond, Terminal terminal, BiConsumer<Integer, Drops> sink)
       throws IOException {
     try (var spool = new PipeSpool()) {
       DropFiles files =
           ofSecond.open(paths, List.of(secondDirectory, firstDirectory), reading, spool, terminal);
       if (first.details(Assignment.class).isPresent()) {
-        new PlanRows(first, PlanRows.Use.ASSIGNMENT, described).requireWeights(files, firstDirectory);
+        new PlanRows(first, PlanRows.Use.ASSIGNMENT, described)
+            .requireWeights(files, firstDirectory);
       }
       reading.read(
           files, threads.here(), "Comparing", terminal, chunk -> chunk.byPartition().forEach(sink));
@@ -255,6 +255,9 @@ public final class CompareCommand implements Callable<Integer> {
           "%s assigns drops under a capacity, and those trips cannot be measured by road. To compare its sites alone, score them with 'depot score --roads' first"
               .formatted(directory));
     }
-    return new TripSurvey(plan, SiteFinder.of(plan, measuredAs, threads.here()), bands.stream().mapToDouble(Band::distance).toArray());
+    return new TripSurvey(
+        plan,
+        SiteFinder.of(plan, measuredAs, threads.here()),
+        bands.stream().mapToDouble(Band::distance).toArray());
   }
 }

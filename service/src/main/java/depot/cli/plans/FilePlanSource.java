@@ -2,8 +2,6 @@ package depot.cli.plans;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import depot.plan.Capacity;
-import depot.formats.ColumnMapping;
 import depot.cli.common.FileOptions;
 import depot.cli.common.Measure;
 import depot.cli.common.PlanSummaryText;
@@ -12,10 +10,12 @@ import depot.cli.common.Terminal;
 import depot.files.DropFile;
 import depot.files.DropFiles;
 import depot.formats.BadInputException;
+import depot.formats.ColumnMapping;
 import depot.formats.Gazetteer;
 import depot.formats.RequestIntegrity;
 import depot.geometry.Drops;
 import depot.geometry.Space;
+import depot.plan.Capacity;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
@@ -73,8 +73,8 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
             });
     reading.requireFewRejects(_ -> true);
     if (question.rules().find(Capacity.class).isPresent()) {
- warnOfUnreadWeights();
- }
+      warnOfUnreadWeights();
+    }
     scope.requireAmong(accumulators.keySet());
     return plan(question.askedOn(LocalDate.now(ZoneId.systemDefault())), space, accumulators);
   }

@@ -1,6 +1,5 @@
 package depot.cli.plans;
 
-import depot.plan.Assignment;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import depot.cli.common.Measure;
@@ -9,6 +8,7 @@ import depot.formats.FormulaGuard;
 import depot.formats.Gazetteer;
 import depot.geometry.Space;
 import depot.geometry.Weights;
+import depot.plan.Assignment;
 import depot.plan.ByRoad;
 import depot.plan.Plan;
 import depot.plan.SiteLabel;
@@ -44,10 +44,10 @@ record PlanComparison(
   static final String CHANGES = "changes.csv";
 
   record Side(String directory, Plan plan, TripTotals trips) {
- boolean hasAssignment() {
- return plan.details(Assignment.class).isPresent();
- }
- }
+    boolean hasAssignment() {
+      return plan.details(Assignment.class).isPresent();
+    }
+  }
 
   /// @param text as it was given
   record Band(String text, double distance) {}
@@ -97,8 +97,9 @@ record PlanComparison(
                     ? ""
                     : ", by their weight of " + weight(all.weight()),
                 first.hasAssignment() || second.hasAssignment()
- ? "each at its nearest depot, or under a capacity where the plan's assignment sends it"
- : "each at its nearest depot%s, whatever a plan's cover".formatted(isByRoad() ? " by road" : "")));
+                    ? "each at its nearest depot, or under a capacity where the plan's assignment sends it"
+                    : "each at its nearest depot%s, whatever a plan's cover"
+                        .formatted(isByRoad() ? " by road" : "")));
     lines.addAll(aligned(rows));
     if (someAreUnreached) {
       lines.add(
@@ -106,7 +107,9 @@ record PlanComparison(
     }
     for (Side side : List.of(first, second)) {
       if (side.trips.unplannedWeight() > 0) {
-        lines.add("The assignment of %s has no room for a weight of %s, so its depots may be over their capacities".formatted(side.directory, weight(side.trips.unplannedWeight())));
+        lines.add(
+            "The assignment of %s has no room for a weight of %s, so its depots may be over their capacities"
+                .formatted(side.directory, weight(side.trips.unplannedWeight())));
       }
     }
     lines.add(
@@ -139,9 +142,9 @@ record PlanComparison(
               .put("totalDistance", trips.totalDistance())
               .put("greatestDemand", Weights.decimal(trips.greatestDemand()))
               .put("unserved", Weights.decimal(trips.unservedWeight()));
- if (side.hasAssignment()) {
- one.put("unplanned", Weights.decimal(trips.unplannedWeight()));
- }
+      if (side.hasAssignment()) {
+        one.put("unplanned", Weights.decimal(trips.unplannedWeight()));
+      }
       for (int band = 0; band < bands.size(); band++) {
         one.withArray("within")
             .addObject()

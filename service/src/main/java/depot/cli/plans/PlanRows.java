@@ -4,41 +4,26 @@ import depot.cli.common.FileOptions;
 import depot.cli.common.NotedColumns;
 import depot.cli.common.PipeSpool;
 import depot.cli.common.Terminal;
-import depot.files.ColumnSample;
-import depot.files.DateEvidence;
 import depot.files.DropFile;
 import depot.files.DropFiles;
 import depot.formats.BadInputException;
 import depot.formats.DateSource;
 import depot.geometry.Days;
 import depot.geometry.Drops;
-import depot.geometry.Weights;
-import depot.plan.Assignment;
 import depot.plan.DateWindow;
-import depot.plan.PartialCover;
 import depot.plan.Plan;
 import depot.plan.Scope;
 import depot.query.DayFilter;
 import depot.spatial.Area;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.file.Path;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /// Rows that a plan may never have seen, read by the rules that made it. Rows that lack the
 /// weights, counts, dates or partitions that those rules need are refused.
@@ -86,7 +71,9 @@ final class PlanRows {
     if (use != Use.NEAREST_SITE) {
       requireWeights(files, directories.getFirst());
     }
-    if (window.filters() && described.undated().isEmpty() && files.columns().dates().equals(DateSource.NONE)) {
+    if (window.filters()
+        && described.undated().isEmpty()
+        && files.columns().dates().equals(DateSource.NONE)) {
       throw new IllegalArgumentException(
           "the plan is for a window (%s). Name the rows' dates with --date-column or --date, or if they have none, as new orders do, give --undated include"
               .formatted(window));
@@ -133,7 +120,10 @@ final class PlanRows {
     } else if (!weightsAreRead && !described.areUnweighted() && plan.weighted().orElse(true)) {
       throw new IllegalArgumentException(
           "%s; name their column with --weight-column, or if each of these drops weighs 1, give --unweighted"
-              .formatted(plan.weighted().isPresent() ? "the plan's drops came with weights" : "the plan is too old to say whether its drops had weights"));
+              .formatted(
+                  plan.weighted().isPresent()
+                      ? "the plan's drops came with weights"
+                      : "the plan is too old to say whether its drops had weights"));
     } else if (noted.countColumn() != null
         && files.columns().count().isEmpty()
         && !(weightsAreRead && use == Use.ASSIGNMENT)) {

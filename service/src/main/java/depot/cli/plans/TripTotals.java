@@ -1,8 +1,8 @@
 package depot.cli.plans;
 
-import java.util.function.IntToLongFunction;
 import depot.geometry.Weights;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /// How one plan's sites serve some drops. Weights are in thousandths. For one thread.
@@ -35,12 +35,18 @@ final class TripTotals {
       unservedWeight += thousandths;
     } else {
       double distance = trip.distance();
-      addTrips(trip.site(), thousandths, distance, distance, band -> distance <= bands[band] ? thousandths : 0);
+      addTrips(
+          trip.site(),
+          thousandths,
+          distance,
+          distance,
+          band -> distance <= bands[band] ? thousandths : 0);
     }
   }
 
   /// @param within gives the part of the weight that is within each band
-  void addTrips(int site, long thousandths, double mean, double farthest, IntToLongFunction within) {
+  void addTrips(
+      int site, long thousandths, double mean, double farthest, IntToLongFunction within) {
     demands[site] += thousandths;
     weightedDistance += mean * (double) thousandths;
     longest = Math.max(longest, farthest);
@@ -78,8 +84,8 @@ final class TripTotals {
   }
 
   long unplannedWeight() {
- return unplannedWeight;
- }
+    return unplannedWeight;
+  }
 
   long weightWithin(int band) {
     return weightWithin[band];

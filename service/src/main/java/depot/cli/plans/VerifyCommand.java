@@ -337,8 +337,8 @@ public final class VerifyCommand implements Callable<Integer> {
               + String.join(", ", options));
     }
     if (!unchecked.isEmpty()) {
- return ExitCode.UNCHECKED;
- }
+      return ExitCode.UNCHECKED;
+    }
     return plan.complete() ? ExitCode.DONE : ExitCode.PARTIAL;
   }
 

@@ -2,10 +2,10 @@ package depot.cli.roads;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
-import depot.cli.common.OutputFormat;
 import depot.RoadMaps;
 import depot.cli.common.ExitCode;
 import depot.cli.common.InputPaths;
+import depot.cli.common.OutputFormat;
 import depot.cli.common.Terminal;
 import depot.files.RoadTables;
 import depot.formats.DistanceLiteral;
@@ -72,7 +72,11 @@ final class ImportCommand implements Callable<Integer> {
           "Leave out groups of fewer vertices that cannot be both reached and left (default: 1000 for an extract, and otherwise 1).")
   private @Nullable Integer minComponent;
 
-  @Option(names = "--out", required = true, paramLabel = "FILE", description = "The map to write, NAME.roads.")
+  @Option(
+      names = "--out",
+      required = true,
+      paramLabel = "FILE",
+      description = "The map to write, NAME.roads.")
   private Path out;
 
   @Override

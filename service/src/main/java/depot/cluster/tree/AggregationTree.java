@@ -1,7 +1,5 @@
 package depot.cluster.tree;
 
-import depot.query.WeightedQuery;
-import java.util.concurrent.CompletableFuture;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
@@ -16,6 +14,7 @@ import depot.plan.Plan.NodeTime;
 import depot.query.CoveredResult;
 import depot.query.DropSource;
 import depot.query.PartitionQuery;
+import depot.query.WeightedQuery;
 import depot.runtime.Timing;
 import depot.search.Deadline;
 import java.util.ArrayList;
@@ -28,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -420,16 +420,17 @@ public final class AggregationTree {
       return run(operation, tasksFor(cut.entries(), true), retryUntil, deadline);
     }
 
-  @Override
-  public CompletableFuture<Optional<Boolean>> isWeighted(Coverage cut, Deadline deadline) {
-    var query = new WeightedQuery(space());
-return topology.objectionToFormatLevel(query.formatLevel()).isPresent()
- ? CompletableFuture.completedFuture(Optional.empty())
- : CompletableFuture.supplyAsync(() -> query.askOf(this, cut, deadline), Thread::startVirtualThread);
-  }
+    @Override
+    public CompletableFuture<Optional<Boolean>> isWeighted(Coverage cut, Deadline deadline) {
+      var query = new WeightedQuery(space());
+      return topology.objectionToFormatLevel(query.formatLevel()).isPresent()
+          ? CompletableFuture.completedFuture(Optional.empty())
+          : CompletableFuture.supplyAsync(
+              () -> query.askOf(this, cut, deadline), Thread::startVirtualThread);
+    }
 
-  @Override
-  public long bytesMoved() {
+    @Override
+    public long bytesMoved() {
       return bytesMoved.get();
     }
 

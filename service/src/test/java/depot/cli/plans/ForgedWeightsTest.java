@@ -3,11 +3,10 @@ package depot.cli.plans;
 import static depot.cli.CommandRun.depot;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.geometry.Space;
-import depot.geometry.Points;
-import depot.formats.PlanFiles;
 import depot.KCenter;
-import depot.KnownBug;
+import depot.formats.PlanFiles;
+import depot.geometry.Points;
+import depot.geometry.Space;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,8 +61,12 @@ class ForgedWeightsTest {
     assertThat(depot("verify", out(), drops).exits(4).out())
         .as("for a cluster's plan, of which it may be true")
         .contains("Not checked: the capacity is from the mean");
-    assertThat(KCenter.verify(PlanFiles.read(out()), Points.of(Space.EUCLIDEAN_2, 0, 0, 1, 0, 10, 0, 11, 0)))
-        .singleElement().asString().contains("the capacity is from the mean");
+    assertThat(
+            KCenter.verify(
+                PlanFiles.read(out()), Points.of(Space.EUCLIDEAN_2, 0, 0, 1, 0, 10, 0, 11, 0)))
+        .singleElement()
+        .asString()
+        .contains("the capacity is from the mean");
   }
 
   @Test
@@ -71,7 +74,8 @@ class ForgedWeightsTest {
     Path drops = write("0.csv", "x,y,kg\n0,0,2\n1,0,3\n");
     depot("plan", drops, "-k=1", "--seconds=0", "--weight-column=kg", "--out", out()).exits(0);
 
-    assertThat(rejection(readPlan().put("weighted", false), drops)).contains("weighted must be true");
+    assertThat(rejection(readPlan().put("weighted", false), drops))
+        .contains("weighted must be true");
   }
 
   @Test

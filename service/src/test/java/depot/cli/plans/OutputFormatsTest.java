@@ -28,7 +28,8 @@ class OutputFormatsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"a.parquet", "a.xlsx", "a.gpkg", "a.tsv", "a.geojson", "a.csv.zip", "a.json.gz"})
+  @ValueSource(
+      strings = {"a.parquet", "a.xlsx", "a.gpkg", "a.tsv", "a.geojson", "a.csv.zip", "a.json.gz"})
   void otherFormatsAreRefusedAndTheirFilesKept(String name) throws IOException {
     Path out = Files.writeString(path(name), "mine");
     Path extract = Path.of(System.getProperty("depot.root"), "docs/examples/andorra.osm.pbf");

@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import java.util.Optional;
-import depot.KnownBug;
 import depot.cli.CommandRun;
 import depot.formats.PlanFiles;
 import depot.plan.Plan;
@@ -15,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
@@ -262,7 +261,9 @@ class PlanRowsTest {
 
     JsonNode figures = comparison(own, "--bands=50km,200km").at("/plans/0");
 
-    assertThat(figures.path("greatestDemand").asLong()).isEqualTo(Math.max(served[0], served[1])).isLessThanOrEqualTo(60);
+    assertThat(figures.path("greatestDemand").asLong())
+        .isEqualTo(Math.max(served[0], served[1]))
+        .isLessThanOrEqualTo(60);
     assertThat(figures.path("unserved").asLong()).isEqualTo(unserved);
     assertThat(figures.path("unplanned").asLong()).isZero();
     assertThat(figures.path("longestDistance").asDouble()).isCloseTo(plan.radius(), within(1.0));
