@@ -6,6 +6,7 @@ import static depot.server.api.Revisions.orStale;
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.RecordAdministration;
 import depot.cluster.archive.RecordAdministration.RestoredDrops;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.server.http.HttpCall;
 import depot.server.http.HttpReply;
@@ -33,6 +34,7 @@ public record RecordRoutes(Topology topology, RecordAdministration administratio
 
   private HttpReply beginRestore(HttpCall call) throws ArchiveUnavailableException {
     call.requireOnlyParameters();
+    requireLevel7();
     List<Integer> partitions = partitionsIn(call);
     if (!administration.beginRestore(partitions)) {
       throw new ProblemException(409, RecordAdministration.ABANDONED);
@@ -42,6 +44,7 @@ public record RecordRoutes(Topology topology, RecordAdministration administratio
 
   /// For a restore that only opens its loads.
   void skipIds() {
+    requireLevel7();
     try {
       administration.skipIds();
     } catch (ArchiveUnavailableException e) {
@@ -71,12 +74,20 @@ public record RecordRoutes(Topology topology, RecordAdministration administratio
           case "discard" -> RestoredDrops.DISCARD;
           default -> throw new ProblemException(400, "restoredDrops is keep or discard");
         };
-
+    requireLevel7();
     try {
       return listing(administration.abandonRestore(Revisions.expectedBy(call), drops));
     } catch (RecordAdministration.AbandonRefusedException refusal) {
       throw new ProblemException(409, String.valueOf(refusal.getMessage()));
     }
+  }
+
+  private void requireLevel7() {
+    topology
+        .objectionToFormatLevel(FormatLevels.RELEASE_0_4)
+        .ifPresent(reason -> {
+          throw new ProblemException(409, reason);
+        });
   }
 
   private HttpReply acceptLosses(HttpCall call) throws ArchiveUnavailableException {
