@@ -36,7 +36,6 @@ import depot.server.api.ExpiryRoutes;
 import depot.server.api.ExportRoutes;
 import depot.server.api.GrowthRoutes;
 import depot.server.api.LoadRoutes;
-import depot.server.api.LoadSampleCheck;
 import depot.server.api.PartitionRoutes;
 import depot.server.api.ProbeRoutes;
 import depot.server.api.RecordRoutes;
@@ -132,14 +131,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             planning.records()::objectionTo);
     allowedAreaDigest = policy.allowedAreaDigest();
     loadRoutes =
-        new LoadRoutes(
-            topology,
-            partitions.leaders(),
-            partitionRoutes,
-            exportRoutes,
-            recordRoutes,
-            new LoadSampleCheck(planning::drops));
-
+        new LoadRoutes(topology, partitions.leaders(), partitionRoutes, exportRoutes, recordRoutes);
     policy.planRetention().ifPresent(retention -> planning.expireNamedPlans(topology, retention));
     policy
         .dropRetentionMonths()
