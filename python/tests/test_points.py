@@ -43,6 +43,20 @@ class PointsTest(unittest.TestCase):
             row = collections.namedtuple("Row", names)(50, 10)
             self.assertEqual(_points.to_array([row], "geo").tolist(), [[50, 10]])
 
+    def test_a_time_zone_applies_to_timestamps_that_have_one(self):
+        def day(dates, zone=None):
+            return _points.first_date(_points.to_days(None, dates, 1, zone))
+
+        instant = pandas.Timestamp("2026-04-01 00:30:00.123456789Z")
+        for dates in (pandas.Series([instant]), instant, ["2026-04-01T00:30Z"], ["2026-04-01 06:00:00 +0530"]):
+            self.assertEqual(day(dates), "2026-04-01")
+            self.assertEqual(day(dates, "America/Chicago"), "2026-03-31")
+            self.assertEqual(day(dates, "-05:00"), "2026-03-31")
+        for local in (pandas.Series([instant.tz_localize(None)]), ["2026-04-01 00:30"], ["2026-04-01"]):
+            self.assertEqual(day(local, "America/Chicago"), "2026-04-01")
+        self.assertRaisesRegex(ValueError, "America/Chicago", day, instant, "Chicago")
+        self.assertRaisesRegex(ValueError, "IST", day, ["2026-04-01 06:00 IST"], "UTC")
+
     def test_a_dictionary_of_timestamps_keeps_their_zone(self):
         late = pandas.Timestamp("2026-03-31 23:30-05:00")
 

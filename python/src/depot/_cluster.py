@@ -89,6 +89,7 @@ class Cluster:
         dates=None,
         period=None,
         late=False,
+        time_zone=None,
     ):
         """Saves drops as one load of a partition, and returns how many rows were new.
 
@@ -99,12 +100,13 @@ class Cluster:
         may also be one date for all. The load owns the days of `period`, such as
         "2026-12-01..2026-12-31", or else those from its first date to its last, and is refused if
         another load owns one. `late` admits rows from before `period`; with none, it owns no days.
+        A timestamp has the day of its own zone, or of `time_zone`, such as "America/Chicago".
         """
         objections = [_points.misalignment(drops, *it) for it in (("weights", weights), ("dates", dates))]
         drops = _points.with_index_as_columns(drops)
         array = _points.to_array(drops, self.space, columns, objections.append)
         thousandths = _points.to_thousandths(drops, weights, len(array), objections.append)
-        days = _points.to_days(drops, dates, len(array))
+        days = _points.to_days(drops, dates, len(array), time_zone)
         sha256 = _points.hash_rows(array, thousandths, days)
         unnamed = load is None
         if unnamed:

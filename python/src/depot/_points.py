@@ -9,6 +9,8 @@ from typing import Any, Optional
 
 import numpy as np
 
+from depot import _zones
+
 from . import _geometry
 
 _SPELLINGS = {"latitude": "lat", "longitude": "lon", "long": "lon", "lng": "lon"}
@@ -207,7 +209,7 @@ def _is_whole(values: np.ndarray) -> np.ndarray:
     return np.less_equal(np.abs(values - np.rint(values)), error)
 
 
-def to_days(drops: Any, dates: Any, rows: int) -> np.ndarray:
+def to_days(drops: Any, dates: Any, rows: int, time_zone: Optional[str] = None) -> np.ndarray:
     """Each drop's day, from a frame's column of that name, a sequence or one date. A gap gives 0."""
     if dates is None:
         return np.broadcast_to(np.int64(0), rows)
@@ -216,7 +218,7 @@ def to_days(drops: Any, dates: Any, rows: int) -> np.ndarray:
     elif isinstance(dates, str) and not _ISO_DATE.fullmatch(dates):
         raise ValueError(f"the drops have no column {dates!r}")
     elif np.ndim(dates) == 0:
-        return np.broadcast_to(to_days(drops, [dates], 1), rows)
+        return np.broadcast_to(to_days(drops, [dates], 1, time_zone), rows)
     # A day is that of the timestamp's own zone, and numpy would take the day in UTC.
     dtype = getattr(dates, "dtype", getattr(dates, "type", None))
     for inner in ("pyarrow_dtype", "value_type"):
@@ -225,8 +227,9 @@ def to_days(drops: Any, dates: Any, rows: int) -> np.ndarray:
     given = np.asarray(list(dates), dtype=object) if zoned or np.ma.isMaskedArray(dates) else np.asarray(decoded(dates))
     if given.shape != (rows,):
         raise ValueError(f"expected a date for each of {rows} rows, not the shape {given.shape}")
+    zone = None if time_zone is None else _zones.named(time_zone)
     if given.dtype.kind != "M":
-        given = np.array([_date_text(value) for value in given])
+        given = np.array([_date_text(value, zone) for value in given])
     given = given.astype("datetime64[D]")
     days = np.where(np.isnat(given), 0, given.astype(np.int64))
     allowed = np.isnat(given) | ((days >= _FIRST_DAY) & (days <= _LAST_DAY))
@@ -261,13 +264,13 @@ def require_in_period(days: np.ndarray, period: str, late: bool) -> None:
         raise ValueError(f"the date of row {int(np.argmax(outside))} is outside the period {period}")
 
 
-def _date_text(value: Any) -> str:
+def _date_text(value: Any, zone: Optional[datetime.tzinfo]) -> str:
     text = str(value).strip()
     if text in _GAPS:
         return "NaT"
     if not (match := _ISO_DATE.fullmatch(text)):
         raise ValueError(f"{text!r} is not a date such as 2026-12-31; convert it, as with pandas.to_datetime")
-    return match[1]
+    return _zones.date_in(zone, match[1], match[2]) if zone and match[2] else match[1]
 
 
 def is_weighted(thousandths: np.ndarray) -> bool:

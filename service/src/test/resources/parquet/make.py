@@ -67,3 +67,16 @@ dates = pa.table({"lat": [1, 2, 3], "lon": [4, 5, 6], "date": times.cast(pa.date
 pq.write_table(dates, "dates.parquet", store_schema=False)
 pq.write_table(dates.select(["lat", "lon", "nanos"]), "dates-int96.parquet", store_schema=False,
                use_deprecated_int96_timestamps=True)
+
+# The evening of 31 March in Chicago, when it is April in UTC.
+evening = pa.array([1775003400], pa.timestamp("s", "America/Chicago"))
+zoned = pa.table({"lat": [1], "lon": [4], "at": evening, "offset": evening.cast(pa.timestamp("ms", "-05:00")),
+                  "utc": evening.cast(pa.timestamp("ms", "UTC")), "stop": pa.StructArray.from_arrays([evening], ["at"]),
+                  "local": pa.array(["2026-03-31 19:30:00"]).cast(pa.timestamp("ms"))})
+pq.write_table(zoned, "zoned.parquet")
+pq.write_table(zoned, "zoned-bare.parquet", store_schema=False)
+pq.write_table(zoned, "zoned-int96.parquet", use_deprecated_int96_timestamps=True)
+noted = pa.Table.from_pandas(zoned.select(["lat", "lon", "at"]).to_pandas())
+with pq.ParquetWriter("zoned-pandas.parquet", noted.schema, store_schema=False) as writer:
+    writer.write_table(noted)
+    writer.add_key_value_metadata(noted.schema.metadata)

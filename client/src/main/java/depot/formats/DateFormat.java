@@ -5,17 +5,24 @@ import static depot.formats.BadInputException.quote;
 import depot.geometry.Days;
 import java.text.ParsePosition;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalTime;
 import java.time.Month;
 import java.time.YearMonth;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -24,9 +31,9 @@ import org.jspecify.annotations.Nullable;
 
 /// How the dates of drops are written. By default it reads those of warehouses and spreadsheets,
 /// such as `2026-03-04`, `20260304`, `4.3.2026`, `04-MAR-26` or `March 4, 2026`. A time of day and
-/// a zone may follow, and are ignored: the day is the one that was written.
+/// a zone may follow. The day is the one that was written, unless [another zone][#inZone] is given.
 public final class DateFormat {
-  public static final DateFormat USUAL = new DateFormat("", null, Order.UNKNOWN, true);
+  public static final DateFormat USUAL = new DateFormat("", null, Order.UNKNOWN, true, null);
 
   /// In place of a day: the text is no date.
   public static final int BAD = -1;
@@ -53,6 +60,11 @@ public final class DateFormat {
   private static final int ISO_CHARS = "2026-03-04".length();
   private static final int MAX_DATES_SHOWN_BY_ONE = 20;
   private static final int MAX_CHARS = 80;
+  private static final double SECONDS_PER_DAY = 86_400;
+
+  /// Far beyond the last day of a drop, and within the range of an [Instant].
+  private static final double MAX_EPOCH_SECONDS = 1e12;
+
   private static final int EXCEL_DAY_OF_1970 = 25_569;
 
   /// A year of two digits is in the 1900s from this one on.
@@ -88,6 +100,9 @@ public final class DateFormat {
               "R HH:mm")
           .collect(Collectors.toMap(code -> code.substring(0, 1), code -> code.substring(2)));
 
+  /// A pattern may have the zone as a literal, as `HH:mm'Z'` does.
+  private static final Pattern QUOTED_UTC = Pattern.compile(".*(\\dZ| ?UTC| ?GMT)");
+
   private static final Pattern DOTTED_HALF_DAY =
       Pattern.compile("(?i)(?<=[\\d\\h])([ap])\\.\\h?m\\.");
 
@@ -105,8 +120,15 @@ public final class DateFormat {
   /// See [RowRules#current].
   private final boolean current;
 
+  private final @Nullable ZoneId zone;
+
   private DateFormat(
-      String name, @Nullable DateTimeFormatter formatter, Order order, boolean current) {
+      String name,
+      @Nullable DateTimeFormatter formatter,
+      Order order,
+      boolean current,
+      @Nullable ZoneId zone) {
+    this.zone = zone;
     this.current = current;
     this.name = name;
     this.formatter = formatter;
@@ -114,14 +136,14 @@ public final class DateFormat {
   }
 
   private static Pattern withTime(String date) {
-    return Pattern.compile(date + TIME, Pattern.CASE_INSENSITIVE);
+    return Pattern.compile(date + "(?<time>" + TIME + ")", Pattern.CASE_INSENSITIVE);
   }
 
   /// @param pattern such as `dd/MM/yyyy`, `MM/DD/YY` or `%d.%m.%Y`; or `excel`, `epoch-days`,
   ///   `epoch-seconds` or `epoch-millis`
   public static DateFormat of(String pattern) {
     if (UNITS_PER_DAY.containsKey(pattern)) {
-      return new DateFormat(pattern, null, Order.UNKNOWN, true);
+      return new DateFormat(pattern, null, Order.UNKNOWN, true, null);
     }
     var refusal =
         new IllegalArgumentException(
@@ -140,12 +162,26 @@ public final class DateFormat {
               .withResolverStyle(ResolverStyle.STRICT);
       var sample = ZonedDateTime.of(2026, 11, 23, 14, 35, 46, 0, ZoneOffset.UTC);
       if (LocalDate.parse(formatter.format(sample), formatter).equals(sample.toLocalDate())) {
-        return new DateFormat(pattern, formatter, Order.UNKNOWN, true);
+        return new DateFormat(pattern, formatter, Order.UNKNOWN, true, null);
       }
     } catch (IllegalArgumentException | DateTimeException cause) {
       refusal.addSuppressed(cause);
     }
     throw refusal;
+  }
+
+  /// The same, but an instant, or a time with an offset, gets the day that it has in this zone.
+  public DateFormat inZone(ZoneId wanted) {
+    return new DateFormat(name, formatter, order, current, wanted);
+  }
+
+  public Optional<ZoneId> zone() {
+    return Optional.ofNullable(zone);
+  }
+
+  /// Whether it has instants, and no zone in which to take their days.
+  boolean lacksZone() {
+    return zone == null && UNITS_PER_DAY.getOrDefault(name, 1.0) > 1;
   }
 
   /// SQL and spreadsheets write `DD/MM/YYYY` or `dd/mm/yyyy`, which mean other things to Java. In
@@ -192,11 +228,11 @@ public final class DateFormat {
     List<Order> shown = orders.stream().filter(it -> it != Order.UNKNOWN).toList();
     int needed = current && orders.size() > MAX_DATES_SHOWN_BY_ONE ? 2 : 1;
     return new DateFormat(
-        name, formatter, shown.size() < needed ? Order.UNKNOWN : shown.getFirst(), current);
+        name, formatter, shown.size() < needed ? Order.UNKNOWN : shown.getFirst(), current, zone);
   }
 
   DateFormat asInRelease02() {
-    return new DateFormat(name, formatter, order, false);
+    return new DateFormat(name, formatter, order, false, zone);
   }
 
   private static boolean isDotted(Matcher yearLast) {
@@ -217,7 +253,8 @@ public final class DateFormat {
         && text[offset + 4] == '-'
         && text[offset + 7] == '-'
         && (length == ISO_CHARS
-            || (length >= "2026-03-04T05:06".length()
+            || (zone == null
+                && length >= "2026-03-04T05:06".length()
                 && (text[offset + 10] == 'T' || text[offset + 10] == ' ')
                 && text[offset + 13] == ':'))) {
       int day =
@@ -259,20 +296,35 @@ public final class DateFormat {
     }
     double number =
         CsvRowParser.parseDecimal(text.replace(',', '.').toCharArray(), 0, text.length());
+    if (zone != null && units > 1) {
+      double seconds = Math.floor(number / (units / SECONDS_PER_DAY));
+      return Math.abs(seconds) < MAX_EPOCH_SECONDS
+          ? dayIn(zone, Instant.ofEpochSecond((long) seconds))
+          : BAD;
+    }
     return checked(
         (long) Math.floor(number / units) - (name.equals("excel") ? EXCEL_DAY_OF_1970 : 0));
   }
 
-  private static int byPattern(String text, DateTimeFormatter formatter) {
+  private int byPattern(String text, DateTimeFormatter formatter) {
     try {
       var end = new ParsePosition(0);
-      LocalDate date = LocalDate.from(formatter.parse(text, end));
+      TemporalAccessor fields = formatter.parse(text, end);
+      LocalDate date = LocalDate.from(fields);
       if (date.getYear() >= 2000 + PIVOT_YEAR && !text.contains(String.valueOf(date.getYear()))) {
         date = date.minusYears(100);
       }
-      return ONLY_TIME.matcher(text.substring(end.getIndex())).matches()
-          ? checked(date.toEpochDay())
-          : BAD;
+      String rest = text.substring(end.getIndex());
+      int day = ONLY_TIME.matcher(rest).matches() ? checked(date.toEpochDay()) : BAD;
+      LocalTime clock = fields.query(TemporalQueries.localTime());
+      if (zone == null || day == BAD || clock == null) {
+        return inZone(day, rest);
+      }
+      ZoneId own =
+          QUOTED_UTC.matcher(text).matches()
+              ? ZoneOffset.UTC
+              : fields.query(TemporalQueries.zone());
+      return own == null ? day : TimeOfDay.dayIn(zone, day, clock, own);
     } catch (DateTimeException _) {
       return BAD;
     }
@@ -280,6 +332,16 @@ public final class DateFormat {
 
   private int byShape(String text) {
     Matcher date = YEAR_FIRST.matcher(text);
+    int day = writtenDay(text, date);
+    return day < 0 || zone == null ? day : inZone(day, date.group("time"));
+  }
+
+  private int inZone(int day, String time) {
+    return day < 0 || zone == null ? day : TimeOfDay.dayIn(zone, day, time);
+  }
+
+  /// If there is a day, the matcher is left with the shape that had it.
+  private int writtenDay(String text, Matcher date) {
     if (date.matches()) {
       return dayOf(number(date, 1), number(date, 3), number(date, 4));
     } else if (date.usePattern(YEAR_LAST).matches()) {
@@ -339,9 +401,20 @@ public final class DateFormat {
     return Days.isDay(day) ? (int) day : BAD;
   }
 
+  /// The day of an instant in a zone, or [#BAD].
+  public static int dayIn(ZoneId zone, Instant time) {
+    return Math.abs(time.getEpochSecond()) < MAX_EPOCH_SECONDS
+        ? checked(LocalDate.ofInstant(time, zone).toEpochDay())
+        : BAD;
+  }
+
   /// Why a text is [#BAD] or [#AMBIGUOUS].
   public String error(String text) {
-    if (parse(text) == AMBIGUOUS) {
+    if (parse(text) == AMBIGUOUS
+        && new DateFormat(name, formatter, order, current, null).parse(text) >= 0) {
+      return "the time or the zone of %s is unclear; write an offset such as -05:00, or to take the day as written, give no --time-zone (over HTTP, timeZone)"
+          .formatted(quote(text));
+    } else if (parse(text) == AMBIGUOUS) {
       return "the date %s is ambiguous, or unlike the others; say how dates are written with --date-format (over HTTP, dateFormat), such as dd/MM/yyyy, MM/dd/yy, excel or epoch-seconds"
           .formatted(quote(text));
     }
@@ -354,7 +427,10 @@ public final class DateFormat {
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof DateFormat that && name.equals(that.name) && order == that.order;
+    return other instanceof DateFormat that
+        && name.equals(that.name)
+        && order == that.order
+        && Objects.equals(zone, that.zone);
   }
 
   @Override
@@ -364,6 +440,6 @@ public final class DateFormat {
 
   @Override
   public String toString() {
-    return name;
+    return zone == null ? name : name + " in " + zone;
   }
 }

@@ -6,6 +6,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import depot.formats.BadInputException;
 import depot.formats.ColumnHeader;
 import depot.formats.DateFormat;
+import depot.formats.DateSource;
 import depot.formats.GeometryValue;
 import depot.formats.ParsedRows;
 import depot.formats.PositionResolver;
@@ -25,6 +26,10 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -68,6 +73,8 @@ final class ParquetChunkReader implements ChunkReader {
   private final Set<String> coordinateNames;
   private final String referenceSystem;
   private final long totalRows;
+  private final ZoneId zoneOfDays;
+  private final IdentityHashMap<ParquetField, TimestampZone> zonesOfTexts = new IdentityHashMap<>();
   private @Nullable RowReader rows;
   private long rowsRead;
   private boolean finished;
@@ -98,6 +105,10 @@ final class ParquetChunkReader implements ChunkReader {
     this.coordinateNames = schema.header().coordinateNames();
     this.referenceSystem = schema.geometry().map(GeoParquet::system).orElse("");
     this.totalRows = reader.getFileMetaData().numRows();
+    this.zoneOfDays = zoneOfDays();
+    schema
+        .textFields()
+        .forEach(field -> zonesOfTexts.put(field, TimestampZone.of(reader, field.column())));
   }
 
   static ParquetChunkReader open(DropFile file, Options options) {
@@ -135,16 +146,6 @@ final class ParquetChunkReader implements ChunkReader {
   @Override
   public ColumnHeader header() {
     return schema.header();
-  }
-
-  /// pandas stores a `Period` as a bare number, and says so only in its metadata.
-  List<String> columnsOfPeriods() {
-    return PandasMetadata.of(reader)
-        .path("columns")
-        .valueStream()
-        .filter(column -> column.path("numpy_type").asString("").startsWith("period["))
-        .map(column -> column.path("field_name").asString(""))
-        .toList();
   }
 
   @Override
@@ -260,24 +261,48 @@ final class ParquetChunkReader implements ChunkReader {
     if (options.keepText()) {
       List<String> values =
           Stream.concat(
-                  schema.textFields().stream().map(field -> field.textIn(row)),
+                  schema.textFields().stream().map(field -> text(field, row)),
                   index.map(it -> it.textAt(rowsRead - 1)).stream())
               .toList();
       parsed.addText(new RowText(textNames, values, coordinateNames));
     }
   }
 
-  /// A timestamp of Parquet keeps no zone, so its day is the one that it is stored with.
+  private ZoneId zoneOfDays() {
+    if (header().dateSlot() < 0) {
+      return ZoneOffset.UTC;
+    }
+    ParquetField dates = schema.fields().get(header().dateSlot());
+    return TimestampZone.of(reader, dates.column())
+        .forDays(header().dates().format().zone())
+        .orElseThrow(() ->
+            new BadInputException(
+                file.toString(),
+                "the column %s has instants with no zone, %s"
+                    .formatted(quote(dates.name()), DateSource.NEEDS_ZONE)));
+  }
+
+  /// A timestamp keeps the offset of its zone, and so its day.
+  private String text(ParquetField field, RowReader row) {
+    return zonesOfTexts.get(field) instanceof TimestampZone.Stated(ZoneId zone)
+            && field.valueIn(row) instanceof Instant time
+        ? DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(time.atZone(zone))
+        : field.textIn(row);
+  }
+
   private int day(@Nullable Object value) {
     return switch (value) {
       case null -> Days.NONE;
       case LocalDate date -> DateFormat.checked(date.toEpochDay());
       case LocalDateTime time -> day(time.toLocalDate());
-      case Instant time ->
-          DateFormat.checked(Math.floorDiv(time.getEpochSecond(), SECONDS_PER_DAY));
-      case byte[] int96 when int96.length == INT96_BYTES ->
-          DateFormat.checked(
-              ByteBuffer.wrap(int96).order(LITTLE_ENDIAN).getInt(Long.BYTES) - JULIAN_DAY_OF_1970);
+      case Instant time -> DateFormat.dayIn(zoneOfDays, time);
+      case byte[] int96 when int96.length == INT96_BYTES -> {
+        ByteBuffer bytes = ByteBuffer.wrap(int96).order(LITTLE_ENDIAN);
+        yield day(
+            Instant.ofEpochSecond(
+                (bytes.getInt(Long.BYTES) - JULIAN_DAY_OF_1970) * SECONDS_PER_DAY,
+                bytes.getLong(0)));
+      }
       case Double number when Double.isFinite(number) ->
           day(BigDecimal.valueOf(number).toPlainString());
       default -> header().parseDay(value.toString(), rowsRead);

@@ -1,8 +1,8 @@
 package depot.cli.common;
 
-import depot.files.ColumnSample;
 import depot.files.DropFile;
 import depot.files.DropFiles;
+import depot.files.FileColumns;
 import depot.files.PolygonReader;
 import depot.files.ReadOptions;
 import depot.files.ReferenceSystemCheck;
@@ -19,6 +19,8 @@ import depot.geometry.Space;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +94,13 @@ public final class FileOptions {
   private @Nullable String dateFormat;
 
   @Option(
+      names = "--time-zone",
+      paramLabel = "ZONE",
+      description =
+          "Take the days of timestamps in this zone, such as America/Chicago (default: in their own; instants that have none need it).")
+  private @Nullable String timeZone;
+
+  @Option(
       names = "--date",
       paramLabel = "DAY",
       description = "In place of a column: the day of every row, such as 2026-12-31.")
@@ -111,7 +120,7 @@ public final class FileOptions {
   private final ReferenceSystemCheck systems = new ReferenceSystemCheck();
   private final SitesInDegreesCheck sitesInDegrees = new SitesInDegreesCheck();
   private final List<RowTally.Count> siteCounts = new ArrayList<>();
-  private final Map<DropFile, ColumnSample> samples = new ConcurrentHashMap<>();
+  private final Map<DropFile, FileColumns> columnsByFile = new ConcurrentHashMap<>();
   private final Map<DropFile, RowRules.Edition> editions = new ConcurrentHashMap<>();
   private TargetSpace target = new TargetSpace(Optional::empty);
   private boolean dropsDecideSpace = true;
@@ -133,11 +142,6 @@ public final class FileOptions {
   public void readInto(TargetSpace.Lookup space) {
     target = new TargetSpace(space);
     dropsDecideSpace = false;
-  }
-
-  /// From now on, these files are read by earlier rules.
-  public void readAs(Map<DropFile, RowRules.Edition> earlier) {
-    editions.putAll(earlier);
   }
 
   public DropFiles files(List<Path> paths) throws IOException {
@@ -170,7 +174,13 @@ public final class FileOptions {
             DateSource.of(
                 Optional.ofNullable(dateColumn),
                 Optional.ofNullable(dateFormat),
-                Optional.ofNullable(date)));
+                Optional.ofNullable(date),
+                Optional.ofNullable(timeZone)));
+  }
+
+  public LocalDate today() {
+    return LocalDate.now(
+        timeZone == null ? ZoneId.systemDefault() : DateSource.parseZone(timeZone));
   }
 
   /// Reads a table of sites in order: by `--columns` if it has those, and otherwise by the usual
@@ -249,6 +259,7 @@ public final class FileOptions {
         && partition == null
         && count == null
         && weight == null
+        && timeZone == null
         && columns().dates().equals(DateSource.NONE)
         && !limits.statesRows()) {
       if (rejects != null) {
@@ -258,9 +269,12 @@ public final class FileOptions {
         }
         report(terminal);
       }
-    } else if (!columns().equals(ColumnMapping.DEFAULT) || rejects != null || limits.statesRows()) {
+    } else if (!columns().equals(ColumnMapping.DEFAULT)
+        || timeZone != null
+        || rejects != null
+        || limits.statesRows()) {
       throw new IllegalArgumentException(
-          "--columns, --partition-column, --count-column, --weight-column, --date-column, --date, --rejects and --rows are for files, not for --url");
+          "--columns, --partition-column, --count-column, --weight-column, --date-column, --date, --time-zone, --rejects and --rows are for files, not for --url");
     }
   }
 
@@ -283,7 +297,8 @@ public final class FileOptions {
                   weight,
                   dateColumn,
                   dateFormat,
-                  date));
+                  date,
+                  timeZone));
     }
   }
 
@@ -302,17 +317,16 @@ public final class FileOptions {
         && !axes.isEmpty()
         && (own
             || others.stream()
-                .anyMatch(
-                    file -> !file.isPipe() && ColumnSample.of(file, axes).hasCoordinates()))) {
+                .anyMatch(file -> !file.isPipe() && FileColumns.of(file, axes).hasCoordinates()))) {
       coordinates = axes;
-      samples.clear();
+      columnsByFile.clear();
     }
     // A pipe cannot be sampled. If it lacks a column, reading it says so.
     Predicate<String> isThere =
         name ->
             own
                 || others.parallelStream()
-                    .anyMatch(file -> file.isPipe() || sample(file).has(name));
+                    .anyMatch(file -> file.isPipe() || columnsOf(file).has(name));
     partition = givenOrNoted(partition, noted.partitionColumn(), isThere);
     count = givenOrNoted(count, noted.countColumn(), isThere);
     weight = givenOrNoted(weight, noted.weightColumn(), isThere);
@@ -320,6 +334,9 @@ public final class FileOptions {
       dateColumn = givenOrNoted(null, noted.dateColumn(), isThere);
       dateFormat = dateColumn == null ? null : noted.dateFormat();
       date = own ? noted.date() : null;
+    }
+    if (timeZone == null && dateColumn != null && dateColumn.equals(noted.dateColumn())) {
+      timeZone = noted.timeZone();
     }
     if (!columns().equals(given)) {
       announce(planDirectory.resolve(PlanFiles.COLUMNS), terminal);
@@ -348,8 +365,8 @@ public final class FileOptions {
   }
 
   /// The columns of a file that is no pipe.
-  public ColumnSample sample(DropFile file) {
-    return samples.computeIfAbsent(file, _ -> ColumnSample.of(file, coordinates));
+  public FileColumns columnsOf(DropFile file) {
+    return columnsByFile.computeIfAbsent(file, _ -> FileColumns.of(file, coordinates));
   }
 
   /// The note comes with the plan, so whoever made that chose these columns.
@@ -361,6 +378,7 @@ public final class FileOptions {
             + (weight == null ? "" : " --weight-column " + BadInputException.quote(weight))
             + (dateColumn == null ? "" : " --date-column " + BadInputException.quote(dateColumn))
             + (dateFormat == null ? "" : " --date-format " + BadInputException.quote(dateFormat))
+            + (timeZone == null ? "" : " --time-zone " + BadInputException.quote(timeZone))
             + (date == null ? "" : " --date " + BadInputException.quote(date));
     terminal.result(
         "Reading the columns that the plan read, as noted in %s:%s. If you mean others, give them"

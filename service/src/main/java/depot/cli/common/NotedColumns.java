@@ -21,9 +21,10 @@ public record NotedColumns(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String weightColumn,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String dateColumn,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String dateFormat,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String date) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String date,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String timeZone) {
   private static final NotedColumns NONE =
-      new NotedColumns(null, null, null, null, null, null, null, null);
+      new NotedColumns(null, null, null, null, null, null, null, null, null);
 
   public static NotedColumns in(Path planDirectory) {
     Path note = planDirectory.resolve(PlanFiles.COLUMNS);

@@ -28,8 +28,6 @@ import depot.runtime.Threads;
 import depot.search.Deadline;
 import depot.web.MapPage;
 import java.io.IOException;
-import java.time.LocalDate;
-import java.time.ZoneId;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +74,7 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
       warnOfUnreadWeights();
     }
     scope.requireAmong(accumulators.keySet());
-    return plan(question.askedOn(LocalDate.now(ZoneId.systemDefault())), space, accumulators);
+    return plan(question.askedOn(reading.today()), space, accumulators);
   }
 
   private void warnOfUnreadWeights() {
@@ -84,7 +82,7 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
     if (read.weight().isEmpty()
         && read.count().filter(USUAL_WEIGHT_COLUMN::equalsIgnoreCase).isEmpty()
         && files.byPartition().values().stream()
-            .anyMatch(file -> !file.isPipe() && reading.sample(file).has(USUAL_WEIGHT_COLUMN))) {
+            .anyMatch(file -> !file.isPipe() && reading.columnsOf(file).has(USUAL_WEIGHT_COLUMN))) {
       terminal.warn(
           "the column '%1$s' was not read, so the capacity counts drops. To limit their weight, give --weight-column %1$s"
               .formatted(USUAL_WEIGHT_COLUMN));

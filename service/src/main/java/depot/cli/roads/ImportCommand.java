@@ -84,7 +84,6 @@ final class ImportCommand implements Callable<Integer> {
     if ((vertices == null) != (arcs == null) || (extract == null) == (vertices == null)) {
       throw new IllegalArgumentException("give either FILE.osm.pbf, or both --vertices and --arcs");
     }
-    var _ = OutputFormat.of("--out", out, OutputFormat.ROAD_MAP);
     int least = Objects.requireNonNullElse(minComponent, extract == null ? 1 : MIN_OSM_COMPONENT);
     RoadMaps.Builder builder =
         new RoadMaps.Builder()
@@ -92,6 +91,7 @@ final class ImportCommand implements Callable<Integer> {
             .minComponent(least);
     try (Terminal terminal = Terminal.of(spec);
         DraftFile draft = InputPaths.draftOfOutput(spec, out)) {
+      var _ = OutputFormat.of("--out", out, OutputFormat.ROAD_MAP);
       RoadMap map;
       try (OutputStream file = draft.open()) {
         read(builder, terminal);

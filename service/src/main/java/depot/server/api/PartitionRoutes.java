@@ -46,7 +46,7 @@ public final class PartitionRoutes {
 
   /// The parameters that say where a batch of CSV or JSON has its weights and dates.
   static final List<String> COLUMN_PARAMETERS =
-      List.of("weightColumn", "dateColumn", "dateFormat", "date");
+      List.of("weightColumn", "dateColumn", "dateFormat", "date", "timeZone");
 
   private static final int MAX_ID_CHARS = 256;
   private static final Pattern NUMBER = Pattern.compile("\\d{1,9}");
@@ -227,7 +227,9 @@ public final class PartitionRoutes {
   /// A misspelling of these would lose weights or dates.
   private static ColumnMapping columns(HttpCall call) {
     List<String> alike =
-        call.queryNames().stream().filter(name -> name.matches("(?is).*weight.*|date.*")).toList();
+        call.queryNames().stream()
+            .filter(name -> name.matches("(?is).*weight.*|date.*|time.?zone|tz"))
+            .toList();
     if (!COLUMN_PARAMETERS.containsAll(alike) || Set.copyOf(alike).size() < alike.size()) {
       throw new ProblemException(
           400,
@@ -238,7 +240,10 @@ public final class PartitionRoutes {
           .withWeight(call.query("weightColumn"))
           .withDates(
               DateSource.of(
-                  call.query("dateColumn"), call.query("dateFormat"), call.query("date")));
+                  call.query("dateColumn"),
+                  call.query("dateFormat"),
+                  call.query("date"),
+                  call.query("timeZone")));
     } catch (IllegalArgumentException bad) {
       throw new ProblemException(400, bad.getMessage() + "; nothing was changed");
     }

@@ -116,6 +116,17 @@ class DatesIT {
               assertThat(reply.headers().firstValue("Idempotent-Replayed"))
                   .as(reply.body())
                   .contains("true"));
+      for (String time : List.of("2024-01-04T00:30:00Z", "1704328200")) {
+        String path =
+            "0/batches/a" + named + (time.contains("Z") ? "" : "&dateFormat=epoch-seconds");
+        String json = "[[1,2,2.5,\"%s\"],[3,4]]".formatted(time);
+        assertThat(
+                send(cluster, "PUT", path + "&timeZone=America/Chicago", "json", json).statusCode())
+            .isEqualTo(200);
+        assertThat(send(cluster, "PUT", path, "json", json).statusCode())
+            .as("another day, or none")
+            .isEqualTo(time.contains("Z") ? 409 : 400);
+      }
       assertThat(send(cluster, "PUT", "0/batches/b" + named, "csv", csv).body())
           .contains("ambiguous", "dateFormat");
       assertThat(send(cluster, "PUT", "0/batches/b?datecolumn=day", "csv", csv).body())

@@ -361,7 +361,7 @@ class PlanRowsTest {
     Path orders = write("orders.csv", "lat,lon,day\n40,-100,\n");
 
     assertThat(assign(orders).exits(0).out()).contains("Assigned 1 row");
-    compare(orders).complains("--undated");
+    assertThat(compare(orders).exits(2).err()).contains("--undated");
     assertThat(comparison(orders, "--undated=include").path("drops").asLong()).isOne();
   }
 

@@ -69,7 +69,8 @@ class WeightsOverFilesTest {
       throws IOException {
     assertThat(plan(oneRow(row), "--weight-column=kg").exits(2).err()).contains(complaint);
     plan(oneRow(row)).exits(0);
-    assertThat(out().resolve("plan.json")).content().doesNotContain("weight");
+    assertThat(Files.readString(out().resolve("plan.json")).replace("\"weighted\": false", ""))
+        .doesNotContain("weight");
   }
 
   @Test

@@ -139,7 +139,8 @@ class WindowsOverFilesTest {
     assertThat(
             plan(
                     file,
-                    "-k=1 --last=1d --until=2026-03-04 --undated=include --date-column=" + column)
+                    "-k=1 --last=1d --until=2026-03-04 --undated=include --time-zone=UTC --date-column="
+                        + column)
                 .exits(0)
                 .out())
         .contains("LEFT OUT by the window: 1 drop ");
