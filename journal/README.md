@@ -192,6 +192,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A comb held a planner's slot](bugs/comb-polygons.md) | KL18 |
 | [A node with a comma in its path never served (OP11)](bugs/comma-in-a-path.md) | OP11 |
 | [Two builds, or two calls of `up`, failed each other (OP6)](bugs/commands-at-once.md) | OP6 |
+| [`compare` ignored a capacity's assignment, and outputs ignored their names](bugs/compare-ignored-the-assignment.md) | PL3 |
 | [`compare --url` left out added partitions](bugs/compare-without-added-partitions.md) | LE1 |
 | [`compare` did not say what its means left out](bugs/compared-means-left-drops-out.md) | VL9 |
 | [A node kept 4,096 connections, whatever its heap](bugs/connections-and-the-heap.md) | KL27 |
@@ -249,6 +250,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [An erasure that was run again took later drops](bugs/erasure-run-again.md) | UL1 |
 | [An erasure missed an added partition, or took its later drops](bugs/erasure-scope-gaps.md) | VO2, VO4, VG1, VG4, VG4b |
 | [No restored load could be retracted after an erasure](bugs/erasures-in-backups.md) | ST7 |
+| [Parquet moved evening deliveries to the next day](bugs/evenings-moved-to-the-next-day.md) | RW2 |
 | [Nodes that came back with each other's addresses never recovered](bugs/exchanged-addresses.md) | TO7 |
 | [A purge left an expired drop's place in a plan](bugs/expired-place-in-a-plan.md) | RV2 |
 | [An export at a lost plan's version gave other drops](bugs/export-of-a-lost-version.md) | LE7, LE7b |
@@ -529,6 +531,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [One flipped bit spoiled every later backup](bugs/rotten-shared-file.md) | K10 |
 | [Rows that were rounded to ten decimals counted twice](bugs/rounded-rows-counted-twice.md) | TG3 |
 | [`assign` and `compare` read rows by other rules than the plan](bugs/rows-read-by-other-rules.md) | AN3, AN4, AN9, FI4, FI5, RV3, TH3 |
+| [`assign` and `compare` guessed whether rows had dates or weights](bugs/rows-were-guessed-at.md) | VH2, WH4, WJ6, VL3b, K23 |
 | [A rule that changed nothing gave a worse plan](bugs/rule-that-changes-nothing.md) | K58, K59 |
 | [Quick requests pushed out the note of one that was still running (KL19)](bugs/running-request-forgotten.md) | KL19 |
 | [A new batch with the rows of a lost one ended the alarm](bugs/same-rows-hide-a-loss.md) | WC1, WF5 |
