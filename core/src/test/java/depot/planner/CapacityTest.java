@@ -158,7 +158,13 @@ class CapacityTest {
         Plan plan = PartialCoverTest.ask(drops, question, drops.clock, null);
 
         Plan committed = plan.published(1, plan.issuedAt().plusMillis(1));
-        assertThat(KCenter.verify(committed, COUNTRY.concat(late))).isEmpty();
+        // Only a cluster's archive can confirm a mean from before the late drops.
+        boolean ofEarlierMean =
+            plan.details(Capacity.Outcome.class).orElseThrow().meanOf() == COUNTRY.size() * 1_000L;
+        assertThat(KCenter.verify(committed, COUNTRY.concat(late)))
+            .hasSize(ofEarlierMean ? 1 : 0)
+            .allMatch(
+                line -> line.startsWith("the capacity is from the mean of a weight of 2000,"));
         assertThat(plan.radius())
             .as("%s, %s", late, question.rules())
             .isLessThan(late.size() == 50 ? 0.6 : 1);
