@@ -1,5 +1,7 @@
 package depot.client;
 
+import java.util.Optional;
+import depot.formats.ExpectedDrops;
 import depot.formats.DropBinary;
 import depot.formats.GeoJsonPolygons;
 import depot.geometry.Drops;
@@ -13,10 +15,22 @@ import java.util.List;
 import tools.jackson.databind.JsonNode;
 
 /// Takes drops back, with an administrator's token. Every call is safe to repeat, and then gets the
-/// same answer. Safe for any number of threads.
+/// same version and count. Safe for any number of threads.
 ///
 /// @param dryRun changes nothing, and only counts the drops that would go
-public record RemovalClient(ClusterConnection connection, boolean dryRun) {
+/// @param expected see [#expecting]
+public record RemovalClient(
+    ClusterConnection connection, boolean dryRun, Optional<ExpectedDrops> expected) {
+  public RemovalClient(ClusterConnection connection, boolean dryRun) {
+    this(connection, dryRun, Optional.empty());
+  }
+
+  /// A client whose erasure or expiry is made only if it takes this many drops of its partition, to
+  /// within 1%. Without that, one that takes over 1,000 drops, and over 1% of them, gets status 409.
+  public RemovalClient expecting(long drops) {
+    return new RemovalClient(connection, dryRun, Optional.of(new ExpectedDrops(drops)));
+  }
+
   /// Takes back a batch, less the drops of it that an erasure took first.
   ///
   /// @param drops exactly those that were saved, in the same order
@@ -55,7 +69,8 @@ public record RemovalClient(ClusterConnection connection, boolean dryRun) {
 
   /// Removes the drops that a partition now has in some polygons, or on their edges.
   ///
-  /// @param id of the caller's choosing. A later call with the same id takes nothing more
+  /// @param id of the caller's choosing. A later call with the same id takes nothing more, and
+  ///   says how many drops remain there
   public RemovalAcknowledgment erase(int partition, String id, List<Polygon> polygons)
       throws IOException {
     String path =
@@ -75,7 +90,8 @@ public record RemovalClient(ClusterConnection connection, boolean dryRun) {
 
   private RemovalAcknowledgment send(
       int partition, String method, String path, String type, byte[] body) throws IOException {
-    ApiRequest request = ApiRequest.of(method, dryRun ? path + "?dryRun=true" : path, type, body);
+    String query = dryRun ? "?dryRun=true" : expected.map(it -> "?expect=" + it.drops()).orElse("");
+    ApiRequest request = ApiRequest.of(method, path + query, type, body);
     HttpResponse<byte[]> reply = connection.send(request.conditional());
     JsonNode json = ClusterConnection.json(reply);
     long version = PartitionClient.wholeNumber(json, "version");
@@ -83,6 +99,12 @@ public record RemovalClient(ClusterConnection connection, boolean dryRun) {
     if (version < 0 || removed < 0 || PartitionClient.wholeNumber(json, "partition") != partition) {
       throw ClusterConnection.notFromNode(reply);
     }
-    return new RemovalAcknowledgment(partition, version, removed);
+    return new RemovalAcknowledgment(
+        partition,
+        version,
+        removed,
+        json.path("remaining").asLong(0),
+        json.path("removedBefore").asLong(0),
+        json.path("needsExpect").asBoolean(false));
   }
 }

@@ -39,7 +39,29 @@ public final class ImageManifest {
 
   /// The version of the latest removal that took drops, or 0.
   public long lastTakingRemoval() {
-    return state.removals().stream().mapToLong(Removal::version).max().orElse(0);
+    return lastTakingRemovalUpTo(state.version());
+  }
+
+  public long lastTakingRemovalUpTo(long version) {
+    return new RemovalTable(state.removals()).latestUpTo(version);
+  }
+
+  /// Whether nothing but batches and expiries has come since an earlier image. Any other receipt
+  /// has a positive count, and adds no drop, so the sum then exceeds the drops that there are.
+  ///
+  /// @param known empty removals that are passed over
+  public boolean hasOnlyBatchesAndExpiries(
+      Changes since, long earlierDrops, List<BackupReceipt> known) throws IOException {
+    Set<Digest> passed = known.stream().map(it -> it.batch().id()).collect(Collectors.toSet());
+    var drops = new AtomicLong(earlierDrops);
+    since.forEach(change -> {
+      if (Expiry.monthOf(change.key().id()) != Days.NONE) {
+        drops.addAndGet(-removedAt(change.version()));
+      } else if (!passed.contains(change.key().id())) {
+        drops.addAndGet(change.drops());
+      }
+    });
+    return drops.get() == state.drops();
   }
 
   /// The version of each polygon's latest erasure. A purge forgets those that took nothing.

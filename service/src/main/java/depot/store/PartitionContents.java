@@ -1,5 +1,7 @@
 package depot.store;
 
+import java.util.Set;
+import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import depot.geometry.Days;
@@ -58,8 +60,9 @@ final class PartitionContents {
   /// The month before which dated drops have expired, or [Days#NONE].
   int expiredBefore;
 
-  /// No later version is a removal, not even one that took nothing; 0 if none is. It is that of the
-  /// latest, unless a checkpoint had kept only a bound.
+  /// No later version is an erasure or a retraction, not even one that took nothing; 0 if none is.
+  /// It is that of the latest, unless a checkpoint had kept only a bound. Expiries do not count,
+  /// since backups need not get them.
   long lastRemoval;
 
   /// The same for erasures alone.
@@ -103,8 +106,13 @@ final class PartitionContents {
 
   /// A retraction that took nothing is passed over: it would take nothing if it came again.
   private long lastRemovalInCheckpoint() {
-    var versions = new ArrayList<>(List.of(removals.latestUpTo(version())));
-    runs.live().stream().flatMap(Expiry::receiptsIn).forEach(it -> versions.add(it.version()));
+    Set<Long> expiries =
+        runs.live().stream().flatMap(Expiry::receiptsIn).map(BatchReceipt::version).collect(Collectors.toSet());
+    long taking = removals.latestUpTo(version());
+    while (expiries.contains(taking)) {
+      taking = removals.latestUpTo(taking - 1);
+    }
+    var versions = new ArrayList<>(List.of(taking));
     unpurged.ifPresent(places -> {
       versions.add(places.forgottenUpTo());
       places.bySeal().values().forEach(it -> versions.addAll(it.erased().values()));
@@ -127,6 +135,11 @@ final class PartitionContents {
 
   Stream<BatchReceipt> memtableReceipts() {
     return memtable.receipts();
+  }
+
+  /// The drops that the removal with this receipt took; 0 if there is none.
+  long removedUnder(Digest id) {
+    return find(id).flatMap(it -> removals.at(it.version())).map(Removal::drops).orElse(0L);
   }
 
   Optional<BatchReceipt> find(Digest id) {

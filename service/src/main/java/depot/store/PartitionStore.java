@@ -178,6 +178,16 @@ public final class PartitionStore implements AutoCloseable {
     return expire(before, dryRun, EntryRules.STRICT);
   }
 
+  /// The drops that the erasure with an id has taken; 0 if there is none.
+  public synchronized long erasedBy(Digest id) {
+    return contents.removedUnder(Remover.erasureKey(id, List.of()).id());
+  }
+
+  /// The same for the expiry before a month.
+  public synchronized long expiredBy(int before) {
+    return contents.removedUnder(Expiry.key(before).id());
+  }
+
   /// The month of the latest expiry, or [Days#NONE].
   public synchronized int expiredBefore() {
     return contents.expiredBefore;

@@ -1,5 +1,6 @@
 package depot.store;
 
+import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
@@ -281,7 +282,9 @@ final class Remover {
       EntryRules rules)
       throws IOException {
     long version = contents.version() + 1;
-    contents.lastRemoval = version;
+    if (Expiry.monthOf(key.id()) == Days.NONE) {
+      contents.lastRemoval = version;
+    }
     var receipts = new ArrayList<>(List.of(new BatchReceipt(key, version, receiptDrops)));
     if (rules == EntryRules.ORDERED) {
       receipts.add(

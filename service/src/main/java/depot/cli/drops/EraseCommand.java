@@ -1,5 +1,7 @@
 package depot.cli.drops;
 
+import depot.formats.ExpectedDrops;
+import depot.cli.common.PlanSummaryText;
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.ExitCode;
 import depot.cli.common.PolygonFiles;
@@ -42,6 +44,7 @@ public final class EraseCommand implements Callable<Integer> {
   private List<Path> within;
 
   @Mixin private PolygonFiles polygonFiles;
+  @Mixin private ExpectOption expect;
 
   // Gains a count before a removal that cannot be undone; its benefit was not measured. Off,
   // because it removes nothing. Turn it on before any removal that you have not tried. See
@@ -53,7 +56,7 @@ public final class EraseCommand implements Callable<Integer> {
       names = "--id",
       paramLabel = "ID",
       description =
-          "Under an id that was used before, a partition erases nothing more (default: a new id).")
+          "Under an id that was used before, nothing more is erased, and the command fails if the area has drops (default: a new id).")
   private Optional<String> givenId = Optional.empty();
 
   @Override
@@ -62,21 +65,34 @@ public final class EraseCommand implements Callable<Integer> {
     if (givenId.filter(id -> id.matches("\\.{0,2}")).isPresent()) {
       throw new IllegalArgumentException("--id cannot be empty, '.' or '..'");
     }
+    Optional<ExpectedDrops> expected = expect.parse();
     try (Terminal terminal = Terminal.of(spec);
         ClusterConnection connection = cluster.connect()) {
       String id = givenId.isPresent() ? givenId.get() : newId(connection);
-      String what =
+      var erasure =
           new RemovalEverywhere(
-                  "erasure", "run it again with --id " + id, PartitionClient.Counts::open, dryRun)
-              .run(
-                  connection,
-                  terminal,
-                  (client, partition) -> client.erase(partition, id, polygons));
-      terminal.result(
-          dryRun ? "Would erase %s; nothing was changed".formatted(what) : "Erased " + what);
-      if (!dryRun) {
-        terminal.note("To send this erasure again, as after a restore, give --id " + id);
+              connection,
+              terminal,
+              new RemovalEverywhere.Request(
+                  "erasure",
+                  "run it again with --id " + id,
+                  PartitionClient.Counts::open,
+                  (client, partition) -> client.erase(partition, id, polygons)));
+      if (dryRun) {
+        terminal.result("Would erase %s; nothing was changed".formatted(erasure.dryRun()));
+        return ExitCode.DONE;
       }
+      String erased = erasure.run(expected);
+      new BackupJobClient(connection, terminal).storeRemovals(List.of());
+      terminal.result("Erased " + erased);
+      // Under a new id, only a retry is a repeat, and what it leaves came after the command began.
+      if (givenId.isPresent() && erasure.remaining() > 0) {
+        terminal.note(
+            "depot: the area still has %s, which came after erasure '%s' was first made. A new run, without --id, takes them"
+                .formatted(PlanSummaryText.count(erasure.remaining(), "drop"), id));
+        return ExitCode.FAILED;
+      }
+      terminal.note("To send this erasure again, as after a restore, give --id " + id);
     }
     return ExitCode.DONE;
   }

@@ -1,5 +1,7 @@
 package depot.cli.drops;
 
+import depot.formats.ExpectedDrops;
+import java.util.Optional;
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.ExitCode;
 import depot.cli.common.Terminal;
@@ -21,12 +23,13 @@ import picocli.CommandLine.Spec;
     mixinStandardHelpOptions = true,
     description = {
       "Removes the drops that are dated before a month. It needs an administrator's token.",
-      "Drops of those months are refused from then on, and undated drops stay. If the command is interrupted, run it again."
+      "Drops of those months are refused from then on, and undated drops stay. Existing backups are not changed. If the command is interrupted, run it again."
     })
 public final class ExpireCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
   @Mixin private ClusterOptions cluster;
+  @Mixin private ExpectOption expect;
 
   @Option(
       names = "--before",
@@ -44,13 +47,22 @@ public final class ExpireCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     YearMonth month = Days.parseMonth(before);
+    Optional<ExpectedDrops> expected = expect.parse();
     try (Terminal terminal = Terminal.of(spec);
         ClusterConnection connection = cluster.connect()) {
-      String what =
-          new RemovalEverywhere("expiry", "run it again", PartitionClient.Counts::planned, dryRun)
-              .run(connection, terminal, (client, partition) -> client.expire(partition, month));
+      var expiry =
+          new RemovalEverywhere(
+              connection,
+              terminal,
+              new RemovalEverywhere.Request(
+                  "expiry",
+                  "run it again",
+                  PartitionClient.Counts::planned,
+                  (client, partition) -> client.expire(partition, month)));
       terminal.result(
-          dryRun ? "Would expire %s; nothing was changed".formatted(what) : "Expired " + what);
+          dryRun
+              ? "Would expire %s; nothing was changed".formatted(expiry.dryRun())
+              : "Expired " + expiry.run(expected));
     }
     return ExitCode.DONE;
   }

@@ -7,63 +7,152 @@ import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
 import depot.client.RemovalAcknowledgment;
 import depot.client.RemovalClient;
+import depot.formats.ExpectedDrops;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
-/// One removal in every partition of a cluster.
-///
-/// @param name such as "erasure"
-/// @param advice what to do if only some partitions have confirmed it
-/// @param reach the number of partitions that it must reach
-record RemovalEverywhere(
-    String name, String advice, ToIntFunction<PartitionClient.Counts> reach, boolean dryRun) {
+/// One run of an erasure or an expiry in every partition of a cluster. All are counted before any
+/// is changed, so a mistyped one takes nothing from the small partitions either.
+final class RemovalEverywhere {
   private static final int PARTITIONS_AT_ONCE = 16;
 
   interface Removal {
     RemovalAcknowledgment in(RemovalClient client, int partition) throws IOException;
   }
 
+  /// @param name such as "erasure"
+  /// @param advice what to do if only some partitions have confirmed it
+  /// @param reach the number of partitions that it must reach
+  record Request(
+      String name, String advice, ToIntFunction<PartitionClient.Counts> reach, Removal removal) {}
+
+  private final ClusterConnection connection;
+  private final Terminal terminal;
+  private final Request request;
+  private final SortedMap<Integer, RemovalAcknowledgment> counts = new ConcurrentSkipListMap<>();
+  private final SortedMap<Integer, RemovalAcknowledgment> answers = new ConcurrentSkipListMap<>();
+
+  RemovalEverywhere(ClusterConnection connection, Terminal terminal, Request request) {
+    this.connection = connection;
+    this.terminal = terminal;
+    this.request = request;
+  }
+
+  /// Says how many drops would go, those included that the same request has taken already.
+  String dryRun() throws IOException {
+    countUpTo(confirmedPartitions());
+    long before = counts.values().stream().mapToLong(RemovalAcknowledgment::removedBefore).sum();
+    if (needsExpect()) {
+      terminal.note("So large an %s needs --expect %s".formatted(request.name(), total(counts.values())));
+    }
+    return describe(counts.values())
+        + (before == 0 ? "" : ", of which it has taken %,d already".formatted(before));
+  }
+
   /// Says how many drops went, and from how many partitions.
-  String run(ClusterConnection connection, Terminal terminal, Removal removal) throws IOException {
-    int partitions = new PartitionClient(connection).shape().partitions();
-    var client = new RemovalClient(connection, dryRun);
-    var answers = new ConcurrentLinkedQueue<RemovalAcknowledgment>();
+  String run(Optional<ExpectedDrops> expected) throws IOException {
+    // A small removal asks the catalog afterwards, so the known partitions lose their drops even if
+    // that is down. A total needs them all.
+    int partitions =
+        expected.isPresent()
+            ? confirmedPartitions()
+            : new PartitionClient(connection).shape().partitions();
     try {
-      // The catalog is asked afterwards, so the known partitions lose their drops even if it is
-      // down.
       while (answers.size() < partitions) {
-        int known = partitions;
-        ParallelTasks.forEach(
-            IntStream.range(answers.size(), known).boxed().toList(),
-            PARTITIONS_AT_ONCE,
-            partition -> {
-              answers.add(removal.in(client, partition));
-              terminal.progress("%s of %s partitions".formatted(answers.size(), known));
-            });
-        partitions = reach.applyAsInt(new PartitionClient(connection).confirmedCounts());
+        countUpTo(partitions);
+        requireConfirmed(expected);
+        removeUpTo(partitions);
+        partitions = confirmedPartitions();
       }
     } catch (IOException failure) {
-      if (!dryRun && !answers.isEmpty()) {
+      if (!answers.isEmpty()) {
         terminal.note(
             answers.size() == partitions
                 ? "%s partitions have confirmed the %s, but there may be more; %s"
-                    .formatted(partitions, name, advice)
+                    .formatted(partitions, request.name(), request.advice())
                 : "only %s of %s partitions have confirmed the %s; %s"
-                    .formatted(answers.size(), partitions, name, advice));
+                    .formatted(answers.size(), partitions, request.name(), request.advice()));
       }
       throw failure;
     }
-    if (!dryRun) {
-      new BackupJobClient(connection, terminal).storeRemovals(List.of());
+    return describe(answers.values());
+  }
+
+  /// After [#run]: the drops that it left, because their partitions had made it before.
+  long remaining() {
+    return answers.values().stream().mapToLong(RemovalAcknowledgment::remaining).sum();
+  }
+
+  private int confirmedPartitions() throws IOException {
+    return request.reach().applyAsInt(new PartitionClient(connection).confirmedCounts());
+  }
+
+  private void countUpTo(int partitions) throws IOException {
+    var client = new RemovalClient(connection, true);
+    ParallelTasks.forEach(
+        range(counts.size(), partitions),
+        PARTITIONS_AT_ONCE,
+        partition -> {
+          counts.put(partition, request.removal().in(client, partition));
+          terminal.progress("Counted %s of %s partitions".formatted(counts.size(), partitions));
+        });
+  }
+
+  private void requireConfirmed(Optional<ExpectedDrops> expected) throws IOException {
+    long total = total(counts.values());
+    if (counts.values().stream().anyMatch(it -> it.removed() > 0)
+        && expected.map(it -> !it.matches(total)).orElseGet(this::needsExpect)) {
+      throw new IOException(
+          "this %s would take %s, %s; nothing %swas changed. Check it with --dry-run, and then give that total as --expect"
+              .formatted(
+                  request.name(),
+                  describe(counts.values()),
+                  expected
+                      .map(it -> "not %,d".formatted(it.drops()))
+                      .orElse("and over 1% of some partition"),
+                  answers.isEmpty() ? "" : "more "));
     }
+  }
+
+  private boolean needsExpect() {
+    return counts.values().stream().anyMatch(RemovalAcknowledgment::needsExpect);
+  }
+
+  private void removeUpTo(int partitions) throws IOException {
+    var client = new RemovalClient(connection, false);
+    ParallelTasks.forEach(
+        List.copyOf(counts.tailMap(answers.size()).values()),
+        PARTITIONS_AT_ONCE,
+        count -> {
+          RemovalClient confirming = count.needsExpect() ? client.expecting(count.removed()) : client;
+          answers.put(count.partition(), request.removal().in(confirming, count.partition()));
+          terminal.progress("%s of %s partitions".formatted(answers.size(), partitions));
+        });
+  }
+
+  private static List<Integer> range(int from, int to) {
+    return IntStream.range(from, to).boxed().toList();
+  }
+
+  private static long total(Collection<RemovalAcknowledgment> replies) {
+    return replies.stream().mapToLong(RemovalEverywhere::dropsOf).sum();
+  }
+
+  private static long dropsOf(RemovalAcknowledgment reply) {
+    return reply.removed() + reply.removedBefore();
+  }
+
+  private static String describe(Collection<RemovalAcknowledgment> replies) {
     return "%s in %s"
         .formatted(
+            PlanSummaryText.count(total(replies), "drop"),
             PlanSummaryText.count(
-                answers.stream().mapToLong(RemovalAcknowledgment::removed).sum(), "drop"),
-            PlanSummaryText.count(
-                answers.stream().filter(it -> it.removed() > 0).count(), "partition"));
+                replies.stream().filter(it -> dropsOf(it) > 0).count(), "partition"));
   }
 }

@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 /// For one thread.
 final class RemovalPropagation {
   sealed interface Outcome {
-    /// It has every removal.
+    /// It has every erasure and retraction.
     record Stays() implements Outcome {}
 
     record Becomes(StoredPartition image) implements Outcome {}
@@ -73,8 +73,10 @@ final class RemovalPropagation {
         return new Outcome.Becomes(image);
       }
       return hasRemovals ? new Outcome.Stays() : new Outcome.LacksRemoval();
-    } else if (renew || !hasLoads || manifest.lastTakingRemoval() > stored.version()) {
+    } else if (renew || !hasLoads) {
       return new Outcome.Becomes(image);
+    } else if (manifest.lastTakingRemoval() > stored.version()) {
+      return lacksOnlyExpiries(stored) ? new Outcome.Stays() : new Outcome.Becomes(image);
     } else if (hasEmptyRemovals(stored)) {
       return new Outcome.Stays();
     }
@@ -103,6 +105,16 @@ final class RemovalPropagation {
         .anyMatch(it -> early.containsKey(it.getValue()) && mayHaveDrops.test(it.getKey()));
   }
 
+  /// A backup keeps its expired drops, but only until the next erasure or retraction. That may cover
+  /// some of them, even if it took nothing from the cluster.
+  private boolean lacksOnlyExpiries(StoredPartition stored) throws IOException {
+    return hasEmptyRemovals(stored)
+        && manifest.hasOnlyBatchesAndExpiries(
+            sink -> present.forEachChangeAfter(stored.version(), sink),
+            stored.drops(),
+            stored.laterReceipts());
+  }
+
   private boolean hasRetractedLoads(StoredPartition stored) throws IOException {
     return retractedLoads.isEmpty()
         || files
@@ -114,7 +126,7 @@ final class RemovalPropagation {
   /// A restore gives empty removals other versions, so those are found by their ids.
   private boolean partedAfterRemovals(StoredHistory past) throws IOException {
     return present.agreesWith(past, image.lastRemoval())
-        || (present.agreesWith(past, manifest.lastTakingRemoval())
+        || (present.agreesWith(past, manifest.lastTakingRemovalUpTo(image.lastRemoval()))
             && past.hasEveryChangeOf(present, image.lastRemoval()));
   }
 

@@ -14,7 +14,7 @@ import java.util.Optional;
 /// @param drops those of the batch that was saved, or of the whole partition for a pin; those that
 ///   a removal took; the leader's applied index, for a purge; or the month of the latest expiry,
 ///   for a list of loads
-/// @param digest of the version, for a pin
+/// @param digest of the version, for a pin; or see [#removedBefore]
 /// @param text the id of the node that leads, if the kind is [Kind#DONE], [Kind#CONFLICT] or
 ///   [Kind#NOT_LEADER], and otherwise the reason; empty if unknown
 /// @param replayed whether an earlier request saved the batch
@@ -79,6 +79,15 @@ public record PartitionReply(
     } catch (BufferUnderflowException e) {
       throw new IllegalArgumentException("an answer of only %s bytes".formatted(answer.length), e);
     }
+  }
+
+  /// For the dry run of an erasure or an expiry, the drops that it took when it was first made.
+  public long removedBefore() {
+    return digest;
+  }
+
+  PartitionReply withRemovedBefore(long removed) {
+    return new PartitionReply(kind, version, drops, removed, text, replayed, loads);
   }
 
   /// For the kinds whose text names a node.

@@ -142,11 +142,12 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       throws IOException {
     PartitionCommand entry = command.unwrapped();
     if (entry instanceof PartitionCommand.Erase erase) {
-      return answer(current.countErasure(erase.id(), erase.polygons(), command.rules()));
+      return answer(current.countErasure(erase.id(), erase.polygons(), command.rules()))
+.withRemovedBefore(current.erasedBy(erase.id()));
     } else if (entry instanceof PartitionCommand.Retract(boolean dryRun, var batch) && dryRun) {
       return retract(current, batch, dropsOf(batch), true, command.rules());
     } else if (entry instanceof PartitionCommand.Expire expiry) {
-      return answer(current.expire(expiry.before(), true));
+      return answer(current.expire(expiry.before(), true)).withRemovedBefore(current.expiredBy(expiry.before()));
     } else if (entry instanceof PartitionCommand.FinishRestore(int _, String id, long version)) {
       current.requireRestored(id, version);
     }

@@ -39,7 +39,7 @@ public record ExpiryRoutes(
 
   private HttpReply expire(HttpCall call) throws InterruptedException {
     int partition = batches.plannedPartition(call.path("p"));
-    boolean dryRun = RemovalRoutes.isDryRun(call, "dryRun");
+    var guard = GuardedRemoval.of(call, leaders, partition);
     YearMonth before;
     try {
       before = Days.parseMonth(call.path("month"));
@@ -47,10 +47,10 @@ public record ExpiryRoutes(
       throw new ProblemException(400, bad.getMessage() + "; nothing was changed");
     }
     requireEnded(before, partition);
+    PartitionReply outcome =
+        guard.submit(dryRun -> leaders.expire(partition, before, dryRun, Timing.CLIENT_COMMIT));
     return RemovalRoutes.reply(
-        partition,
-        "the restored backup has another expiry before " + before,
-        leaders.expire(partition, before, dryRun, Timing.CLIENT_COMMIT));
+        outcome, guard.describe(outcome, "the restored backup has another expiry before " + before));
   }
 
   private void requireEnded(YearMonth before, int partition) throws InterruptedException {

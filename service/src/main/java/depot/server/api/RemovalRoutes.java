@@ -1,6 +1,7 @@
 package depot.server.api;
 
-import depot.client.RemovalAcknowledgment;
+import java.util.UUID;
+import tools.jackson.databind.node.ObjectNode;
 import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
@@ -107,8 +108,29 @@ public final class RemovalRoutes {
     int partition = batches.partition(call);
     String id = PartitionRoutes.id(call);
     List<Polygon> polygons = parsing.parse(call.body(MAX_BODY_BYTES), this::polygons);
-    boolean dryRun = isDryRun(call, "dryRun");
+    var guard = GuardedRemoval.of(call, leaders, partition);
     ExpectedRevision expected = Revisions.expectedBy(call);
+    PartitionReply outcome =
+        guard.submit(dryRun -> erase(partition, id, polygons, dryRun, expected));
+    ObjectNode body =
+        guard.describe(outcome, "erasure '%s' was made with other polygons".formatted(id));
+    // A partition that is younger than the erasure answers with version 0.
+    if (!guard.dryRun() && (outcome.replayed() || outcome.version() == 0)) {
+      PartitionReply left = erase(partition, UUID.randomUUID().toString(), polygons, true, expected);
+      if (left.kind() != PartitionReply.Kind.DONE) {
+        throw new ProblemException(
+            left.kind() == PartitionReply.Kind.REJECTED ? 409 : 503,
+            "erasure '%s' was made before, but partition %s could not count the drops that remain: %s"
+                .formatted(id, partition, left.text()));
+      }
+      body.put("remaining", left.drops());
+    }
+    return reply(outcome, body);
+  }
+
+  private PartitionReply erase(
+      int partition, String id, List<Polygon> polygons, boolean dryRun, ExpectedRevision expected)
+      throws InterruptedException {
     // A receipt holds the hash of its polygons, to which no node added seams below level 6.
     List<Polygon> whole =
         topology.map().formatLevel() < FormatLevels.RELEASE_0_3
@@ -119,7 +141,7 @@ public final class RemovalRoutes {
     if (outcome.kind() == PartitionReply.Kind.CONFLICT && whole.size() > polygons.size()) {
       outcome = leaders.erase(partition, id, polygons, dryRun, expected, Timing.CLIENT_COMMIT);
     }
-    return reply(partition, "erasure '%s' was made with other polygons".formatted(id), outcome);
+    return outcome;
   }
 
   private HttpReply beginPurge(HttpCall call) throws InterruptedException {
@@ -202,15 +224,25 @@ public final class RemovalRoutes {
     };
   }
 
+  private static HttpReply reply(int partition, String conflict, PartitionReply outcome) {
+    return reply(outcome, describe(partition, conflict, outcome));
+  }
+
+  static HttpReply reply(PartitionReply outcome, ObjectNode body) {
+    HttpReply reply = HttpReply.json(200, body);
+    return outcome.replayed() ? reply.withHeader("Idempotent-Replayed", "true") : reply;
+  }
+
   /// @param conflict what to say if the id is known with other content
-  static HttpReply reply(int partition, String conflict, PartitionReply outcome) {
+  /// @throws ProblemException unless it is done
+  static ObjectNode describe(int partition, String conflict, PartitionReply outcome) {
     return switch (outcome.kind()) {
-      case DONE -> {
-        HttpReply reply =
-            HttpReply.json(
-                200, new RemovalAcknowledgment(partition, outcome.version(), outcome.drops()));
-        yield outcome.replayed() ? reply.withHeader("Idempotent-Replayed", "true") : reply;
-      }
+      case DONE ->
+          JsonMapper.shared()
+              .createObjectNode()
+              .put("partition", partition)
+              .put("version", outcome.version())
+              .put("removed", outcome.drops());
       case CONFLICT ->
           throw new ProblemException(
                   409,

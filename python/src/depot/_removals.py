@@ -1,0 +1,97 @@
+"""An erasure or an expiry in every partition."""
+
+from __future__ import annotations
+
+import dataclasses
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from depot._errors import DepotError
+from depot._http import CONDITIONAL, Connection
+
+_PARTITIONS_AT_ONCE = 16
+_TIMEOUT_SECONDS = 30.0
+_TOLERANCE_PERCENT = 1
+_NEW_ID_PREFIX_CHARS = 8
+
+
+@dataclasses.dataclass(frozen=True)
+class Removal:
+    """Its `path` follows that of a partition."""
+
+    connection: Connection
+    path: str
+    body: dict[str, Any] | None = None
+
+    def run(self, expect: int | None, dry_run: bool) -> list[dict[str, Any]]:
+        """Each partition's answer. All are counted first, so a mistyped request changes none."""
+        counts: list[dict[str, Any]] = []
+        answers: list[dict[str, Any]] = []
+        with ThreadPoolExecutor(_PARTITIONS_AT_ONCE) as pool:
+            while len(counts) < (partitions := self._partitions()):
+                counts += pool.map(self._count, range(len(counts), partitions))
+                if not dry_run:
+                    _require_confirmed(counts, expect)
+                    answers += pool.map(self._remove, counts[len(answers) :])
+        return counts if dry_run else answers
+
+    def _partitions(self) -> int:
+        shape = self.connection.json("GET", "/v1/partitions?confirmed=true", expect={"partitions": int})
+        # An expiry also goes to those that are being added.
+        return int(shape["partitions"] if self.body else shape.get("planned", shape["partitions"]))
+
+    def _count(self, partition: int) -> dict[str, Any]:
+        return self._send(partition, "?dryRun=true")
+
+    def _remove(self, count: dict[str, Any]) -> dict[str, Any]:
+        return self._send(count["partition"], f"?expect={count['removed']}" if count.get("needsExpect") else "")
+
+    def _send(self, partition: int, query: str) -> dict[str, Any]:
+        path = f"/v1/partitions/{partition}/{self.path}{query}"
+        members = {"partition": partition, "removed": int}
+        return dict(self.connection.json("PUT", path, self.body, CONDITIONAL, _TIMEOUT_SECONDS, members))
+
+
+def total(answers: list[dict[str, Any]]) -> int:
+    return sum(it["removed"] + it.get("removedBefore", 0) for it in answers)
+
+
+def _require_confirmed(counts: list[dict[str, Any]], expect: int | None) -> None:
+    drops = total(counts)
+    if expect is None:
+        refused = any(it.get("needsExpect") for it in counts)
+    else:
+        refused = abs(drops - expect) > drops * _TOLERANCE_PERCENT // 100
+    if refused and any(it["removed"] for it in counts):
+        doubt = "and over 1% of some partition" if expect is None else f"not {expect:,}"
+        detail = f"this would take {drops:,} drops, {doubt}. Check it with dry_run=True, and then give that total as expect="
+        raise DepotError(detail, 409, {"detail": detail})
+
+
+def new_erasure_id(connection: Connection) -> str:
+    """One that a cluster knows to be none from before a restore."""
+    _, headers = connection.json_and_headers("GET", "/v1/partitions")
+    return f"{headers['Depot-Identity'][-_NEW_ID_PREFIX_CHARS:]}-{uuid.uuid4()}"
+
+
+def store_in_backups(connection: Connection) -> None:
+    """Returns once no backup in the cluster's store, if it has one, can bring erased drops back."""
+    path = f"/v1/admin/backup-jobs/{uuid.uuid4()}"
+    job = {"kind": "removals", "partitions": []}
+    try:
+        while not connection.json("PUT", path, job, CONDITIONAL, _TIMEOUT_SECONDS, {"done": bool})["done"]:
+            pass
+    except DepotError as error:
+        if error.status != 404 or not str(error).startswith("this cluster keeps no backups"):
+            detail = f"the drops are gone from the cluster, but a restore could still bring them back: {error}"
+            raise DepotError(detail, error.status, {**error.problem, "detail": detail}) from None
+
+
+def require_none_remain(answers: list[dict[str, Any]], erasure_id: str) -> None:
+    if remaining := sum(it.get("remaining", 0) for it in answers):
+        detail = (
+            f"the area still has {remaining:,} drops, which came after erasure {erasure_id!r} was first made."
+            " A new call, without id=, takes them"
+        )
+        raise DepotError(detail, 409, {"detail": detail, "remaining": remaining})
