@@ -1,8 +1,7 @@
 package depot.client;
 
-import java.util.Optional;
-import depot.formats.ExpectedDrops;
 import depot.formats.DropBinary;
+import depot.formats.ExpectedDrops;
 import depot.formats.GeoJsonPolygons;
 import depot.geometry.Drops;
 import depot.geometry.Points;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.YearMonth;
 import java.util.List;
+import java.util.Optional;
 import tools.jackson.databind.JsonNode;
 
 /// Takes drops back, with an administrator's token. Every call is safe to repeat, and then gets the
@@ -26,7 +26,8 @@ public record RemovalClient(
   }
 
   /// A client whose erasure or expiry is made only if it takes this many drops of its partition, to
-  /// within 1%. Without that, one that takes over 1,000 drops, and over 1% of them, gets status 409.
+  /// within 1%. Without that, one that takes over 1,000 drops, and over 1% of them, gets status
+  /// 409.
   public RemovalClient expecting(long drops) {
     return new RemovalClient(connection, dryRun, Optional.of(new ExpectedDrops(drops)));
   }
@@ -69,8 +70,8 @@ public record RemovalClient(
 
   /// Removes the drops that a partition now has in some polygons, or on their edges.
   ///
-  /// @param id of the caller's choosing. A later call with the same id takes nothing more, and
-  ///   says how many drops remain there
+  /// @param id of the caller's choosing. A later call with the same id takes nothing more, and says
+  ///   how many drops remain there
   public RemovalAcknowledgment erase(int partition, String id, List<Polygon> polygons)
       throws IOException {
     String path =

@@ -1,7 +1,5 @@
 package depot.store;
 
-import java.util.Set;
-import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import depot.geometry.Days;
@@ -23,9 +21,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -107,7 +107,10 @@ final class PartitionContents {
   /// A retraction that took nothing is passed over: it would take nothing if it came again.
   private long lastRemovalInCheckpoint() {
     Set<Long> expiries =
-        runs.live().stream().flatMap(Expiry::receiptsIn).map(BatchReceipt::version).collect(Collectors.toSet());
+        runs.live().stream()
+            .flatMap(Expiry::receiptsIn)
+            .map(BatchReceipt::version)
+            .collect(Collectors.toSet());
     long taking = removals.latestUpTo(version());
     while (expiries.contains(taking)) {
       taking = removals.latestUpTo(taking - 1);

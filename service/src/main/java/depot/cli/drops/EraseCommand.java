@@ -1,15 +1,15 @@
 package depot.cli.drops;
 
-import depot.formats.ExpectedDrops;
-import depot.cli.common.PlanSummaryText;
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.ExitCode;
+import depot.cli.common.PlanSummaryText;
 import depot.cli.common.PolygonFiles;
 import depot.cli.common.TargetSpace;
 import depot.cli.common.Terminal;
 import depot.client.ApiRequest;
 import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
+import depot.formats.ExpectedDrops;
 import depot.formats.RequestIntegrity;
 import depot.geometry.Polygon;
 import depot.store.ErasureScope;

@@ -1,15 +1,15 @@
 package depot.cli.drops;
 
-import depot.formats.ExpectedDrops;
-import java.util.Optional;
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.ExitCode;
 import depot.cli.common.Terminal;
 import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
+import depot.formats.ExpectedDrops;
 import depot.geometry.Days;
 import java.io.IOException;
 import java.time.YearMonth;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

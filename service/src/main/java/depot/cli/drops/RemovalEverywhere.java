@@ -49,7 +49,8 @@ final class RemovalEverywhere {
     countUpTo(confirmedPartitions());
     long before = counts.values().stream().mapToLong(RemovalAcknowledgment::removedBefore).sum();
     if (needsExpect()) {
-      terminal.note("So large an %s needs --expect %s".formatted(request.name(), total(counts.values())));
+      terminal.note(
+          "So large an %s needs --expect %s".formatted(request.name(), total(counts.values())));
     }
     return describe(counts.values())
         + (before == 0 ? "" : ", of which it has taken %,d already".formatted(before));
@@ -130,7 +131,8 @@ final class RemovalEverywhere {
         List.copyOf(counts.tailMap(answers.size()).values()),
         PARTITIONS_AT_ONCE,
         count -> {
-          RemovalClient confirming = count.needsExpect() ? client.expecting(count.removed()) : client;
+          RemovalClient confirming =
+              count.needsExpect() ? client.expecting(count.removed()) : client;
           answers.put(count.partition(), request.removal().in(confirming, count.partition()));
           terminal.progress("%s of %s partitions".formatted(answers.size(), partitions));
         });

@@ -28,9 +28,7 @@ final class RemovalPropagation {
   /// What becomes of a partition that lacks only [EmptyRemovals].
   enum OnEmptyRemovals {
     REPLACE,
-    APPEND,
-    /// A job at format level 6 appends them.
-    WAIT
+    APPEND
   }
 
   private final ObjectStore store;
@@ -83,7 +81,6 @@ final class RemovalPropagation {
     return switch (onEmpty) {
       case REPLACE -> new Outcome.Becomes(image);
       case APPEND -> new Outcome.Becomes(withEmptyRemovals(stored).orElse(image));
-      case WAIT -> new Outcome.Stays();
     };
   }
 
@@ -105,8 +102,8 @@ final class RemovalPropagation {
         .anyMatch(it -> early.containsKey(it.getValue()) && mayHaveDrops.test(it.getKey()));
   }
 
-  /// A backup keeps its expired drops, but only until the next erasure or retraction. That may cover
-  /// some of them, even if it took nothing from the cluster.
+  /// A backup keeps its expired drops, but only until the next erasure or retraction. That may
+  /// cover some of them, even if it took nothing from the cluster.
   private boolean lacksOnlyExpiries(StoredPartition stored) throws IOException {
     return hasEmptyRemovals(stored)
         && manifest.hasOnlyBatchesAndExpiries(

@@ -50,7 +50,8 @@ public record ExpiryRoutes(
     PartitionReply outcome =
         guard.submit(dryRun -> leaders.expire(partition, before, dryRun, Timing.CLIENT_COMMIT));
     return RemovalRoutes.reply(
-        outcome, guard.describe(outcome, "the restored backup has another expiry before " + before));
+        outcome,
+        guard.describe(outcome, "the restored backup has another expiry before " + before));
   }
 
   private void requireEnded(YearMonth before, int partition) throws InterruptedException {

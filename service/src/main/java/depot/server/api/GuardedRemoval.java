@@ -28,7 +28,8 @@ record GuardedRemoval(
       return new GuardedRemoval(
           leaders, partition, dryRun, call.query("expect").map(ExpectedDrops::parse));
     } catch (IllegalArgumentException bad) {
-      throw new ProblemException(400, "expect: %s; nothing was changed".formatted(bad.getMessage()));
+      throw new ProblemException(
+          400, "expect: %s; nothing was changed".formatted(bad.getMessage()));
     }
   }
 

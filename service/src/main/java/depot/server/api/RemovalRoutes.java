@@ -1,9 +1,6 @@
 package depot.server.api;
 
-import java.util.UUID;
-import tools.jackson.databind.node.ObjectNode;
 import depot.cluster.catalog.ExpectedRevision;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionLeaders;
 import depot.cluster.partition.PartitionReply;
@@ -19,10 +16,12 @@ import depot.server.http.ProblemException;
 import depot.server.http.Router;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /// Retractions of batches and erasures of areas, in one partition at a time; and the steps of a
 /// purge.
@@ -116,7 +115,8 @@ public final class RemovalRoutes {
         guard.describe(outcome, "erasure '%s' was made with other polygons".formatted(id));
     // A partition that is younger than the erasure answers with version 0.
     if (!guard.dryRun() && (outcome.replayed() || outcome.version() == 0)) {
-      PartitionReply left = erase(partition, UUID.randomUUID().toString(), polygons, true, expected);
+      PartitionReply left =
+          erase(partition, UUID.randomUUID().toString(), polygons, true, expected);
       if (left.kind() != PartitionReply.Kind.DONE) {
         throw new ProblemException(
             left.kind() == PartitionReply.Kind.REJECTED ? 409 : 503,
@@ -131,13 +131,10 @@ public final class RemovalRoutes {
   private PartitionReply erase(
       int partition, String id, List<Polygon> polygons, boolean dryRun, ExpectedRevision expected)
       throws InterruptedException {
-    // A receipt holds the hash of its polygons, to which no node added seams below level 6.
-    List<Polygon> whole =
-        topology.map().formatLevel() < FormatLevels.RELEASE_0_3
-            ? polygons
-            : Polygon.withSeams(topology.map().space(), polygons);
+    List<Polygon> whole = Polygon.withSeams(topology.map().space(), polygons);
     PartitionReply outcome =
         leaders.erase(partition, id, whole, dryRun, expected, Timing.CLIENT_COMMIT);
+    // A receipt holds the hash of its polygons, which lack the seams if release 0.2.0 stored it.
     if (outcome.kind() == PartitionReply.Kind.CONFLICT && whole.size() > polygons.size()) {
       outcome = leaders.erase(partition, id, polygons, dryRun, expected, Timing.CLIENT_COMMIT);
     }
@@ -177,11 +174,7 @@ public final class RemovalRoutes {
     if (request == null) {
       throw new ProblemException(400, "the body is null");
     }
-    ExpectedRevision expected =
-        topology.map().formatLevel() >= FormatLevels.RELEASE_0_3
-            ? Revisions.expectedBy(call)
-            : ExpectedRevision.ANY;
-    return HttpReply.json(200, purge.ask(node, request, expected));
+    return HttpReply.json(200, purge.ask(node, request, Revisions.expectedBy(call)));
   }
 
   private List<Polygon> polygons(byte[] body) {

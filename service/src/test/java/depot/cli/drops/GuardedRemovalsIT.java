@@ -107,11 +107,15 @@ class GuardedRemovalsIT {
         .isEqualTo(new RemovalAcknowledgment(2, 1, 1_001, 0, 0, true));
     for (RemovalClient refused : List.of(removals, removals.expecting(1_012))) {
       assertThatThrownBy(() -> refused.erase(2, "e", POLYGONS))
-          .isInstanceOfSatisfying(ClusterException.class, it -> assertThat(it.status()).isEqualTo(409));
+          .isInstanceOfSatisfying(
+              ClusterException.class, it -> assertThat(it.status()).isEqualTo(409));
     }
     assertThatThrownBy(() -> removals.expecting(5).erase(0, "e", POLYGONS))
         .hasMessageContaining("1,000 drops of partition 0, not 5");
-    assertThat(cluster.send("node-00", "PUT", "/v1/partitions/0/expiries/2020-01?expect=-1", "").statusCode())
+    assertThat(
+            cluster
+                .send("node-00", "PUT", "/v1/partitions/0/expiries/2020-01?expect=-1", "")
+                .statusCode())
         .isEqualTo(400);
 
     assertThat(removals.erase(0, "e", POLYGONS).removed()).isEqualTo(1_000);
@@ -151,13 +155,17 @@ class GuardedRemovalsIT {
   }
 
   private void save(int partition, String rows) {
-    String path = "/v1/partitions/%s/batches/%s?dateColumn=day".formatted(partition, UUID.randomUUID());
-    assertThat(cluster.send("node-00", "PUT", path, "lat,lon,day\n" + rows).statusCode()).isEqualTo(200);
+    String path =
+        "/v1/partitions/%s/batches/%s?dateColumn=day".formatted(partition, UUID.randomUUID());
+    assertThat(cluster.send("node-00", "PUT", path, "lat,lon,day\n" + rows).statusCode())
+        .isEqualTo(200);
   }
 
   private long drops() throws IOException {
     long drops = 0;
-    for (int partition = 0; partition < new PartitionClient(connection).shape().partitions(); partition++) {
+    for (int partition = 0;
+        partition < new PartitionClient(connection).shape().partitions();
+        partition++) {
       drops +=
           new RemovalClient(connection, true)
               .erase(partition, "count", List.of(Polygon.rectangle(0, 0, 10, 10)))
@@ -168,7 +176,8 @@ class GuardedRemovalsIT {
 
   private List<Long> dropsOfBackups() throws IOException {
     return JsonMapper.shared()
-        .readValue(connection.send(ApiRequest.get("/v1/admin/backups")).body(), Backups.Listing.class)
+        .readValue(
+            connection.send(ApiRequest.get("/v1/admin/backups")).body(), Backups.Listing.class)
         .backups()
         .stream()
         .map(BackupSummary::drops)

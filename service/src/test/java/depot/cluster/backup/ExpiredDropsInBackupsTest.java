@@ -98,7 +98,8 @@ class ExpiredDropsInBackupsTest {
   @ValueSource(booleans = {false, true})
   void soDoesARetraction(boolean restart) throws IOException {
     expireBefore(2);
-    partition().retract(LocalPartitions.part("1"), Optional.empty(), drop(1), false, EntryRules.ORDERED);
+    partition()
+        .retract(LocalPartitions.part("1"), Optional.empty(), drop(1), false, EntryRules.ORDERED);
     restartIf(restart);
 
     cluster.storeRemovals();
@@ -121,7 +122,11 @@ class ExpiredDropsInBackupsTest {
   private void erase(int x) throws IOException {
     partition().recordRemovedPlaces();
     partition()
-        .erase(new Digest(x, 1), List.of(Polygon.rectangle(x - 0.1, 0, x + 0.1, 2)), false, EntryRules.ORDERED);
+        .erase(
+            new Digest(x, 1),
+            List.of(Polygon.rectangle(x - 0.1, 0, x + 0.1, 2)),
+            false,
+            EntryRules.ORDERED);
   }
 
   private void restartIf(boolean restart) throws IOException {
