@@ -45,6 +45,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [One caller must not stop the rest](decisions/hostile-callers.md) | Budgets for parsing, eviction of connections, and slow bodies on disk |
 | [Annealing against hulls](decisions/hull-annealing.md) | Where drops fill an area, one convex hull for each cell replaces fine nets and most audits |
 | [The cost of idle nodes, and timeouts on overloaded ones](decisions/idle-and-starved.md) | One heartbeat for each peer, and timeouts that stretch where live peers are late |
+| [A restore draws its ids at random, and records that it did](decisions/ids-after-a-restore.md) | K25, VF2, WO7c. Site ids begin at a random point, plan ids follow the clock in microseconds, and a plan names its cluster. |
 | [In-sync replicas](decisions/in-sync-replicas.md) | Designed and modelled, and then given up for the catalog as a witness |
 | [An independent check](decisions/independent-check.md) | The same, for a check written from the documents alone |
 | [Bytes and nanoseconds a drop](decisions/ingestion-cost.md) | A loser tree, and merges at a ratio of seven |
@@ -73,6 +74,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [One loop tries a question again](decisions/one-loop-of-attempts.md) | A planner's `AttemptLoop` makes every attempt; the asker only chooses the planner. |
 | [When every partition spans the whole space](decisions/overlapping-partitions.md) | Audits among neighbours, summaries from a sample of partitions, and a queue of their own for bulk queries |
 | [Small batches, floods and late refusals](decisions/overload.md) | Refuse early, let pins pass, and end every wait at one limit |
+| [The check runs side by side](decisions/parallel-check.md) | One JVM for each long test class, longest first, each in its own network; the static checks run beside them |
 | [From CSV to a first plan](decisions/parsing-csv.md) | Blocks of rows on every thread, merged as they are read |
 | [Covering a share: boxes as rows, and a soft rim](decisions/partial-cover.md) |  |
 | [The catalog keeps a record of each partition](decisions/partition-records.md) | A partition that does not descend from its recorded version and digest, or that a restore has not finished, is missing |
@@ -98,6 +100,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Road maps on a cluster](decisions/road-maps-on-a-cluster.md) |  |
 | [One round or several](decisions/rounds.md) | A coarse net and audits; one round cannot keep ε = 0.1 even on a square |
 | [The example alerts and the unit, run for real](decisions/running-the-examples.md) | One alert was false, and one was missing |
+| [A version's digest is a sum of random numbers](decisions/salted-receipts.md) |  |
 | [Areas, and questions of many megabytes](decisions/scopes-and-large-questions.md) | Clip the index below the traversals; send a large question once |
 | [Seams for new questions](decisions/seams-for-new-questions.md) | A question is made of parts and a set of rules; each layer lists the rules in one place, and queries own their bytes |
 | [How sites are searched for](decisions/search-method.md) | A cover search, after annealing in volumes; a penalty search lost |
@@ -115,6 +118,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [One counter of site ids, and keyed names for series](decisions/site-ids.md) | N6, TL2. Planners lease blocks of ids from the catalog; a restore skips ahead by the clock. |
 | [Sites at drops, in a volume](decisions/sites-at-drops.md) | A query for the nearest drops, and annealing from drop to drop |
 | [The bound in a solid volume](decisions/solid-volumes.md) | Rows on a rotated lattice, weights fitted to soft balls, and one proof |
+| [Splitting a partition into shards](decisions/splitting-partitions.md) | A child remembers its ancestors' seals, and every cut checks them; a start needs no rule of its own |
 | [A standby for each planner](decisions/standby-planner.md) | It holds the latest draft in memory, and resumes on the lost planner's cut |
 | [Which summary](decisions/summaries.md) | A grid net, whose error is the same in any tree, over farthest-point and a pruned r-net |
 | [An acknowledgment rests on three disks](decisions/three-disks.md) | Three replicas, or two and the catalog as their witness. So a start may miss a member, and one survivor can go on |

@@ -50,7 +50,8 @@ class Removal:
     def _send(self, partition: int, query: str) -> dict[str, Any]:
         path = f"/v1/partitions/{partition}/{self.path}{query}"
         members = {"partition": partition, "removed": int}
-        return dict(self.connection.json("PUT", path, self.body, CONDITIONAL, _TIMEOUT_SECONDS, members))
+        answer, headers = self.connection.json_and_headers("PUT", path, self.body, CONDITIONAL, _TIMEOUT_SECONDS, members)
+        return {**answer, "remaining": int(headers.get("Depot-Remaining", 0))}
 
 
 def total(answers: list[dict[str, Any]]) -> int:
@@ -89,7 +90,7 @@ def store_in_backups(connection: Connection) -> None:
 
 
 def require_none_remain(answers: list[dict[str, Any]], erasure_id: str) -> None:
-    if remaining := sum(it.get("remaining", 0) for it in answers):
+    if remaining := sum(it["remaining"] for it in answers):
         detail = (
             f"the area still has {remaining:,} drops, which came after erasure {erasure_id!r} was first made."
             " A new call, without id=, takes them"

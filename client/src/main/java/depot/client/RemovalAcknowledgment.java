@@ -15,6 +15,9 @@ public record RemovalAcknowledgment(
     long remaining,
     long removedBefore,
     boolean needsExpect) {
+  /// It is no member of the body, which is the same for every repeat.
+  public static final String REMAINING_HEADER = "Depot-Remaining";
+
   public RemovalAcknowledgment(int partition, long version, long removed) {
     this(partition, version, removed, 0, 0, false);
   }

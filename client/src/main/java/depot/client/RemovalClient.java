@@ -104,7 +104,7 @@ public record RemovalClient(
         partition,
         version,
         removed,
-        json.path("remaining").asLong(0),
+        reply.headers().firstValueAsLong(RemovalAcknowledgment.REMAINING_HEADER).orElse(0),
         json.path("removedBefore").asLong(0),
         json.path("needsExpect").asBoolean(false));
   }

@@ -2,6 +2,7 @@ package depot.cluster.backup;
 
 import depot.cluster.archive.ArchiveBackup;
 import depot.cluster.archive.PlanListing;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.objectstore.ObjectStore;
 import depot.cluster.partition.Marks;
 import depot.plan.Coverage;
@@ -91,7 +92,9 @@ final class StoreUpdate {
         List.copyOf(images.values()),
         plans,
         archive.ids(),
-        StoredRoadMap.storeAll(cluster, claim, maps));
+        StoredRoadMap.storeAll(cluster, claim, maps),
+        Optional.of(cluster.topology().map().growth().countsUpTo(archive.ids().newestPlan()))
+            .filter(_ -> cluster.formatLevel() >= FormatLevels.RELEASE_0_4));
   }
 
   /// See [BackupJob.StoreRemovals]. It commits even if nothing changes, since a backup from before

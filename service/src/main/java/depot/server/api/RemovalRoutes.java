@@ -1,5 +1,6 @@
 package depot.server.api;
 
+import depot.client.RemovalAcknowledgment;
 import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionLeaders;
@@ -111,21 +112,20 @@ public final class RemovalRoutes {
     ExpectedRevision expected = Revisions.expectedBy(call);
     PartitionReply outcome =
         guard.submit(dryRun -> erase(partition, id, polygons, dryRun, expected));
-    ObjectNode body =
-        guard.describe(outcome, "erasure '%s' was made with other polygons".formatted(id));
+    HttpReply reply =
+        reply(outcome, guard.describe(outcome, "erasure '%s' was made with other polygons".formatted(id)));
     // A partition that is younger than the erasure answers with version 0.
-    if (!guard.dryRun() && (outcome.replayed() || outcome.version() == 0)) {
-      PartitionReply left =
-          erase(partition, UUID.randomUUID().toString(), polygons, true, expected);
-      if (left.kind() != PartitionReply.Kind.DONE) {
-        throw new ProblemException(
-            left.kind() == PartitionReply.Kind.REJECTED ? 409 : 503,
-            "erasure '%s' was made before, but partition %s could not count the drops that remain: %s"
-                .formatted(id, partition, left.text()));
-      }
-      body.put("remaining", left.drops());
+    if (guard.dryRun() || (!outcome.replayed() && outcome.version() > 0)) {
+      return reply;
     }
-    return reply(outcome, body);
+    PartitionReply left = erase(partition, UUID.randomUUID().toString(), polygons, true, expected);
+    if (left.kind() != PartitionReply.Kind.DONE) {
+      throw new ProblemException(
+          left.kind() == PartitionReply.Kind.REJECTED ? 409 : 503,
+          "erasure '%s' was made before, but partition %s could not count the drops that remain: %s"
+              .formatted(id, partition, left.text()));
+    }
+    return reply.withHeader(RemovalAcknowledgment.REMAINING_HEADER, String.valueOf(left.drops()));
   }
 
   private PartitionReply erase(

@@ -10,6 +10,7 @@ import depot.plan.Scope;
 import depot.plan.Siting;
 import java.time.Instant;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -57,10 +58,11 @@ class PlanSeriesTest {
   @Test
   void idsAfterARestoreAreLargeAndExactWhateverTheClockSays() {
     assertThat(Stream.of("1970", "2027", "2060", "9999"))
-        .map(year -> IdCeilings.at(Instant.parse(year + "-06-01T00:00:00Z")))
+        .map(year ->
+            IdCeilings.draw(Instant.parse(year + "-06-01T00:00:00Z"), 0, new SplittableRandom(1)))
         .allSatisfy(ids -> {
-          assertThat(ids.plan()).isBetween(30_000_000_000L, 990_000_000_000_000L);
-          assertThat(ids.site()).isBetween(3_000_000_000_000L, 990_000_000_000_000L);
+          assertThat(ids.plan()).isBetween(10_000_000_000_000L, 1L << 53);
+          assertThat(ids.site()).isBetween(100_000_000_000_000L, 990_000_000_000_000L);
         });
   }
 
