@@ -51,6 +51,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Bytes and nanoseconds a drop](decisions/ingestion-cost.md) | A loser tree, and merges at a ratio of seven |
 | [A miscompilation by the JIT](decisions/jit-miscompilation.md) | Why every JVM runs with one optimisation off |
 | [Large and uneven partitions](decisions/large-partitions.md) |  |
+| [A large erasure or expiry needs its count, and an expiry spares the backups](decisions/large-removals.md) | RW3 |
 | [The last step](decisions/last-step.md) | The final cut is pinned while the search ends, and searches end by the measured time of publication |
 | [Revisions against late requests](decisions/late-requests.md) |  |
 | [What `latest` means, and how to find the nightly plan](decisions/latest-plan.md) | Recorded ids, a reserved name, marked replays, and verification against the archive |
@@ -490,6 +491,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The schedule left removals out of the store](bugs/removals-behind-a-failing-backup.md) | BA3, TB3 |
 | [Removals that the backups lacked](bugs/removals-that-backups-lacked.md) |  |
 | [A repair went on though its node had returned](bugs/repair-of-returned-node.md) | KN1 |
+| [A repeated erasure exited with 0, and left the address](bugs/repeated-erasure-left-drops.md) | VO8 |
 | [A repeated expiry got another answer](bugs/repeated-expiry-answer.md) | SR3, RE4 |
 | [The verifier did not end on repeated rows](bugs/repeated-rows.md) | IN16 |
 | [A plan listed one place as several depots](bugs/repeated-sites.md) | PL4 |

@@ -3,6 +3,7 @@ import bisect, copy, json, multiprocessing, os, re, sys, traceback
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from datetime import datetime
+from typing import Any
 
 import numpy as np
 from scipy.spatial import cKDTree
@@ -43,6 +44,13 @@ def hashes(rows):
         mixed = (mixed ^ column.copy().view(np.uint64)) * np.uint64(0x9E3779B97F4A7C15)
         mixed ^= mixed >> np.uint64(29)
     return mixed
+
+
+def unconfirmed_count(event: dict[str, Any]) -> int:
+    """What an erasure would have taken, if it was rightly refused for lack of that count. Otherwise 0."""
+    told = event["status"] == 409 and re.search(r"would take ([\d,]+) drops", str(event["body"]))
+    count, given = int(told[1].replace(",", "")) if told else 0, re.search(r"expect=(\d+)", event["path"])
+    return count if (abs(count - int(given[1])) > count // 100 if given else count > 1000) else 0
 
 
 def fingerprint(rows):
@@ -155,6 +163,7 @@ class Judge:
                 self.expect(event["start"] < self.retracted[load], 15, "a retracted load took a batch", event)
             elif 400 <= event["status"] < 500 and event["status"] not in (408, 429):
                 excused = load and (self.retracting[load] < event["end"] or load in closed) or op.get("load") and opened.get(op["load"], NEVER) > event["start"]
+                excused = excused or op["does"] == "erase" and unconfirmed_count(event)
                 self.expect(excused and event["status"] == 409, 3, "a good write was refused", event)
         for event in self.of["closed write"]:
             earlier = [other for other in self.of["open"] + self.of["close"] if other["key"] == self.ops[event["key"]]["load"] and other["start"] < event["start"]]

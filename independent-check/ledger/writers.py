@@ -17,7 +17,7 @@ from exchanges import COUNTER, EVENTS, GIVEN_MARKS, LOADS, MARKS, OPS, STOP, cal
 from judge import AREA, QUIET_AREA, fingerprint, rows_of
 from nodes import ARGS, NODES, SETUP
 
-MAX_TICKERS = 12
+MAX_TICKERS, MAX_COUNTS_TRIED = 12, 20
 
 
 def spec(rng, count, box, marked=False):
@@ -58,7 +58,12 @@ def retraction(op):
 def send(op, how=insist, kind="write", suffix="", **options):
     body = polygon(op["box"]) if op["does"] == "erase" else rows_of(op["rows"])
     method = "POST" if op["does"] == "retract" else "PUT"
-    return how(kind, method, op["key"] + suffix, body, key=op["key"], **{"timeout": 3, **options})[0]
+    for _ in range(MAX_COUNTS_TRIED):
+        event = how(kind, method, op["key"] + suffix, body, key=op["key"], **{"timeout": 3, **options})[0]
+        if not (count := judge.unconfirmed_count(event)):
+            break
+        suffix = f"?expect={count}"
+    return event
 
 
 def new_load(p, rows, batch_rows):

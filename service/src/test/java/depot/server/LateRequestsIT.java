@@ -209,8 +209,11 @@ class LateRequestsIT {
     depot("admin", "add-partitions", 1);
     saveEverywhere("between", SOUTHERN);
 
-    assertThat(depot("erase", "--within", area, "--id=first")).contains("Erased 0 drops");
-    assertThat(depot("erase", "--within", area, "--id=second")).contains("Erased 0 drops");
+    for (String id : List.of("--id=first", "--id=second")) {
+      CommandRun repeat = CommandRun.depot("erase", "--within", area, id, "--url", cluster.url());
+      assertThat(repeat.exits(1).out()).contains("Erased 0 drops");
+      assertThat(repeat.err()).contains("still has 3 drops");
+    }
     assertThat(depot("erase", "--within", area, "--id=third")).contains("Erased 3 drops");
     saveEverywhere("later", SOUTHERN);
   }

@@ -1,5 +1,8 @@
 package depot.lab.benchmark;
 
+import depot.client.ClusterConnection;
+import depot.client.PartitionClient;
+import depot.client.RemovalClient;
 import static depot.lab.benchmark.MeasurementPrinter.print;
 
 import depot.lab.DepotProcess;
@@ -126,6 +129,16 @@ public final class DatesBenchmark implements Callable<Integer> {
     unverified.add(Map.entry(warm.plan(), held));
   }
 
+  private static void expire(BenchmarkCluster bench, YearMonth before) throws IOException {
+    try (var connection = bench.clusterFile().connect(ClusterConnection.DEFAULT_RETRY_TIMEOUT)) {
+      int partitions = new PartitionClient(connection).shape().partitions();
+      for (int partition = 0; partition < partitions; partition++) {
+        long drops = new RemovalClient(connection, true).expire(partition, before).removed();
+        var _ = new RemovalClient(connection, false).expecting(drops).expire(partition, before);
+      }
+    }
+  }
+
   private void slide(BenchmarkCluster bench, DatedWorkload dated)
       throws IOException, InterruptedException {
     Chunks held = dated::chunk;
@@ -133,10 +146,7 @@ public final class DatesBenchmark implements Callable<Integer> {
     for (int night = 0; night < nights; night++) {
       LocalDate since = Objects.requireNonNull(window(night).since());
       if (since.getDayOfMonth() == 1) {
-        DepotProcess.run(
-            "expire",
-            "--before=" + YearMonth.from(since),
-            "--url=" + bench.clusterFile().nodes().getFirst().url());
+        expire(bench, YearMonth.from(since));
         held = dated.between(since, DatedWorkload.LAST_DAY);
       }
       plans.add(

@@ -113,7 +113,9 @@ public final class RemovalRoutes {
     PartitionReply outcome =
         guard.submit(dryRun -> erase(partition, id, polygons, dryRun, expected));
     HttpReply reply =
-        reply(outcome, guard.describe(outcome, "erasure '%s' was made with other polygons".formatted(id)));
+        reply(
+            outcome,
+            guard.describe(outcome, "erasure '%s' was made with other polygons".formatted(id)));
     // A partition that is younger than the erasure answers with version 0.
     if (guard.dryRun() || (!outcome.replayed() && outcome.version() > 0)) {
       return reply;

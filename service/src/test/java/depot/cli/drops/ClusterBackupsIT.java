@@ -227,7 +227,8 @@ class ClusterBackupsIT {
       save(cluster, 2, "private", PRIVATE);
       save(cluster, 0, "between", MANY.select(3));
       save(cluster, 0, "later", PRIVATE.select(0));
-      depot(cluster, "erase", "--id=once", "--within", area()).exits(0);
+      assertThat(depot(cluster, "erase", "--id=once", "--within", area()).exits(1).err())
+          .contains("still has 1 drop,");
       assertThat(depot(cluster, "backups", "take").exits(0).out()).contains("Backup 3 has 5 drops");
     }
   }

@@ -154,10 +154,10 @@ class GuardedRemovalsIT {
     assertThat(depot("erase", "--within", area).exits(0).out()).contains("Erased 5 drops");
   }
 
-  private void save(int partition, String rows) {
+  private void save(int partition, String rows) throws IOException {
     String path =
         "/v1/partitions/%s/batches/%s?dateColumn=day".formatted(partition, UUID.randomUUID());
-    assertThat(cluster.send("node-00", "PUT", path, "lat,lon,day\n" + rows).statusCode())
+    assertThat(cluster.send("node-00", "PUT", path, "lat,lon,day\n" + rows, "Content-Type", "text/csv").statusCode())
         .isEqualTo(200);
   }
 

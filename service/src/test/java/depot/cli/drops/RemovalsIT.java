@@ -160,7 +160,8 @@ class RemovalsIT {
     try (var fresh = TestCluster.up(directory.resolve("new"), 1, 3, "--single-copy");
         ClusterConnection connection = fresh.connect()) {
       run(fresh, "restore", backup);
-      run(fresh, "erase", "--within", area, "--id=once");
+      assertThat(CommandRun.depot("erase", "--within", area, "--id=once", "--url", fresh.url()).exits(1).err())
+          .contains("still has");
       assertThat(run(fresh, "retract", strays, "--partition=0", "--load=first"))
           .contains("Nothing to do");
       CommandRun.depot("ingest", strays, "--partition=1", "--url", fresh.url()).exits(1);

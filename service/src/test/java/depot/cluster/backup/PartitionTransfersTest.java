@@ -1,5 +1,7 @@
 package depot.cluster.backup;
 
+import depot.geometry.Polygon;
+import depot.cluster.catalog.ExpectedRevision;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.FakeNetwork;
@@ -11,7 +13,6 @@ import depot.cluster.rpc.Peers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.YearMonth;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -68,7 +69,7 @@ class PartitionTransfersTest {
   @ValueSource(strings = {"n0", "n1", "n2"})
   void noReplicaThatIsBehindHidesARemoval(String behind) throws InterruptedException {
     cutOff(behind);
-    hosts.getFirst().leaders().expire(0, YearMonth.of(2026, 1), false, TIMEOUT);
+    hosts.getFirst().leaders().erase(0, "e", List.of(Polygon.rectangle(1, 1, 2, 2)), false, new ExpectedRevision(1), TIMEOUT);
 
     assertThat(transfers.getFirst().lastRemoval(0)).isEqualTo(1);
   }

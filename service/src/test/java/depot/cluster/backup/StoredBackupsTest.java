@@ -199,13 +199,13 @@ class StoredBackupsTest {
     erase(2);
     save(0, 4);
     cluster.partitions.getFirst().expire(month, false);
-    cluster.storeRemovals();
+    erase(7);
     assertThat(cluster.dropsOfBackup(1)).containsExactly(1.0);
 
     cluster.restore(1);
     PartitionStore restored = cluster.partitions.getFirst();
     assertThat(restored.expire(month, false)).isEqualTo(new RemovalResult.Removed(3, 0, true));
-    assertThat(restored.removedPlaces(3).orElseThrow().erased()).hasSize(1);
+    assertThat(restored.removedPlaces(3).orElseThrow().erased()).hasSize(2);
     save(0, 2);
     erase(2);
     assertThat(cluster.drops()).containsExactly(1.0, 2.0);
