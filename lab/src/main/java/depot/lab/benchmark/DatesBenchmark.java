@@ -1,11 +1,10 @@
 package depot.lab.benchmark;
 
+import static depot.lab.benchmark.MeasurementPrinter.print;
+
 import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
 import depot.client.RemovalClient;
-import static depot.lab.benchmark.MeasurementPrinter.print;
-
-import depot.lab.DepotProcess;
 import depot.lab.benchmark.BenchmarkCluster.Chunks;
 import depot.lab.benchmark.BenchmarkCluster.Timed;
 import depot.plan.DateWindow;

@@ -157,7 +157,10 @@ class GuardedRemovalsIT {
   private void save(int partition, String rows) throws IOException {
     String path =
         "/v1/partitions/%s/batches/%s?dateColumn=day".formatted(partition, UUID.randomUUID());
-    assertThat(cluster.send("node-00", "PUT", path, "lat,lon,day\n" + rows, "Content-Type", "text/csv").statusCode())
+    assertThat(
+            cluster
+                .send("node-00", "PUT", path, "lat,lon,day\n" + rows, "Content-Type", "text/csv")
+                .statusCode())
         .isEqualTo(200);
   }
 

@@ -160,7 +160,10 @@ class RemovalsIT {
     try (var fresh = TestCluster.up(directory.resolve("new"), 1, 3, "--single-copy");
         ClusterConnection connection = fresh.connect()) {
       run(fresh, "restore", backup);
-      assertThat(CommandRun.depot("erase", "--within", area, "--id=once", "--url", fresh.url()).exits(1).err())
+      assertThat(
+              CommandRun.depot("erase", "--within", area, "--id=once", "--url", fresh.url())
+                  .exits(1)
+                  .err())
           .contains("still has");
       assertThat(run(fresh, "retract", strays, "--partition=0", "--load=first"))
           .contains("Nothing to do");

@@ -1,15 +1,15 @@
 package depot.cluster.backup;
 
-import depot.geometry.Polygon;
-import depot.cluster.catalog.ExpectedRevision;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.FakeNetwork;
+import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.FakeGroup;
 import depot.cluster.partition.Marks;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.rpc.Peers;
+import depot.geometry.Polygon;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -69,7 +69,16 @@ class PartitionTransfersTest {
   @ValueSource(strings = {"n0", "n1", "n2"})
   void noReplicaThatIsBehindHidesARemoval(String behind) throws InterruptedException {
     cutOff(behind);
-    hosts.getFirst().leaders().erase(0, "e", List.of(Polygon.rectangle(1, 1, 2, 2)), false, new ExpectedRevision(1), TIMEOUT);
+    hosts
+        .getFirst()
+        .leaders()
+        .erase(
+            0,
+            "e",
+            List.of(Polygon.rectangle(1, 1, 2, 2)),
+            false,
+            new ExpectedRevision(1),
+            TIMEOUT);
 
     assertThat(transfers.getFirst().lastRemoval(0)).isEqualTo(1);
   }
