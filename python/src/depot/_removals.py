@@ -33,7 +33,7 @@ class Removal:
                 counts += pool.map(self._count, range(len(counts), partitions))
                 if not dry_run:
                     _require_confirmed(counts, expect)
-                    answers += pool.map(self._remove, counts[len(answers) :])
+                    answers += pool.map(self._remove, counts[len(answers):])
         return counts if dry_run else answers
 
     def _partitions(self) -> int:

@@ -159,7 +159,13 @@ class GuardedRemovalsIT {
         "/v1/partitions/%s/batches/%s?dateColumn=day".formatted(partition, UUID.randomUUID());
     assertThat(
             cluster
-                .send("node-00", "PUT", path, "lat,lon,day\n" + rows, "Content-Type", "application/vnd.depot.drops+csv")
+                .send(
+                    "node-00",
+                    "PUT",
+                    path,
+                    "lat,lon,day\n" + rows,
+                    "Content-Type",
+                    "application/vnd.depot.drops+csv")
                 .statusCode())
         .isEqualTo(200);
   }
