@@ -17,7 +17,7 @@ from urllib.parse import quote, urlencode
 
 import numpy as np
 
-from depot import _area, _points
+from depot import _area, _points, _removals
 from depot._errors import DepotError
 from depot._http import CONDITIONAL, Connection
 from depot._plan import Plan, Progress, site_records, warn_of_misplaced_depots
@@ -246,6 +246,32 @@ class Cluster:
     def roads(self) -> "list[dict[str, Any]]":
         """The cluster's road maps, each with its `hash` and `names`."""
         return list(self._connection.json("GET", "/v1/roads", expect={"maps": list})["maps"])
+
+    def erase(self, within: Any, expect: "int | None" = None, id: "str | None" = None, dry_run: bool = False) -> int:
+        """Removes the drops in some polygons, as `depot erase` does, and returns how many.
+
+        `within` is GeoJSON as a dict, or has a `__geo_interface__`. A large erasure is refused unless
+        `expect` is what a `dry_run` returned. Under an `id` that was used before it takes nothing
+        more, and fails if the area has drops. It needs an administrator's token.
+        """
+        if id in ("", ".", ".."):
+            raise ValueError(f"an erasure's id cannot be {id!r}")
+        path = "erasures/" + quote(id or _removals.new_erasure_id(self._connection), safe="")
+        crs = getattr(within, "crs", None)
+        if crs is not None and self.space == "geo":
+            within = within.to_crs(4326)
+        area = dict(getattr(within, "__geo_interface__", within))
+        answers = _removals.Removal(self._connection, path, area).run(expect, dry_run)
+        if not dry_run:
+            _removals.store_in_backups(self._connection)
+            if id is not None:
+                _removals.require_none_remain(answers, id)
+        return _removals.total(answers)
+
+    def expire(self, before: str, expect: "int | None" = None, dry_run: bool = False) -> int:
+        """The same for the drops dated before a month such as "2026-01". Existing backups keep them."""
+        path = "expiries/" + quote(before, safe="")
+        return _removals.total(_removals.Removal(self._connection, path).run(expect, dry_run))
 
     def plan(self, k=None, progress=None, **question):
         """Asks for a plan, and waits for it. Retries make no second plan.
