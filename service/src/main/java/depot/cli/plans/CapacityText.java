@@ -31,6 +31,9 @@ final class CapacityText {
                     PlanSummaryText.weight(Weights.decimal(figure)),
                     rule.unit() == Capacity.Unit.WEIGHT ? "" : " (%s)".formatted(rule.text()),
                     someOwn ? " that has none of its own" : ""));
+    if (!plan.weighted().orElse(true)) {
+      parts.add("it counts drops, as no weights were read");
+    }
     if (hasUnlimitedCandidates(plan)) {
       parts.add("any number of depots at a candidate, as before release 0.4.0");
     } else if (rule.perCandidate() > 1) {
