@@ -4,6 +4,7 @@ import depot.geometry.Points;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -27,6 +28,7 @@ public final class PlanBuilder {
   private SortedMap<Integer, Long> leftOut = new TreeMap<>();
   private final List<ServiceRule.Details> details = new ArrayList<>();
   private OptionalLong rejectedRows = OptionalLong.empty();
+  private Optional<Boolean> weighted = Optional.empty();
   private int leastSites;
   private @Nullable List<SiteLabel> labels;
   private long nextSiteId;
@@ -52,6 +54,7 @@ public final class PlanBuilder {
         .missing(plan.missing())
         .leftOut(plan.leftOut())
         .rejectedRows(plan.rejectedRows())
+        .weighted(plan.weighted())
         .addDetails(plan.layout().details())
         .leastSites(plan.leastSites())
         .labels(plan.labels())
@@ -65,7 +68,7 @@ public final class PlanBuilder {
     return new Plan(
         question,
         new Plan.Publication(id, cluster, issuedAt, publishedAt, steps),
-        new Plan.CoveredDrops(coverage, missing, leftOut, rejectedRows),
+        new Plan.CoveredDrops(coverage, missing, leftOut, rejectedRows, weighted),
         new Plan.SiteLayout(sites, radius, details),
         new Plan.Proof(certificate, leastSites),
         new Plan.SiteHistory(
@@ -150,6 +153,11 @@ public final class PlanBuilder {
 
   public PlanBuilder rejectedRows(OptionalLong value) {
     rejectedRows = value;
+    return this;
+  }
+
+  public PlanBuilder weighted(Optional<Boolean> value) {
+    weighted = value;
     return this;
   }
 

@@ -22,9 +22,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -59,8 +61,9 @@ final class PartitionContents {
   /// The month before which dated drops have expired, or [Days#NONE].
   int expiredBefore;
 
-  /// No later version is a removal, not even one that took nothing; 0 if none is. It is that of the
-  /// latest, unless a checkpoint had kept only a bound.
+  /// No later version is an erasure or a retraction, not even one that took nothing; 0 if none is.
+  /// It is that of the latest, unless a checkpoint had kept only a bound. Expiries do not count,
+  /// since backups need not get them.
   long lastRemoval;
 
   /// The same for erasures alone.
@@ -107,8 +110,16 @@ final class PartitionContents {
 
   /// A retraction that took nothing is passed over: it would take nothing if it came again.
   private long lastRemovalInCheckpoint() {
-    var versions = new ArrayList<>(List.of(removals.latestUpTo(version())));
-    runs.live().stream().flatMap(Expiry::receiptsIn).forEach(it -> versions.add(it.version()));
+    Set<Long> expiries =
+        runs.live().stream()
+            .flatMap(Expiry::receiptsIn)
+            .map(BatchReceipt::version)
+            .collect(Collectors.toSet());
+    long taking = removals.latestUpTo(version());
+    while (expiries.contains(taking)) {
+      taking = removals.latestUpTo(taking - 1);
+    }
+    var versions = new ArrayList<>(List.of(taking));
     unpurged.ifPresent(places -> {
       versions.add(places.forgottenUpTo());
       places.bySeal().values().forEach(it -> versions.addAll(it.erased().values()));
@@ -137,6 +148,11 @@ final class PartitionContents {
 
   Stream<BatchReceipt> memtableReceipts() {
     return memtable.receipts();
+  }
+
+  /// The drops that the removal with this receipt took; 0 if there is none.
+  long removedUnder(Digest id) {
+    return find(id).flatMap(it -> removals.at(it.version())).map(Removal::drops).orElse(0L);
   }
 
   Optional<BatchReceipt> find(Digest id) {

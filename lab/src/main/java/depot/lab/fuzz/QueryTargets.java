@@ -30,6 +30,7 @@ import depot.query.PivotCellsQuery;
 import depot.query.ShrinkBoxesQuery;
 import depot.query.SplitBoxesQuery;
 import depot.query.TripQuery;
+import depot.query.WeightedQuery;
 import depot.spatial.Area;
 import depot.spatial.NestedGrid;
 import java.nio.ByteBuffer;
@@ -97,6 +98,7 @@ public final class QueryTargets {
     }
     for (Space space : Space.values()) {
       queries.add(new DensityQuery(space, 0.25, 16));
+      queries.add(new WeightedQuery(space));
       queries.add(new CountedCellsQuery(space, NestedGrid.FINEST, 16));
       if (space.axes() == 2) {
         queries.add(new OccupancyQuery(space, 134, List.of(0L, -1L), Coverage.NONE));

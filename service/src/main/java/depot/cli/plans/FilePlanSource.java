@@ -10,10 +10,12 @@ import depot.cli.common.Terminal;
 import depot.files.DropFile;
 import depot.files.DropFiles;
 import depot.formats.BadInputException;
+import depot.formats.ColumnMapping;
 import depot.formats.Gazetteer;
 import depot.formats.RequestIntegrity;
 import depot.geometry.Drops;
 import depot.geometry.Space;
+import depot.plan.Capacity;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
@@ -26,8 +28,6 @@ import depot.runtime.Threads;
 import depot.search.Deadline;
 import depot.web.MapPage;
 import java.io.IOException;
-import java.time.LocalDate;
-import java.time.ZoneId;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +42,8 @@ import java.util.function.Consumer;
 /// Drops in files: each is a partition, or else a column assigns their rows to partitions.
 record FilePlanSource(DropFiles files, FileOptions reading, int threads, Terminal terminal)
     implements PlanSource {
+  private static final String USUAL_WEIGHT_COLUMN = "weight";
+
   @Override
   public Answer answer(Question question, Consumer<Space> checkSpace) throws IOException {
     Scope scope = question.scope();
@@ -68,8 +70,23 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
               }
             });
     reading.requireFewRejects(_ -> true);
+    if (question.rules().find(Capacity.class).isPresent()) {
+      warnOfUnreadWeights();
+    }
     scope.requireAmong(accumulators.keySet());
-    return plan(question.askedOn(LocalDate.now(ZoneId.systemDefault())), space, accumulators);
+    return plan(question.askedOn(reading.today()), space, accumulators);
+  }
+
+  private void warnOfUnreadWeights() {
+    ColumnMapping read = files.columns();
+    if (read.weight().isEmpty()
+        && read.count().filter(USUAL_WEIGHT_COLUMN::equalsIgnoreCase).isEmpty()
+        && files.byPartition().values().stream()
+            .anyMatch(file -> !file.isPipe() && reading.columnsOf(file).has(USUAL_WEIGHT_COLUMN))) {
+      terminal.warn(
+          "the column '%1$s' was not read, so the capacity counts drops. To limit their weight, give --weight-column %1$s"
+              .formatted(USUAL_WEIGHT_COLUMN));
+    }
   }
 
   private boolean hasPartitionColumn() {

@@ -225,9 +225,15 @@ class BackupModelTest {
     }
   }
 
+  /// Backups keep its drops, so later erasures and retractions must find them there.
   private void expire() throws IOException {
     int before = Days.monthOf(FIRST_DAY + 2 * step);
-    remove(_ -> true, drop -> Days.monthOf(drop.day()) < before, it -> it.expire(before, false));
+    drops.stream()
+        .filter(drop -> Days.monthOf(drop.day()) < before)
+        .forEach(drop -> removable.add(drop.x()));
+    for (int partition = 0; partition < cluster.partitions.size(); partition++) {
+      send(new Sent(partition, it -> it.expire(before, false)));
+    }
   }
 
   private void remove(IntPredicate reaches, Predicate<Drop> covers, Request request)

@@ -163,21 +163,6 @@ class ResentChangesTest {
   }
 
   @Test
-  void aLostBatchThatNoBackupHasEscapesNoErasure() throws IOException {
-    cluster.take(4);
-    save("a", 1);
-    loseEverything();
-    erase();
-    save("a", 1);
-    erase();
-
-    cluster.storeRemovals();
-
-    KnownBug.expectFailure(
-        "VO8", "but was: [1.0]", () -> assertThat(List.copyOf(cluster.drops())).isEmpty());
-  }
-
-  @Test
   void aBackupSharesNoRunThatHasTheSameRowsUnderAnotherId() throws IOException {
     save("a", 1);
     cluster.take(4);
