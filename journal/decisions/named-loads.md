@@ -24,8 +24,10 @@ The partition could have grown a load's period batch by batch, for senders over 
 
 **Old logs.** An opening that 0.3.0 refused for its fingerprints is still in its log, and must be refused again, or replicas would differ. So the comparison stays, in `FingerprintRule`, and stored loads keep their hashes. No new opening has any.
 
-**At level 6** the flag cannot be written, so the node lists the loads first. Two unnamed files still collide in the log, by their id. A named load that overtakes the check gives the same state as if it had come second.
+**At level 6** the flag cannot be written, so the node lists the loads first, and so does each client, since its node may be of 0.3.0. Two unnamed files still collide in the log, by their id. A named load that overtakes the check gives the same state as if it had come second.
 What remains is a client of 0.3.0 that races, or that talks to a node of 0.3.0: it behaves as it did. `--late` with `--period` waits for level 7.
+
+`lab/tests/known_issues/run K7` follows three nodes from 0.3.0 through both levels.
 
 **Loads under a hash.** A client with no name computes the old id in its first reading, and uses it if a partition has it. So those loads resume, are retracted, and exit with 1 when complete.
 The old parsers of files went. A load whose file now reads otherwise cannot count twice without a name, but only the old command, or a plain file of the rows as they were read, can finish or retract it.

@@ -1,14 +1,25 @@
 """Loads that release 0.3.0 saved under a hash, through a rolling upgrade."""
 import os
+import sys
 
 from cases import mended
-from cluster import DEPOT, WORK, Node, alike, depot, formed, kill, places, spawn, until
+from cluster import DEPOT, ROOT, WORK, Node, alike, depot, formed, kill, places, spawn, until
 
 ROWS = 50
 
 
 def ingest(node: Node, name: str, partition: int, *options: object, launcher: object = DEPOT) -> int:
     return spawn("ingest", WORK / name, "--partition", partition, *options, "--url", node.url, launcher=launcher).wait()
+
+
+def status_in_python(node: Node) -> object:
+    sys.path.insert(0, str(ROOT / "python/src"))
+    from depot import Cluster, DepotError
+
+    try:
+        return Cluster(node.url).ingest(places(ROWS, 1).astype("float32"), 0)
+    except DepotError as refusal:
+        return refusal.status
 
 
 def upgrade(node: Node) -> None:
@@ -23,7 +34,7 @@ def saved(node: Node) -> list[int]:
     return sorted(load["savedRows"] for load in node.call("GET", "/v1/loads")[1]["loads"])
 
 
-@mended("K7", r"at level 6 \[1, 1, 0, 1, 0, 1\] and 409; at 7 \[1, 1, 0\]; replayed alike; saved \[0, 50, 50, 50, 50\]")
+@mended("K7", r"on 0.3.0 \[1, 409\]; at level 6 \[1, 1, 0, 1, 0, 1\] and 409; at 7 \[1, 1, 0\]; replayed alike; saved \[0, 50, 50, 50, 50\]")
 def through_an_upgrade() -> str:
     previous = os.environ["PREVIOUS"]
     for name, rows in {"a": places(ROWS, 1), "floats": places(ROWS, 1).astype("float32"), "b": places(ROWS, 2)}.items():
@@ -38,6 +49,7 @@ def through_an_upgrade() -> str:
     assert first.call("PUT", "/v1/partitions/0/loads/" + "d" * 32, refused)[0] == 409
     before = saved(first)
 
+    on_old_nodes = [ingest(first, "floats", 0), status_in_python(first)]
     upgrade(first)
     late = "--load=late", "--date=2026-01-01", "--period=2026-01-02..2026-01-02", "--late"
     sends = [("a", 0), ("floats", 0), ("a", 1), ("b", 1), ("b", 1, "--load=b"), ("b", 1, *late)]
@@ -51,4 +63,4 @@ def through_an_upgrade() -> str:
     replayed = "alike" if saved(first) == before + [ROWS, ROWS] else saved(first)
     at_7 = [ingest(first, *it) for it in (("a", 0), ("floats", 0), ("b", 1, *late))]
     depot("retract", WORK / "a", "--partition", 0, "--url", first.url)
-    return f"at level 6 {at_6} and {status}; at 7 {at_7}; replayed {replayed}; saved {saved(first)}"
+    return f"on 0.3.0 {on_old_nodes}; at level 6 {at_6} and {status}; at 7 {at_7}; replayed {replayed}; saved {saved(first)}"

@@ -132,6 +132,8 @@ class Cluster:
         shape = self._connection.json("GET", "/v1/partitions", expect={"space": str})
         if "allowedArea" in shape:
             self._require_in_area(partition, load, array, shape["allowedArea"])
+        if load == _UNNAMED:
+            self._require_first(partition)
         if days.any():
             self._require_unexpired(partition, load, sha256, _points.first_date(days))
         own = {"partition": partition, "id": load, "rows": len(array), "savedRows": int}
@@ -186,6 +188,20 @@ class Cluster:
         """One page of a partition's loads."""
         query = urlencode({"partition": partition, **filters})
         return self._connection.json("GET", "/v1/loads?" + query, expect={"loads": list})["loads"]
+
+    def _require_first(self, partition: int) -> None:
+        """A node of 0.3.0 does not check this."""
+        earlier = [
+            it["id"]
+            for it in self._loads(partition)
+            if not it["restore"] and (it["savedRows"] or it["state"] != "complete")
+        ]
+        if earlier and not self._loads(partition, id=_UNNAMED):
+            detail = (
+                f"partition {partition} has load {earlier[0]!r} already, and only its first load may go without a"
+                " name. If these rows are in none of its loads, give a new id as load=; under it every row counts"
+            )
+            raise DepotError(detail, 409, {"detail": detail})
 
     def _require_in_area(self, partition: int, load: str, array: np.ndarray, area: "dict[str, Any]") -> None:
         """Otherwise the batches inside the area would be saved, and the load never finish."""

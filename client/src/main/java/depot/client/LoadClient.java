@@ -71,6 +71,14 @@ public final class LoadClient {
       manifest = manifest.withId(hashId);
     }
     Optional<Load> known = find(partition, manifest.id());
+    // A node of 0.3.0 does not check this.
+    if (known.isEmpty() && terms.name().isEmpty()) {
+      Optional<String> objection =
+          Load.objectionToUnnamed(manifest.id(), listAll(OptionalInt.of(partition)));
+      if (objection.isPresent()) {
+        throw new IOException(objection.get());
+      }
+    }
     Load load =
         open(partition, known.isPresent() ? terms.resuming(manifest) : manifest, drops.weight());
     if (load.hasAllRows() && terms.name().isEmpty()) {

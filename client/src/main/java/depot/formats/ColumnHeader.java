@@ -8,6 +8,7 @@ import depot.geometry.Days;
 import depot.geometry.Space;
 import depot.geometry.Weights;
 import depot.index.Segment;
+import depot.load.LoadPeriod;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -266,8 +267,12 @@ public record ColumnHeader(
       return WeightText.error(BigDecimal.valueOf(slots[weightSlot]).toPlainString());
     }
     if (dates.period().isPresent() && !dates.period().get().allows(day(slots))) {
-      return "the date %s is outside the period %s"
-          .formatted(Days.text(day(slots)), dates.period().get());
+      LoadPeriod period = dates.period().get();
+      return day(slots) > period.last()
+          ? "the date %s is outside the period, which ends on %s"
+              .formatted(Days.text(day(slots)), Days.text(period.last()))
+          : "the date %s is outside the period %s (--late admits earlier rows)"
+              .formatted(Days.text(day(slots)), period);
     }
     return weightSlot < 0 || countSlot < 0 || Segment.canWeigh(count(slots), weight(slots))
         ? null

@@ -257,7 +257,6 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     List<Integer> ordinates = header.layout().ordinateByAxis();
     GeometryValue value = GeometryText.parse(geometry, header.namedByUser());
     if (GeometryText.isWkbMultipoint(geometry)) {
-      parsed.noteInterpreted();
       value = rules.current() ? value : GeometryValue.NonPoint.MULTIPOINT;
     }
     if (value instanceof GeometryValue.NonPoint other && !ordinates.isEmpty()) {
@@ -354,14 +353,12 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     if (slot == header.weightSlot()) {
       return WeightText.parse(text, offset, length, header.layout());
     } else if (slot == header.dateSlot()) {
-      parsed.noteDate(text, offset, length);
       return header.parseDay(text, offset, length, line);
     }
     if (slot == header.countSlot() && !rules.literal() && mayHaveGroups(text, offset, length)) {
       String written = new String(text, offset, length);
       double count = GroupedCount.parse(written, header.layout());
       if (!Double.isNaN(count)) {
-        parsed.noteInterpreted();
         return count;
       }
     }
@@ -380,7 +377,6 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
     if (length > 1 && text[offset] == MINUS_SIGN && !rules.literal()) {
       char[] withHyphen = Arrays.copyOfRange(text, offset, offset + length);
       withHyphen[0] = '-';
-      parsed.noteInterpreted();
       return parseSlot(slot, withHyphen, 0, length);
     }
     if (!header.allowsDecimalComma(slot)) {

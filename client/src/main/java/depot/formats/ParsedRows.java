@@ -1,9 +1,6 @@
 package depot.formats;
 
 import depot.geometry.Drops;
-import depot.geometry.Points;
-import depot.geometry.Space;
-import depot.geometry.Weights;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -27,12 +24,10 @@ public final class ParsedRows {
   private final List<String> warnings = new ArrayList<>();
 
   private final BitSet withoutDrops = new BitSet();
-  private final Points.Builder unconverted = new Points.Builder(Space.EUCLIDEAN_2);
   private int goodRows;
   private long totalCount;
   private long totalThousandths;
   private String plane = "";
-  private boolean interpreted;
 
   /// @param keepRejects whether a bad row is recorded as a reject, instead of being an error
   public ParsedRows(ColumnHeader header, int expectedRows, boolean keepRejects) {
@@ -53,7 +48,6 @@ public final class ParsedRows {
     totalCount += count;
     totalThousandths += weight;
     drops.add(slots, 0, count, weight, header.day(slots));
-    interpreted |= count > 1 && header.weight(slots) == Weights.UNIT;
     if (header.partitionSlot() >= 0) {
       partitions.add((int) slots[header.partitionSlot()]);
     }
@@ -101,35 +95,6 @@ public final class ParsedRows {
   /// The reference system that Euclidean rows declare, if any.
   public Optional<String> plane() {
     return Optional.of(plane).filter(system -> !system.isEmpty());
-  }
-
-  /// Before release 0.3, a date with `a.m.` or `p.m.` was a bad row.
-  public void noteDate(char[] text, int offset, int length) {
-    for (int at = offset + 1; at < offset + length; at++) {
-      interpreted |= text[at] == '.' && Character.toLowerCase(text[at - 1]) == 'm';
-    }
-  }
-
-  /// See [#isInterpreted].
-  public void noteInterpreted() {
-    interpreted = true;
-  }
-
-  void noteConverted(double x, double y) {
-    noteInterpreted();
-    if (Space.EUCLIDEAN_2.allows(0, x) && Space.EUCLIDEAN_2.allows(1, y)) {
-      unconverted.add(new double[] {x, y}, 0);
-    }
-  }
-
-  /// The positions that were converted from another reference system, as the file has them.
-  public Points unconverted() {
-    return unconverted.build();
-  }
-
-  /// Whether an earlier [RowRules.Edition] may give other drops for the good rows.
-  public boolean isInterpreted() {
-    return interpreted;
   }
 
   void warn(String warning) {

@@ -62,7 +62,6 @@ public final class PositionResolver {
         throw new BadInputException(
             header.source(), 0, String.valueOf(inexact.getMessage()), Fault.DOUBT);
       }
-      rows.noteConverted(slots[1], slots[0]);
       slots[0] = lonLat[1];
       slots[1] = lonLat[0];
     }

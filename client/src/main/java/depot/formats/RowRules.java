@@ -16,8 +16,8 @@ public record RowRules(
     BooleanSupplier planar,
     Reprojection.Catalog systems,
     int lastDay) {
-  /// Whose rules apply. A load or a batch is known by the rows that were saved, so it is recognized
-  /// and retracted by the rules of the release that saved it.
+  /// Whose rules apply. A batch is known by the rows that were saved, so it is recognized and
+  /// retracted by the rules of the release that saved it.
   public enum Edition {
     /// Numbers are taken as they stand: no reference system is converted, no geometry is compared
     /// with columns, and no count has groups. That suits depot's own files, and is how release 0.1

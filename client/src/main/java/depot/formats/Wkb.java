@@ -47,7 +47,7 @@ public final class Wkb {
   }
 
   /// Before release 0.3, any multipoint in WKB was a bad row.
-  public static boolean isMultipoint(byte[] geometry) {
+  static boolean isMultipoint(byte[] geometry) {
     return parsePoint(geometry).equals(NonPoint.MULTIPOINT);
   }
 

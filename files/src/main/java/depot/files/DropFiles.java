@@ -5,7 +5,6 @@ import depot.formats.ColumnMapping;
 import depot.formats.RowRules;
 import depot.formats.RowText;
 import depot.geometry.Drops;
-import depot.geometry.Points;
 import depot.geometry.Space;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,7 +46,6 @@ public record DropFiles(
   /// @param texts a row for each drop, if text is kept; otherwise empty
   /// @param partitions the same for the drops' partitions
   /// @param plane the reference system of Euclidean drops, if the file declares one
-  /// @param unconverted see [ParsedRows#unconverted]
   public record Chunk(
       DropFile file,
       long number,
@@ -56,8 +54,7 @@ public record DropFiles(
       long bytes,
       List<RowText> texts,
       int[] partitions,
-      Optional<String> plane,
-      Points unconverted) {}
+      Optional<String> plane) {}
 
   public DropFiles(SortedMap<Integer, DropFile> byPartition, ColumnMapping columns) {
     this(byPartition, columns, false);

@@ -30,10 +30,7 @@ import org.locationtech.proj4j.proj.Projection;
 /// as PROJ does, which `tools/epsg-list.py` finds. It puts some others hundreds of kilometres off.
 /// See journal/decisions/reference-systems.md.
 final class EpsgCatalog implements Reprojection.Catalog {
-  static final EpsgCatalog INSTANCE = new EpsgCatalog(true);
-
-  /// Converts as release 0.2 did, and so gives the rows of a load that it saved.
-  static final EpsgCatalog UNCHECKED = new EpsgCatalog(false);
+  static final EpsgCatalog INSTANCE = new EpsgCatalog();
 
   /// How near a position must come to itself when it is converted back: 20 m, in feet.
   private static final double ROUND_TRIP_UNITS = 66;
@@ -47,16 +44,12 @@ final class EpsgCatalog implements Reprojection.Catalog {
 
   private final Map<Integer, List<String>> parametersByCode = new ConcurrentHashMap<>();
 
-  private final boolean checked;
-
-  private EpsgCatalog(boolean checked) {
-    this.checked = checked;
-  }
+  private EpsgCatalog() {}
 
   @Override
   public Optional<Reprojection> find(String system) {
     Optional<Reprojection> found = anywhere(system);
-    if (!checked || found.isEmpty() || system.equals(SystemNames.WGS84)) {
+    if (found.isEmpty() || system.equals(SystemNames.WGS84)) {
       return found;
     }
     GoodCells cells = Verified.IN_PART.get(codeOf(system));
@@ -93,9 +86,7 @@ final class EpsgCatalog implements Reprojection.Catalog {
                   source,
                   systems.createFromParameters(SystemNames.WGS84, "+proj=longlat +datum=WGS84"));
       Reprojection plain = (x, y) -> apply(transform, x, y);
-      if (!checked) {
-        return Optional.of(plain);
-      } else if (isGeographic(system)) {
+      if (isGeographic(system)) {
         return Optional.of(
             (x, y) -> Math.abs(x) <= 180 && Math.abs(y) <= 90 ? plain.toLonLat(x, y) : nowhere());
       }

@@ -301,8 +301,6 @@ final class GeoJsonChunkReader implements ChunkReader {
         unseen.remove(nameOf(column));
       }
       if (slot == header.dateSlot()) {
-        char[] date = written(value).toCharArray();
-        rows.noteDate(date, 0, date.length);
         slots[slot] =
             value.isMissingNode() || value.isNull()
                 ? Days.NONE

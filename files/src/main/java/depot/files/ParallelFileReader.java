@@ -25,7 +25,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /// One pass over many files. Each thread takes a file of its own while there are any, and then
 /// helps with those still open, so one huge file is parsed by them all. A thread holds one chunk at
@@ -186,24 +185,6 @@ final class ParallelFileReader {
     return files.columns().partition().flatMap(file::partitionInPath);
   }
 
-  /// If all of a chunk's rows for a partition weighed 1, that release weighed them by their counts.
-  private static Drops weighedAsInRelease02(Drops rows) {
-    if (IntStream.range(0, rows.size()).anyMatch(row -> rows.weight(row) != Weights.UNIT)) {
-      return rows;
-    }
-    var counted = new Drops.Builder(rows.space(), rows.size());
-    for (int row = 0; row < rows.size(); row++) {
-      long count = rows.count(row);
-      counted.add(
-          rows.places().coordinates(),
-          rows.places().offset(row),
-          count,
-          count * Weights.UNIT,
-          rows.day(row));
-    }
-    return counted.build();
-  }
-
   private void drain(OpenFile file, byte[] buffer) {
     while (failures.isEmpty()) {
       var done = new CompletableFuture<Boolean>();
@@ -238,10 +219,6 @@ final class ParallelFileReader {
         partitionInPath(file.file).orElse(file.file.partitionInName().orElse(file.partition));
     Drops drops = rows.drops();
     SortedMap<Integer, Drops> byPartition = rows.byPartition(drops, partition);
-    if (options.edition().apply(file.file) == RowRules.Edition.RELEASE_0_2) {
-      drops = weighedAsInRelease02(drops);
-      byPartition.replaceAll((_, share) -> weighedAsInRelease02(share));
-    }
     // A chunk with no drops must not let the next one pass those before it either.
     if (inOrder) {
       previous.join();
@@ -261,8 +238,7 @@ final class ParallelFileReader {
               chunk.bytes(),
               rows.texts(),
               partitions,
-              rows.plane(),
-              rows.unconverted()));
+              rows.plane()));
     }
   }
 }

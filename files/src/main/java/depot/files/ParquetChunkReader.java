@@ -212,20 +212,10 @@ final class ParquetChunkReader implements ChunkReader {
   }
 
   private void add(RowReader row, double[] slots, ParsedRows parsed, PositionResolver positions) {
-    if (schema.fields().getFirst().isMultipointIn(row)) {
-      parsed.noteInterpreted();
-      if (!options.rules().current()) {
-        reject(row, GeometryValue.NonPoint.MULTIPOINT.complaint(), parsed);
-        return;
-      }
-    }
     for (int slot = 0; slot < slots.length; slot++) {
       Object value = schema.fields().get(slot).valueIn(row);
       if (slot == header().dateSlot()) {
         slots[slot] = day(value);
-        if (value instanceof String date) {
-          parsed.noteDate(date.toCharArray(), 0, date.length());
-        }
       } else {
         slots[slot] = slot == header().weightSlot() ? weight(value) : ParquetField.number(value);
       }

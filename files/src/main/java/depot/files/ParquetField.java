@@ -105,11 +105,6 @@ record ParquetField(String name, ColumnSchema column, int ordinate) {
     return wkb == null ? null : Wkb.parse(wkb);
   }
 
-  boolean isMultipointIn(StructAccessor row) {
-    byte[] wkb = wkbIn(row);
-    return wkb != null && Wkb.isMultipoint(wkb);
-  }
-
   private byte @Nullable [] wkbIn(StructAccessor row) {
     StructAccessor holder = ordinate == WHOLE_COLUMN ? null : holderIn(row);
     return holder == null ? null : holder.getBinary(column.fieldPath().elements().getLast());

@@ -25,11 +25,6 @@ public record ReadOptions(
   }
 
   RowRules rulesFor(DropFile file) {
-    RowRules.Edition own = edition.apply(file);
-    return new RowRules(
-        keepRejects,
-        own,
-        planar,
-        own == RowRules.Edition.RELEASE_0_2 ? EpsgCatalog.UNCHECKED : EpsgCatalog.INSTANCE);
+    return new RowRules(keepRejects, edition.apply(file), planar, EpsgCatalog.INSTANCE);
   }
 }

@@ -30,7 +30,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 class MisreadFilesTest {
   @TempDir Path directory;
 
-  /// Each also keeps its earlier reading, by which a saved load is found.
   @ParameterizedTest
   @CsvSource(
       delimiter = '@',
@@ -62,9 +61,8 @@ class MisreadFilesTest {
           """)
   void whatWasMisreadIsRefused(String text, String complaint) throws IOException {
     assertThatExceptionOfType(BadInputException.class)
-        .isThrownBy(() -> read(text, false, Edition.CURRENT))
+        .isThrownBy(() -> read(text, false))
         .withMessageContaining(complaint);
-    assertThat(read(text, false, Edition.RELEASE_0_2).size()).isPositive();
   }
 
   @ParameterizedTest
@@ -83,7 +81,7 @@ class MisreadFilesTest {
           """)
   void aSecondHeaderThatMovesAReadColumnIsNotSetAside(String text) {
     assertThatExceptionOfType(BadInputException.class)
-        .isThrownBy(() -> read(text, true, Edition.CURRENT))
+        .isThrownBy(() -> read(text, true))
         .withMessageContaining("is a second header");
   }
 
@@ -105,15 +103,14 @@ class MisreadFilesTest {
           lat,lon,kg~1,2,12.300000190734863~1,2,2500.10009765625~ @ 2512400
           """)
   void theirNeighboursHaveTheRightWeight(String text, long thousandths) throws IOException {
-    assertThat(read(text, true, Edition.CURRENT).weight()).isEqualTo(thousandths);
+    assertThat(read(text, true).weight()).isEqualTo(thousandths);
   }
 
   @Test
   void aStrayFirstRowDoesNotChooseAnotherGeometry() throws IOException {
     String text = "geom,depot~?,POINT (5 5)~" + "POINT (10 60),POINT (5 5)~".repeat(2);
 
-    assertThat(read(text, true, Edition.CURRENT).places())
-        .isEqualTo(Points.of(Space.GEO, 60, 10, 60, 10));
+    assertThat(read(text, true).places()).isEqualTo(Points.of(Space.GEO, 60, 10, 60, 10));
   }
 
   @Test
@@ -121,9 +118,9 @@ class MisreadFilesTest {
     String text = "lat,lon,day~" + "1,2,04/03/2026~".repeat(30) + "1,2,14/03/2026~";
 
     assertThatExceptionOfType(BadInputException.class)
-        .isThrownBy(() -> read(text, true, Edition.CURRENT))
+        .isThrownBy(() -> read(text, true))
         .withMessageContaining("--date-format");
-    assertThat(read(text + "1,2,15/03/2026~", false, Edition.CURRENT).day(0))
+    assertThat(read(text + "1,2,15/03/2026~", false).day(0))
         .isEqualTo(LocalDate.of(2026, 3, 4).toEpochDay());
   }
 
@@ -131,8 +128,7 @@ class MisreadFilesTest {
   void anOrderMayBeMonthsAhead() throws IOException {
     LocalDate ahead = LocalDate.now(ZoneOffset.UTC).plusMonths(11);
 
-    assertThat(read("lat,lon,day~1,2," + ahead + "~", false, Edition.CURRENT).day(0))
-        .isEqualTo(ahead.toEpochDay());
+    assertThat(read("lat,lon,day~1,2," + ahead + "~", false).day(0)).isEqualTo(ahead.toEpochDay());
   }
 
   @ParameterizedTest
@@ -140,11 +136,10 @@ class MisreadFilesTest {
   void webMercatorRepeatsBeyondThe180thMeridian(double panned, double lon) throws IOException {
     String text = "geom~SRID=3857;POINT(%s 0)~".formatted(6_378_137 * Math.toRadians(panned));
 
-    assertThat(read(text, false, Edition.CURRENT).places().coordinate(0, 1))
-        .isCloseTo(lon, within(1e-6));
+    assertThat(read(text, false).places().coordinate(0, 1)).isCloseTo(lon, within(1e-6));
   }
 
-  private Drops read(String text, boolean keepRejects, Edition edition) throws IOException {
+  private Drops read(String text, boolean keepRejects) throws IOException {
     List<String> words = List.of(text.split("~", 2)[0].split("\\W+", -1));
     Function<String, Optional<String>> named = name -> Optional.of(name).filter(words::contains);
     ColumnMapping columns =
@@ -158,7 +153,7 @@ class MisreadFilesTest {
         .read(
             1,
             chunk -> chunks.add(chunk.drops()),
-            new ReadOptions(keepRejects, _ -> edition, () -> false, _ -> {}, (_, _) -> {}));
+            new ReadOptions(keepRejects, _ -> Edition.CURRENT, () -> false, _ -> {}, (_, _) -> {}));
     return chunks.getFirst();
   }
 }

@@ -134,11 +134,6 @@ public final class FileOptions {
     dropsDecideSpace = false;
   }
 
-  /// From now on, these files are read by earlier rules.
-  public void readAs(Map<DropFile, RowRules.Edition> earlier) {
-    editions.putAll(earlier);
-  }
-
   public DropFiles files(List<Path> paths) throws IOException {
     limits.requireValid();
     DropFiles files = DropFiles.of(paths, columns());
@@ -446,7 +441,7 @@ public final class FileOptions {
 
   /// Holds rows that other processes have read to `--rows`, and says whether few are bad.
   public boolean allows(long rows, long rejected) {
-    var count = new RowTally.Count(rows, rejected, Optional.empty(), false);
+    var count = new RowTally.Count(rows, rejected, Optional.empty());
     limits.requireStatedRows(count);
     return limits.allowsRejects(count);
   }

@@ -14,17 +14,11 @@ import java.util.function.Predicate;
 public final class RowTally {
   /// @param rows the good ones and the rejected
   /// @param example an early one of the rejected
-  /// @param interpreted see [ParsedRows#isInterpreted]
-  public record Count(
-      long rows, long rejected, Optional<RejectedRow> example, boolean interpreted) {
-    static final Count NONE = new Count(0, 0, Optional.empty(), false);
+  public record Count(long rows, long rejected, Optional<RejectedRow> example) {
+    static final Count NONE = new Count(0, 0, Optional.empty());
 
     Count plus(Count other) {
-      return new Count(
-          rows + other.rows,
-          rejected + other.rejected,
-          example.or(other::example),
-          interpreted || other.interpreted);
+      return new Count(rows + other.rows, rejected + other.rejected, example.or(other::example));
     }
   }
 
@@ -33,11 +27,7 @@ public final class RowTally {
   void add(DropFile file, ParsedRows rows) {
     byFile.merge(
         file,
-        new Count(
-            rows.rowCount(),
-            rows.rejects().size(),
-            rows.rejects().stream().findFirst(),
-            rows.isInterpreted()),
+        new Count(rows.rowCount(), rows.rejects().size(), rows.rejects().stream().findFirst()),
         Count::plus);
   }
 
