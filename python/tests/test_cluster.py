@@ -44,11 +44,10 @@ class ClusterTest(unittest.TestCase):
             raise KeyboardInterrupt
 
         with self.assertRaises(KeyboardInterrupt):
-            self.cluster.ingest(drops, 1, progress=interrupt)
+            self.cluster.ingest(drops, 1, "large", progress=interrupt)
         frame = pandas.DataFrame({"Longitude": drops[:, 1], "Latitude": drops[:, 0], "note": ""})
-        self.assertLess(self.cluster.ingest(frame, 1), len(drops))
-        with self.assertRaisesRegex(depot.DepotError, "saved these rows already"):
-            self.cluster.ingest(drops, 1)
+        self.assertLess(self.cluster.ingest(frame, 1, "large"), len(drops))
+        self.assertEqual(self.cluster.ingest(drops, 1, "large"), 0)
 
         drafts = []
         plan = self.cluster.plan(np.int64(5), seconds=3, only=[1], progress=drafts.append)
