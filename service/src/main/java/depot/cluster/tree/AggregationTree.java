@@ -14,6 +14,7 @@ import depot.plan.Plan.NodeTime;
 import depot.query.CoveredResult;
 import depot.query.DropSource;
 import depot.query.PartitionQuery;
+import depot.query.WeightedQuery;
 import depot.runtime.Timing;
 import depot.search.Deadline;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -416,6 +418,15 @@ public final class AggregationTree {
           });
       var operation = new TreeOperation.Query<>(query, query.encode());
       return run(operation, tasksFor(cut.entries(), true), retryUntil, deadline);
+    }
+
+    @Override
+    public CompletableFuture<Optional<Boolean>> isWeighted(Coverage cut, Deadline deadline) {
+      var query = new WeightedQuery(space());
+      return topology.objectionToFormatLevel(query.formatLevel()).isPresent()
+          ? CompletableFuture.completedFuture(Optional.empty())
+          : CompletableFuture.supplyAsync(
+              () -> query.askOf(this, cut, deadline), Thread::startVirtualThread);
     }
 
     @Override
