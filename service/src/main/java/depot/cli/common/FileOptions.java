@@ -471,7 +471,7 @@ public final class FileOptions {
 
   /// Holds rows that other processes have read to `--rows`, and says whether few are bad.
   public boolean allows(long rows, long rejected) {
-    var count = new RowTally.Count(rows, rejected, Optional.empty(), false);
+    var count = new RowTally.Count(rows, rejected, Optional.empty());
     limits.requireStatedRows(count);
     return limits.allowsRejects(count);
   }
