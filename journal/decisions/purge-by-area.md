@@ -47,6 +47,8 @@ After the upgrade the purge withdrew 59 plans, against 15 without it. The rows o
 
 ## What was not done
 
+[A later decision](what-a-purge-forgets.md) overturned both.
+
 - **A removed batch's hash stays.** Its receipt must answer 200 to the same rows and 409 to others, and anything that can tell those apart lets a one-row batch be guessed. The hash is also a term of every later version's digest.
 - **Given places in a polygon that has drops again** still count, at every purge. Nothing that may be kept tells a real depot there from the erased address.
 

@@ -10,7 +10,7 @@
 | A hash of the id alone | Other rows under a lost id would hide the loss |
 | A keyed hash | Every replica and backup needs the key, and a lost history may take it along |
 | The random number that a batch's request already carries | No new bytes in the log. But an erasure has none, and an old entry must not be read so |
-| **A random salt that the leader adds to the entry** | Chosen: 9 bytes and one copy of the entry, in one place for batches, retractions, erasures and restored receipts |
+| **A random salt that the leader adds to the entry** | Chosen: 9 bytes (25 with the secret for [masks](what-a-purge-forgets.md)) and one copy of the entry, in one place for batches, retractions, erasures and restored receipts |
 
 **Design.** From level 7 the leader wraps those entries in `Salted`. The receipt keeps the salt where the first half of the hash was, so no run, manifest or backup changes its layout, and old receipts keep their shares.
 Content is compared by the second half (`BatchKey.matches`). That is 64 bits for one id: other rows under a used id pass once in 2^64.

@@ -35,9 +35,9 @@ def emptied_seeds():
     return f"a batch got 200, and {planned(seeds[0])} of 11 drops"
 
 
-@open_bug("K30", r"the receipt is still that of the erased drop")
+@mended("K30", r"three guesses got \[410, 410, 410\]")
 def hash_after_a_purge():
-    """A batch of one drop is erased and purged. Sending a guess under its id still tells whether the guess is right."""
+    """A batch of one drop is erased and purged. Guesses are then sent under its id."""
     node = formed(alike(3, 1))[0]
     node.save(0, "home", [[10.5, 10.5]])
     node.erase_and_purge(10.5, 10.5)

@@ -132,7 +132,8 @@ public final class PartitionClient {
   ///
   /// @param id of the caller's choosing, and never used for other drops in this partition
   /// @throws ClusterException with status 409 if the id was used for other drops, or 400 if they
-  ///   are not of the cluster's space
+  ///   are not of the cluster's space. With 410 the id was saved, and a purge has forgotten with
+  ///   which drops: do not send it again
   /// @throws IOException otherwise, the batch may or may not be saved: call again with the same id
   public BatchAcknowledgment save(int partition, String id, Points drops) throws IOException {
     return save(partition, id, Drops.of(drops));

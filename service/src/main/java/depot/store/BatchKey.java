@@ -9,18 +9,25 @@ import java.nio.ByteBuffer;
 public record BatchKey(Digest id, Digest content) {
   public static final int BYTES = 2 * Digest.BYTES;
 
+  /// In place of the second half of the content's hash.
+  private static final long FORGOTTEN = 0;
+
   public static BatchKey read(ByteBuffer bytes) {
     return new BatchKey(Digest.read(bytes), Digest.read(bytes));
   }
 
   /// Whether both have the same id and the same content, whatever their salts.
   public boolean matches(BatchKey other) {
-    return withoutSalt().equals(other.withoutSalt());
+    return id.equals(other.id) && content.low() == other.content.low();
   }
 
-  /// Equal for keys that [match][#matches].
-  public BatchKey withoutSalt() {
-    return withSalt(0);
+  /// Whether a purge has taken the hash of its content, so that no rows can be compared with it.
+  public boolean isForgotten() {
+    return content.low() == FORGOTTEN;
+  }
+
+  BatchKey forgotten() {
+    return new BatchKey(id, new Digest(content.high(), FORGOTTEN));
   }
 
   BatchKey withSalt(long salt) {

@@ -6,7 +6,9 @@ import java.nio.ByteBuffer;
 ///
 /// @param restored whether it came from a backup. It then made no version of its own, and has that
 ///   of the change that brought it. Stored as the sign of the drops
-record BatchReceipt(BatchKey batch, long version, int drops, boolean restored) {
+/// @param masked whether its hash is stored under one of the [ReceiptMasks]. Stored as the sign of
+///   the version
+record BatchReceipt(BatchKey batch, long version, int drops, boolean restored, boolean masked) {
   static final int BYTES = BatchKey.BYTES + Long.BYTES + Integer.BYTES;
 
   /// "ORDERING" in ASCII.
@@ -14,6 +16,10 @@ record BatchReceipt(BatchKey batch, long version, int drops, boolean restored) {
 
   BatchReceipt(BatchKey batch, long version, int drops) {
     this(batch, version, drops, false);
+  }
+
+  BatchReceipt(BatchKey batch, long version, int drops, boolean restored) {
+    this(batch, version, drops, restored, false);
   }
 
   /// The digest is a sum, since batches commute. A removal does not commute with them, so it has
@@ -32,12 +38,12 @@ record BatchReceipt(BatchKey batch, long version, int drops, boolean restored) {
     BatchKey batch = BatchKey.read(bytes);
     long version = bytes.getLong();
     int drops = bytes.getInt();
-    return new BatchReceipt(batch, version, Math.abs(drops), drops < 0);
+    return new BatchReceipt(batch, Math.abs(version), Math.abs(drops), drops < 0, version < 0);
   }
 
   void write(ByteBuffer bytes) {
     batch.write(bytes);
-    bytes.putLong(version).putInt(restored ? -drops : drops);
+    bytes.putLong(masked ? -version : version).putInt(restored ? -drops : drops);
   }
 
   Digest id() {
@@ -53,8 +59,11 @@ record BatchReceipt(BatchKey batch, long version, int drops, boolean restored) {
 
   /// The answer to a batch with this receipt's id.
   SaveResult answer(BatchKey offered) {
-    return batch.matches(offered)
-        ? new SaveResult.Saved(version, drops)
+    if (batch.matches(offered)) {
+      return new SaveResult.Saved(version, drops);
+    }
+    return batch.isForgotten()
+        ? new SaveResult.Forgotten(version, drops)
         : new SaveResult.Conflict(version);
   }
 }

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /// What a backup keeps of a partition's erasures, so that a restored batch can be retracted: the
 /// polygons, and the order of batches and erasures. Not thread-safe; [PartitionStore] guards it.
@@ -26,6 +27,8 @@ import java.util.stream.IntStream;
 /// time  = id (its batch's, plus 1)  content (0, the time at which that batch was saved)
 /// end   = id (the greatest)  content (the length of the Removals, the backup's time)
 /// ```
+///
+/// A Removal with no polygon stands for the erasures up to its time that a purge has forgotten.
 ///
 /// If a record that a retraction needs is missing, the retraction is refused.
 public final class ErasureHistory {
@@ -45,6 +48,9 @@ public final class ErasureHistory {
   private static final long PIECE = Long.MIN_VALUE;
 
   private final PartitionContents contents;
+
+  /// A load's retraction asks for this once for each batch, and it takes reading every polygon.
+  private OptionalLong restoredForgotten = OptionalLong.empty();
 
   ErasureHistory(PartitionContents contents) {
     this.contents = contents;
@@ -72,6 +78,23 @@ public final class ErasureHistory {
   /// @throws RefusedException if its polygons were not restored whole
   Segment leftSince(long time, Segment drops) {
     return restoredErasures().notErasedAfter(time, drops);
+  }
+
+  /// Whether an erasure came after a batch, and a purge has forgotten its polygons.
+  ///
+  /// @throws RefusedException if the batch is a restored one, and they were not restored whole
+  boolean precedesForgottenErasure(BatchReceipt saved) {
+    return saved.version() < contents.removals.forgottenErasure()
+        || (saved.restored()
+            && wasErasedBeforeBackup()
+            && timeOf(saved).orElse(Long.MAX_VALUE) < restoredForgottenErasure());
+  }
+
+  private long restoredForgottenErasure() {
+    if (restoredForgotten.isEmpty()) {
+      restoredForgotten = OptionalLong.of(restoredErasures().forgottenErasure());
+    }
+    return restoredForgotten.getAsLong();
   }
 
   /// The polygons of the restored backup; none if they were not restored whole.
@@ -139,15 +162,25 @@ public final class ErasureHistory {
   /// damaged.
   private Optional<byte[]> encodedPolygons(Map<Polygon, Long> sinceRestore) {
     var lastErased = new HashMap<Polygon, Long>();
+    RemovalTable earlier;
     try {
-      lastErased.putAll(restoredErasures().lastErased());
+      earlier = restoredErasures();
     } catch (RefusedException _) {
       return Optional.empty();
     }
+    lastErased.putAll(earlier.lastErased());
     long restored = restoredTime();
+    long own = contents.removals.forgottenErasure();
+    long forgotten = own > 0 ? restored + own : earlier.forgottenErasure();
+    lastErased.values().removeIf(time -> time <= forgotten);
     sinceRestore.forEach((polygon, version) -> lastErased.put(polygon, restored + version));
     List<byte[]> each =
-        lastErased.entrySet().stream().map(ErasureHistory::encode).sorted(Arrays::compare).toList();
+        Stream.concat(
+                lastErased.entrySet().stream()
+                    .map(it -> encode(it.getValue(), List.of(it.getKey()))),
+                forgotten > 0 ? Stream.of(encode(forgotten, List.of())) : Stream.empty())
+            .sorted(Arrays::compare)
+            .toList();
     long length = each.stream().mapToLong(bytes -> bytes.length).sum();
     if (length > MAX_POLYGON_BYTES) {
       return Optional.empty();
@@ -157,8 +190,8 @@ public final class ErasureHistory {
     return Optional.of(all);
   }
 
-  private static byte[] encode(Map.Entry<Polygon, Long> erased) {
-    var removal = new Removal(erased.getValue(), 0, 1, List.of(erased.getKey()));
+  private static byte[] encode(long time, List<Polygon> polygons) {
+    var removal = new Removal(time, 0, 1, polygons);
     var bytes = new byte[removal.bytes()];
     removal.write(ByteBuffer.wrap(bytes));
     return bytes;
@@ -179,10 +212,20 @@ public final class ErasureHistory {
         page.get(i).batch().content().write(bytes);
       }
     }
+    // A purge during the backup has shortened them between the pieces and the end.
+    if (end().isPresent()
+        && content(new Digest(PIECE, bytes.capacity() / Digest.BYTES)).isPresent()) {
+      throw damaged();
+    }
     var erasures = new RemovalTable(List.of());
     try {
       for (bytes.position(0).limit(length); bytes.hasRemaining(); ) {
-        erasures.add(Removal.read(bytes));
+        Removal removal = Removal.read(bytes);
+        if (removal.erased().isEmpty()) {
+          erasures.noteForgottenErasure(removal.version());
+        } else {
+          erasures.add(removal);
+        }
       }
     } catch (BufferUnderflowException | IllegalArgumentException _) {
       throw damaged();

@@ -19,6 +19,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -55,6 +56,20 @@ public final class ImageManifest {
         .filter(it -> it.version() == version)
         .mapToLong(Removal::drops)
         .sum();
+  }
+
+  /// Gives a change of this image its true key, or a [forgotten][BatchKey#isForgotten] one.
+  public UnaryOperator<RunChanges.Change> unmasker() {
+    var masks = new ReceiptMasks(state.masks());
+    return change ->
+        change.masked()
+            ? new RunChanges.Change(
+                masks.toggled(change.key(), change.version()),
+                change.version(),
+                change.shareOfDigest(),
+                change.drops(),
+                false)
+            : change;
   }
 
   /// How many restores its partition has been through.
@@ -136,7 +151,9 @@ public final class ImageManifest {
                 state
                     .unpurged()
                     .orElseGet(() -> UnpurgedPlaces.first(new RemovalTable(state.removals())))
-                    .withErased(polygons, range.to())));
+                    .withErased(polygons, range.to())),
+            state.forgottenErasure(),
+            state.masks());
     return new TreeMap<>(
         Map.of(run, runOf(receipts, range, space), PartitionImage.MANIFEST, manifest.encode()));
   }

@@ -85,6 +85,14 @@ final class LoadTable {
   Load open(LoadManifest manifest, long version, EntryRules rules) {
     Load known = all.get(manifest.id());
     requireNotRetracted(manifest.id());
+    if (known != null
+        && known.manifest().lacksHashes()
+        && !manifest.lacksHashes()
+        && known.manifest().rows() == manifest.rows()) {
+      throw new RefusedException.Forgotten(
+          "load '%s' of partition %s has saved %s of its %s rows, and a purge has since forgotten their hash, so these cannot be compared with them. If they are the same, do not send them again; other rows need a new id (--load)"
+              .formatted(known.id(), partition, known.savedRows(), known.manifest().rows()));
+    }
     if (known != null && !known.manifest().hasSameRowsAs(manifest)) {
       throw new RefusedException(
           "load '%s' of partition %s was opened with other rows: %s with SHA-256 %s. Send those rows, or give a new id (--load); under a new id every row counts"
@@ -311,6 +319,22 @@ final class LoadTable {
       throw new RefusedException("partition %s has no load '%s'".formatted(partition, id));
     }
     return load;
+  }
+
+  /// From now on no rows can be compared with it.
+  void forgetHash(Load load) {
+    put(
+        new Load(
+            partition,
+            load.manifest().withoutHashes(load.id()),
+            load.state(),
+            load.savedRows(),
+            load.rowsBySender(),
+            load.reopenings()));
+  }
+
+  boolean hasHash(String id) {
+    return Optional.ofNullable(all.get(id)).filter(it -> !it.manifest().lacksHashes()).isPresent();
   }
 
   private Load put(Load load) {

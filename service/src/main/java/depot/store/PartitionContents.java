@@ -21,7 +21,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -44,6 +43,7 @@ final class PartitionContents {
   final PinnedVersions pins;
   final LoadTable loads;
   final RemovalTable removals;
+  final ReceiptMasks masks;
 
   /// Empty until an entry of format level 5 has begun to record them.
   Optional<UnpurgedPlaces> unpurged;
@@ -67,7 +67,7 @@ final class PartitionContents {
   long lastErasure;
 
   /// That of the log entry which is being applied, if it has one.
-  OptionalLong salt = OptionalLong.empty();
+  Optional<Salt> salt = Optional.empty();
 
   /// The latest removal that a purge has had to wait for.
   private long purging;
@@ -88,6 +88,8 @@ final class PartitionContents {
     this.pins = new PinnedVersions(settings.maxPins(), manifest.pins(), nowMillis);
     this.loads = new LoadTable(partition, manifest.loads());
     this.removals = new RemovalTable(manifest.removals());
+    removals.noteForgottenErasure(manifest.forgottenErasure());
+    this.masks = new ReceiptMasks(manifest.masks());
     this.unpurged = manifest.unpurged();
     this.memtable = new Memtable(space, manifest.version());
     this.digest = manifest.digest();
@@ -129,10 +131,15 @@ final class PartitionContents {
     return digest;
   }
 
-  /// The receipt that makes the next version.
-  BatchReceipt nextReceipt(BatchKey key, int drops) {
-    return new BatchReceipt(
-        salt.isPresent() ? key.withSalt(salt.getAsLong()) : key, version() + 1, drops);
+  /// The receipt that makes the next version, as it is stored.
+  ///
+  /// @param guessable whether its hash is of so few places that a purge must be able to forget it
+  BatchReceipt nextReceipt(BatchKey key, int drops, boolean guessable) {
+    if (salt.isEmpty()) {
+      return new BatchReceipt(key, version() + 1, drops);
+    }
+    var receipt = new BatchReceipt(key.withSalt(salt.get().share()), version() + 1, drops);
+    return guessable ? masks.mask(receipt, salt.get().secret()) : receipt;
   }
 
   Stream<BatchReceipt> memtableReceipts() {
@@ -140,7 +147,7 @@ final class PartitionContents {
   }
 
   Optional<BatchReceipt> find(Digest id) {
-    return memtable.find(id).or(() -> runs.find(id));
+    return memtable.find(id).or(() -> runs.find(id)).map(masks::unmask);
   }
 
   /// The runs that, with the memtable, have every batch up to a version. Empty if it has not been
@@ -175,7 +182,11 @@ final class PartitionContents {
       if (inLoad.isPresent() && earlier.get().batch().matches(batch) && has(RestoreGap.LOADS)) {
         countRestoredBatch(inLoad.get());
       }
-      return earlier.get().answer(batch);
+      // The opening of a load has vouched for its rows, and it must be able to finish.
+      return earlier.get().batch().isForgotten()
+              && inLoad.filter(position -> loads.hasHash(position.loadId())).isPresent()
+          ? new SaveResult.Saved(earlier.get().version(), earlier.get().drops())
+          : earlier.get().answer(batch);
     }
     loads.admit(inLoad);
     inLoad.ifPresent(position -> loads.requireInPeriod(position.loadId(), drops));
@@ -215,7 +226,7 @@ final class PartitionContents {
   /// The first page of the receipts of the batches up to a version, in order of id.
   List<BackupReceipt> receipts(long version, Optional<Digest> after) {
     return page(version, after, false).stream()
-        .map(it -> new BackupReceipt(it.batch(), it.drops()))
+        .map(it -> new BackupReceipt(masks.unmask(it).batch(), it.drops()))
         .toList();
   }
 
@@ -255,7 +266,7 @@ final class PartitionContents {
       return;
     }
     Digest hash = Digest.of(List.of(RESTORE_ID_PREFIX, BackupReceipt.encode(page)));
-    var own = nextReceipt(new BatchKey(hash, hash), 0);
+    var own = nextReceipt(new BatchKey(hash, hash), 0, false);
     receipts.put(own.id(), own);
     expiredBefore = Math.max(expiredBefore, Expiry.latestAmong(receipts.values().stream()));
     memtable.add(Drops.of(Points.of(space)), List.copyOf(receipts.values()));
@@ -397,7 +408,9 @@ final class PartitionContents {
         pins.usedAtMillis(),
         List.copyOf(loads.all()),
         removals.pruned(runs.all()),
-        unpurged);
+        unpurged,
+        removals.forgottenErasure(),
+        masks.all());
   }
 
   /// Deletes the runs that no version needs.
@@ -497,9 +510,9 @@ final class PartitionContents {
     requireUnexpired(
         inLoad, IntStream.range(0, drops.size()).map(row -> Days.monthOf(drops.day(row))));
     requireRoomFor(drops.weight());
-    var receipt = nextReceipt(batch, drops.size());
+    var receipt = nextReceipt(batch, drops.size(), ReceiptMasks.isGuessable(drops.places()));
     append(List.of(receipt), drops);
-    return receipt.answer(batch);
+    return new SaveResult.Saved(receipt.version(), receipt.drops());
   }
 
   private void append(List<BatchReceipt> receipts, Drops drops) throws IOException {
@@ -528,9 +541,16 @@ final class PartitionContents {
             .mapToLong(Segment::weight)
             .reduce(0, (a, b) -> Math.min(a + b, Weights.MAX + 1)));
     int total = Math.toIntExact(parts.get().stream().mapToLong(Segment::drops).sum());
-    var receipt = nextReceipt(part.batch(), total);
+    var receipt =
+        nextReceipt(part.batch(), total, ReceiptMasks.isGuessable(firstPlaces(parts.get())));
     appendRun(parts.get(), List.of(receipt));
-    return receipt.answer(part.batch());
+    return new SaveResult.Saved(receipt.version(), total);
+  }
+
+  private Points firstPlaces(List<Segment> parts) {
+    return Segment.page(space, parts, Optional.empty(), ReceiptMasks.MAX_GUESSABLE_PLACES + 1)
+        .toDrops()
+        .places();
   }
 
   void flush() throws IOException {

@@ -22,7 +22,6 @@ import java.time.InstantSource;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
@@ -106,13 +105,13 @@ public final class PartitionStore implements AutoCloseable {
   }
 
   /// Makes one change, whose receipt gets a [salt][BatchKey].
-  public synchronized <R> R withSalt(long salt, Change<R> change)
+  public synchronized <R> R withSalt(Salt salt, Change<R> change)
       throws IOException, InterruptedException {
-    contents.salt = OptionalLong.of(salt);
+    contents.salt = Optional.of(salt);
     try {
       return change.make();
     } finally {
-      contents.salt = OptionalLong.empty();
+      contents.salt = Optional.empty();
     }
   }
 
@@ -303,7 +302,7 @@ public final class PartitionStore implements AutoCloseable {
     return contents.version();
   }
 
-  /// Every erased polygon, and the retracted rows that no purge has forgotten. Empty if the version
+  /// The erased polygons and the retracted rows that no purge has forgotten. Empty if the version
   /// has not been reached.
   public synchronized Optional<RemovedPlaces> removedPlaces(long version) {
     return closed || version > contents.version()
@@ -323,12 +322,14 @@ public final class PartitionStore implements AutoCloseable {
     return Optional.of(expiry == 0 || contents.hasPurgedExpiry(expiry) ? expiry : Long.MAX_VALUE);
   }
 
-  /// Ends a purge of format level 7: [forgets][#forgetRemovedPlaces] what it sealed, and notes in
-  /// an empty version that it has followed any [unrecorded expiry][#lastUnrecordedExpiry].
+  /// Ends a purge of format level 7: [forgets][#forgetRemovedPlaces] what it sealed, and the hashes
+  /// and polygons that could give a removed drop away. It notes in an empty version that it has
+  /// followed any [unrecorded expiry][#lastUnrecordedExpiry].
   public synchronized void endPurge(long seal) throws IOException {
     requireOpen();
     notifyAll();
     forgetRemovedPlaces(seal);
+    remover.forgetUpTo(seal);
     long expiry = remover.lastUnrecordedExpiry();
     if (expiry > 0 && expiry <= seal) {
       contents.notePurgedExpiry(expiry);

@@ -2,7 +2,7 @@ package depot.store;
 
 /// A partition's state does not allow a change, and nothing was changed. Every replica refuses the
 /// same log entries.
-public final class RefusedException extends RuntimeException {
+public sealed class RefusedException extends RuntimeException {
   private final boolean temporary;
 
   RefusedException(String reason, boolean temporary) {
@@ -17,5 +17,12 @@ public final class RefusedException extends RuntimeException {
   /// Whether the same change is worth sending again later.
   public boolean isTemporary() {
     return temporary;
+  }
+
+  /// The id was used, and a purge has forgotten for which rows.
+  public static final class Forgotten extends RefusedException {
+    Forgotten(String message) {
+      super(message);
+    }
   }
 }

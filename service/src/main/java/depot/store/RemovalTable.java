@@ -29,8 +29,9 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/// Every [Removal] of one partition, for ever: a retraction must pass over the drops that any
-/// erasure has taken since their batch was saved. Not thread-safe; [PartitionStore] guards it.
+/// Every [Removal] of one partition, for ever. A retraction must pass over the drops that any
+/// erasure has taken since their batch was saved, so the polygons stay until a purge. Not
+/// thread-safe; [PartitionStore] guards it.
 final class RemovalTable {
   /// In all the distinct polygons of a partition's erasures. Each takes 16 bytes of the heap and of
   /// every checkpoint, and about 130 while its erasure is merged.
@@ -48,6 +49,8 @@ final class RemovalTable {
   /// known only for the polygons that have been erased since this table was loaded.
   private final Map<Polygon, Long> erasedBefore = new HashMap<>();
 
+  private long forgottenErasure;
+
   RemovalTable(List<Removal> removals) {
     removals.forEach(this::add);
     erasedBefore.clear();
@@ -63,6 +66,29 @@ final class RemovalTable {
         lastErased.put(polygon, removal.version());
       }
     }
+  }
+
+  /// Forgets the polygons of the erasures up to a version. A pending one keeps its own until it is
+  /// applied.
+  void forgetErasuresUpTo(long version) {
+    forgottenErasure =
+        lastErased.values().stream()
+            .filter(it -> it <= version)
+            .reduce(forgottenErasure, Math::max);
+    lastErased.values().removeIf(it -> it <= version);
+    erasedBefore.keySet().retainAll(lastErased.keySet());
+  }
+
+  /// The version of the latest erasure whose polygons are forgotten, or 0. Nothing says which drops
+  /// of an earlier batch are left.
+  long forgottenErasure() {
+    return forgottenErasure;
+  }
+
+  /// Takes over a [#forgottenErasure] that was stored.
+  void noteForgottenErasure(long version) {
+    forgetErasuresUpTo(version);
+    forgottenErasure = Math.max(forgottenErasure, version);
   }
 
   void forgetRetraction(long version) {
@@ -92,7 +118,7 @@ final class RemovalTable {
     long kept = verticesOf(lastErased.keySet().stream());
     if (more > 0 && kept + more > MAX_VERTICES) {
       throw new RefusedException(
-          "a partition keeps the polygons of its erasures, up to %s vertices, and has %s; nothing was erased. Use simpler polygons or earlier ones, or restore a backup into a new cluster"
+          "a partition keeps the polygons of its erasures, up to %s vertices, and has %s; nothing was erased. Use simpler polygons or earlier ones, or run 'depot purge', which forgets them"
               .formatted(MAX_VERTICES, kept));
     }
   }

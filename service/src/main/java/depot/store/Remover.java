@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /// Applies retractions, erasures and expiries to a partition. Each costs about what saving a batch
 /// does: the older runs are rewritten later, outside the log. Not thread-safe; [PartitionStore]
@@ -38,6 +39,9 @@ final class Remover {
   /// They are read inside the log. With many more, a [PlaceFilter] would often err in any case.
   private static final int MAX_RECORDED_EXPIRED_DROPS = 1_000_000;
 
+  /// @param drops those of it that are left to take
+  private record Retracted(BatchReceipt batch, Segment drops) {}
+
   private final PartitionContents contents;
   private final Space space;
   private final ErasureHistory history;
@@ -57,9 +61,13 @@ final class Remover {
       BatchPart part, Optional<LoadBatch> inLoad, Drops drops, boolean dryRun, EntryRules rules)
       throws IOException {
     contents.loads.requireNoRestore();
-    inLoad.ifPresent(batch -> requireRetractable(contents.loads.require(batch.loadId()), rules));
+    inLoad.ifPresent(batch -> requireRetractable(batch, dryRun, rules));
     Optional<BatchReceipt> saved = contents.find(part.batch().id());
-    if (saved.isPresent() && !saved.get().batch().matches(part.batch())) {
+    if (saved.isPresent() && saved.get().batch().isForgotten()) {
+      BatchReceipt earlier =
+          contents.find(retractionId(saved.get().id())).orElseThrow(Remover::rowsAreForgotten);
+      return repeat(earlier, earlier.batch(), dryRun);
+    } else if (saved.isPresent() && !saved.get().batch().matches(part.batch())) {
       return new RemovalResult.Conflict(saved.get().version());
     } else if (saved.isEmpty() && inLoad.isPresent() && contents.has(RestoreGap.BATCH_IDS)) {
       requireNotKept(contents.loads.require(inLoad.get().loadId()), drops);
@@ -97,7 +105,7 @@ final class Remover {
       record(places -> places.withErased(polygons, contents.version() + 1));
     }
     contents.lastErasure = contents.version() + 1;
-    return append(erasureKey(id, polygons), scope.encode(), erasure, List.of(), rules);
+    return append(erasureKey(id, polygons), scope.encode(), erasure, Optional.empty(), rules);
   }
 
   /// Takes the dated drops before a month, and refuses any such from now on.
@@ -130,7 +138,11 @@ final class Remover {
     }
     contents.expiredBefore = before;
     return append(
-        key, rules.areStrict() ? Expiry.PLACES_RECORDED : NOMINAL_DROPS, expiry, List.of(), rules);
+        key,
+        rules.areStrict() ? Expiry.PLACES_RECORDED : NOMINAL_DROPS,
+        expiry,
+        Optional.empty(),
+        rules);
   }
 
   /// That of the first expiry that covered a month. Each expiry names a later one than the last.
@@ -151,6 +163,26 @@ final class Remover {
         .map(BatchReceipt::version)
         .filter(it -> contents.removals.at(it).isPresent())
         .reduce(0L, Math::max);
+  }
+
+  /// Forgets what could give away a drop that was removed up to a version: the polygons, and the
+  /// hashes of the earlier small batches and of the loads that have no others.
+  void forgetUpTo(long seal) {
+    contents.removals.forgetErasuresUpTo(seal);
+    contents.masks.forgetUpTo(seal);
+    List.copyOf(contents.loads.all()).stream()
+        .filter(this::isGuessable)
+        .forEach(contents.loads::forgetHash);
+  }
+
+  /// A load that is still being sent or retracted needs its hash.
+  private boolean isGuessable(Load load) {
+    if (load.isUnfinished() || load.manifest().restore() || load.manifest().lacksHashes()) {
+      return false;
+    }
+    return receiptsOf(load).findAny().isEmpty()
+        ? load.isRetracted() && load.manifest().rows() <= ReceiptMasks.MAX_GUESSABLE_PLACES
+        : receiptsOf(load).allMatch(saved -> saved.batch().isForgotten());
   }
 
   /// From now on the partition keeps its [UnpurgedPlaces].
@@ -206,7 +238,7 @@ final class Remover {
             new BatchKey(id, id),
             NOMINAL_DROPS,
             Optional.of(new Removal(contents.version() + 1, 0, contents.drops(), List.of())),
-            List.of(),
+            Optional.empty(),
             EntryRules.ORDERED);
     contents.keepOnlyReceipts();
   }
@@ -236,7 +268,8 @@ final class Remover {
         new BatchKey(retractionId(saved.id()), derive(RETRACTION_PREFIX, part.batch().content()));
     Optional<BatchReceipt> earlier = contents.find(key.id());
     if (earlier.isPresent()) {
-      return repeat(earlier.get(), key, dryRun);
+      // The batch itself has been compared.
+      return repeat(earlier.get(), earlier.get().batch(), dryRun);
     }
     requireKnownErasures(saved, rules);
     Optional<List<Segment>> parts =
@@ -266,7 +299,7 @@ final class Remover {
         count == 0
             ? Optional.empty()
             : Optional.of(new Removal(contents.version() + 1, since, count, List.of()));
-    return append(key, NOMINAL_DROPS, removal, List.of(left), rules);
+    return append(key, NOMINAL_DROPS, removal, Optional.of(new Retracted(saved, left)), rules);
   }
 
   /// Only its sender vouches for a restored receipt, and a merge cannot subtract drops that are not
@@ -287,12 +320,17 @@ final class Remover {
       BatchKey key,
       int receiptDrops,
       Optional<Removal> removal,
-      List<Segment> retracted,
+      Optional<Retracted> retracted,
       EntryRules rules)
       throws IOException {
     long version = contents.version() + 1;
     contents.lastRemoval = version;
-    var receipts = new ArrayList<>(List.of(contents.nextReceipt(key, receiptDrops)));
+    // A retraction's hash is derived from its batch's.
+    boolean ofSmallBatch = retracted.filter(it -> it.batch().masked()).isPresent();
+    var receipts = new ArrayList<>(List.of(contents.nextReceipt(key, receiptDrops, ofSmallBatch)));
+    if (ofSmallBatch || (retracted.isEmpty() && removal.isPresent())) {
+      contents.masks.closeAt(version);
+    }
     if (rules == EntryRules.ORDERED && contents.salt.isEmpty()) {
       receipts.add(
           BatchReceipt.ofOrder(
@@ -309,7 +347,7 @@ final class Remover {
                 NOMINAL_DROPS,
                 true));
       }
-      contents.appendRun(retracted, receipts);
+      contents.appendRun(retracted.map(Retracted::drops).stream().toList(), receipts);
       contents.removals.add(removal.get());
     }
     return new RemovalResult.Removed(version, dropsOf(removal), false);
@@ -325,18 +363,23 @@ final class Remover {
             earlier.version(), dropsOf(contents.removals.at(earlier.version())), true);
   }
 
-  /// Checks all of a load before any of it is taken back.
-  private void requireRetractable(Load load, EntryRules rules) {
+  /// Checks all of a load before any of it is taken back. A dry run does so at its first batch.
+  private void requireRetractable(LoadBatch batch, boolean dryRun, EntryRules rules) {
+    Load load = contents.loads.require(batch.loadId());
     if (load.manifest().restore()) {
       throw new RefusedException(
           "load '%s' is a restore; retract the loads that the backup held instead"
               .formatted(load.id()));
     }
-    if (!load.isRetracted() && history.wasErasedBeforeBackup()) {
-      IntStream.range(0, load.manifest().batches())
-          .mapToObj(index -> contents.find(LoadBatch.batchId(load.id(), index)))
-          .forEach(receipt -> receipt.ifPresent(saved -> requireKnownErasures(saved, rules)));
+    if (!load.isRetracted() && (!dryRun || batch.index() == 0)) {
+      receiptsOf(load).forEach(saved -> requireKnownErasures(saved, rules));
     }
+  }
+
+  private Stream<BatchReceipt> receiptsOf(Load load) {
+    return IntStream.range(0, load.manifest().batches())
+        .mapToObj(index -> contents.find(LoadBatch.batchId(load.id(), index)))
+        .flatMap(Optional::stream);
   }
 
   /// A load that has saved nothing here may be one whose drops came without their batch ids.
@@ -355,7 +398,17 @@ final class Remover {
         && (rules == EntryRules.ORIGINAL || history.timeOf(saved).isEmpty())) {
       throw new RefusedException(
           "these rows came from a backup of a partition in which drops had been erased, and it lacks their polygons, so a retraction might take another load's drops. Use 'depot erase' instead");
+    } else if (history.precedesForgottenErasure(saved)) {
+      throw new RefusedException(
+          "drops were erased from this partition after these rows were saved, and a purge has forgotten where, so a retraction might take another load's drops. Nothing was changed; use 'depot erase' instead");
+    } else if (saved.batch().isForgotten()) {
+      throw rowsAreForgotten();
     }
+  }
+
+  private static RefusedException rowsAreForgotten() {
+    return new RefusedException(
+        "a purge has forgotten the hashes of this partition's earlier small batches, so these rows cannot be checked, and a retraction might take other drops. Nothing was changed; use 'depot erase' instead");
   }
 
   private static long dropsOf(Optional<Removal> removal) {

@@ -11,7 +11,8 @@ import java.util.function.Consumer;
 public final class RunChanges {
   /// @param shareOfDigest a version's digest is the sum of this over the changes up to it
   /// @param drops of a batch. A removal's is positive, and counts nothing
-  public record Change(BatchKey key, long version, long shareOfDigest, int drops) {
+  /// @param masked whether its key has yet to pass [ImageManifest#unmasker]
+  public record Change(BatchKey key, long version, long shareOfDigest, int drops, boolean masked) {
     /// Whether it stands for nothing that a client sent.
     public boolean isFiller() {
       return drops == 0 || key.id().high() == Remover.EXEMPTION_ID_PREFIX;
@@ -47,7 +48,12 @@ public final class RunChanges {
       long offset = footer.segmentBytes() + row * ReceiptTable.ROW_BYTES;
       BatchReceipt receipt = ReceiptTable.decodeRow(file.read(offset, ReceiptTable.ROW_BYTES), row);
       sink.accept(
-          new Change(receipt.batch(), receipt.version(), receipt.shareOfDigest(), receipt.drops()));
+          new Change(
+              receipt.batch(),
+              receipt.version(),
+              receipt.shareOfDigest(),
+              receipt.drops(),
+              receipt.masked()));
     }
   }
 }

@@ -12,4 +12,7 @@ public sealed interface SaveResult {
 
   /// The part is kept, but counts for nothing until the others come.
   record Incomplete() implements SaveResult {}
+
+  /// A batch was saved under this id, and a purge has since forgotten its rows. Nothing changed.
+  record Forgotten(long version, int drops) implements SaveResult {}
 }

@@ -18,13 +18,14 @@ import java.util.TreeMap;
 ///
 /// ```
 /// manifest = "DMAN" format:1 partition:4 version:8 drops:8 digest:8 runs parts pins loads
-///            removals? unpurged? crc:4                        from formats 4 and 5
+///            removals? unpurged? forgetting? crc:4            from formats 4, 5 and 6
 /// runs     = count:4 (length:1 file name)*
 /// parts    = count:4 (id:16 content:16 index:1 count:1)*      in order of arrival
 /// pins     = count:4 (version:8 usedAtMillis:8)*
 /// loads    = see LoadFormat
 /// removals = count:4 (version:8 since:8 drops:8 polygons)*    see PolygonCodec
-/// unpurged = see UnpurgedPlaces
+/// unpurged = see UnpurgedPlaces                               in format 6, (0 | 1 unpurged)
+/// forgetting = forgottenErasure:8 masks                       see ReceiptMasks
 /// ```
 record StoreManifest(
     int partition,
@@ -36,7 +37,9 @@ record StoreManifest(
     SortedMap<Long, Long> pins,
     List<Load> loads,
     List<Removal> removals,
-    Optional<UnpurgedPlaces> unpurged) {
+    Optional<UnpurgedPlaces> unpurged,
+    long forgottenErasure,
+    List<ReceiptMasks.Mask> masks) {
   static final String FILE_NAME = "manifest";
 
   private static final int MAGIC = 'D' << 24 | 'M' << 16 | 'A' << 8 | 'N';
@@ -47,6 +50,9 @@ record StoreManifest(
 
   /// Written only once the partition has applied an entry of format level 5 that needs it.
   private static final byte FORMAT_WITH_UNPURGED = 5;
+
+  /// Written only once the partition has applied an entry of format level 7 that needs it.
+  private static final byte FORMAT_WITH_MASKS = 6;
 
   private static final int FIXED_BYTES = 45 + RecordChecksum.BYTES;
 
@@ -72,7 +78,9 @@ record StoreManifest(
             new TreeMap<>(),
             List.of(),
             List.of(),
-            Optional.empty());
+            Optional.empty(),
+            0,
+            List.of());
       }
     }
     StoreManifest manifest = decode(Files.readAllBytes(checkpoint.resolve(FILE_NAME)));
@@ -89,9 +97,9 @@ record StoreManifest(
       throw new DamagedSegmentException("the manifest does not begin with DMAN");
     }
     byte format = bytes.get();
-    if (format < FORMAT || format > FORMAT_WITH_UNPURGED) {
+    if (format < FORMAT || format > FORMAT_WITH_MASKS) {
       throw new UnknownFormatException(
-          "a manifest of format %s, not %s to %s".formatted(format, FORMAT, FORMAT_WITH_UNPURGED));
+          "a manifest of format %s, not %s to %s".formatted(format, FORMAT, FORMAT_WITH_MASKS));
     }
     try {
       return decodeBody(bytes, format);
@@ -124,10 +132,24 @@ record StoreManifest(
     for (int left = format == FORMAT ? 0 : bytes.getInt(); left > 0; left--) {
       removals.add(Removal.read(bytes));
     }
+    boolean withMasks = format == FORMAT_WITH_MASKS;
     Optional<UnpurgedPlaces> unpurged =
-        format == FORMAT_WITH_UNPURGED ? Optional.of(UnpurgedPlaces.read(bytes)) : Optional.empty();
+        format == FORMAT_WITH_UNPURGED || (withMasks && bytes.get() != 0)
+            ? Optional.of(UnpurgedPlaces.read(bytes))
+            : Optional.empty();
     return new StoreManifest(
-        partition, version, drops, digest, runs, parts, pins, loads, removals, unpurged);
+        partition,
+        version,
+        drops,
+        digest,
+        runs,
+        parts,
+        pins,
+        loads,
+        removals,
+        unpurged,
+        withMasks ? bytes.getLong() : 0,
+        withMasks ? ReceiptMasks.read(bytes) : List.of());
   }
 
   /// The same version with other runs and loads, and with no pin and no part of a batch.
@@ -142,14 +164,20 @@ record StoreManifest(
         new TreeMap<>(),
         otherLoads,
         removals,
-        unpurged);
+        unpurged,
+        forgottenErasure,
+        masks);
   }
 
   byte[] encode() {
     byte[] encodedLoads = LoadFormat.encode(loads);
     byte[] encodedPlaces = unpurged.map(UnpurgedPlaces::encode).orElse(new byte[0]);
+    boolean withMasks = forgottenErasure > 0 || !masks.isEmpty();
     boolean withRemovals =
-        unpurged.isPresent() || !removals.isEmpty() || loads.stream().anyMatch(Load::isRetracted);
+        withMasks
+            || unpurged.isPresent()
+            || !removals.isEmpty()
+            || loads.stream().anyMatch(Load::isRetracted);
     int removalsBytes =
         withRemovals ? Integer.BYTES + removals.stream().mapToInt(Removal::bytes).sum() : 0;
     int runsBytes = runs.stream().mapToInt(name -> 1 + name.length()).sum();
@@ -161,9 +189,11 @@ record StoreManifest(
                 + pins.size() * 2 * Long.BYTES
                 + encodedLoads.length
                 + removalsBytes
-                + encodedPlaces.length);
+                + encodedPlaces.length
+                + (withMasks ? 1 + Long.BYTES + ReceiptMasks.bytesOf(masks) : 0));
     byte older = withRemovals ? FORMAT_WITH_REMOVALS : FORMAT;
-    bytes.putInt(MAGIC).put(unpurged.isPresent() ? FORMAT_WITH_UNPURGED : older);
+    byte unmasked = unpurged.isPresent() ? FORMAT_WITH_UNPURGED : older;
+    bytes.putInt(MAGIC).put(withMasks ? FORMAT_WITH_MASKS : unmasked);
     bytes.putInt(partition).putLong(version).putLong(drops);
     bytes.putLong(digest).putInt(runs.size());
     runs.forEach(
@@ -177,6 +207,12 @@ record StoreManifest(
       bytes.putInt(removals.size());
       removals.forEach(removal -> removal.write(bytes));
     }
-    return RecordChecksum.append(bytes.put(encodedPlaces), 0);
+    if (withMasks) {
+      bytes.put((byte) (unpurged.isPresent() ? 1 : 0)).put(encodedPlaces).putLong(forgottenErasure);
+      ReceiptMasks.write(masks, bytes);
+    } else {
+      bytes.put(encodedPlaces);
+    }
+    return RecordChecksum.append(bytes, 0);
   }
 }

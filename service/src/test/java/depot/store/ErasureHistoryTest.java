@@ -21,6 +21,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,64 @@ class ErasureHistoryTest {
       }
     }
     assertThat(current()).isEqualTo(expected());
+  }
+
+  @Test
+  void afterPurgesJustTheBatchesFromBeforeAForgottenErasureAreRefused() throws Exception {
+    var random = new SplittableRandom(1);
+    int beforeErasure = 0;
+    int forgotten = 0;
+    int retracted = 0;
+    for (int step = 0; step < 1500; step++) {
+      switch (step % 60 == 59 ? -1 : random.nextInt(sent.isEmpty() ? 1 : 12)) {
+        case -1 -> {
+          restore(UnaryOperator.identity());
+          beforeErasure = 0;
+        }
+        case 0, 1, 2, 3 ->
+            save(new Points(SPACE, random.ints(12, 0, 6).asDoubleStream().toArray()));
+        case 4 -> {
+          long before = rig.store.statistics().drops();
+          erase(random.nextInt(6), random.nextInt(6), 4);
+          beforeErasure = rig.store.statistics().drops() < before ? sent.size() : beforeErasure;
+        }
+        case 5 -> {
+          rig.store.endPurge(rig.store.sealRemovedPlaces());
+          forgotten = Math.max(forgotten, beforeErasure);
+        }
+        case 6 -> rig.compactFully();
+        case 7 -> rig.restore(rig.checkpoint());
+        default -> {
+          int batch = sent.size() - 1 - random.nextInt(Math.min(20, sent.size()));
+          if (batch >= forgotten) {
+            retract(batch);
+            retracted++;
+          } else if (!left.get(batch).isEmpty()) {
+            assertThatThrownBy(() -> retract(batch)).hasMessageContaining("forgotten where");
+          }
+        }
+      }
+    }
+    assertThat(List.of(forgotten, retracted)).allMatch(count -> count > 50);
+    assertThat(current()).isEqualTo(expected());
+  }
+
+  @Test
+  void aPurgeBetweenThePagesOfABackupMakesNoRetractionWrong() throws Exception {
+    startAgainWithAnErasureBetweenTwoBatches();
+    erase(5, 5, 4);
+    save(BATCH);
+    long version = rig.store.version();
+    List<BackupReceipt> pieces = rig.store.erasures(version, Optional.empty()).orElseThrow();
+    rig.store.endPurge(2);
+
+    restore(history ->
+        Stream.concat(
+                pieces.stream(),
+                history.stream().filter(it -> it.batch().id().high() != Long.MIN_VALUE))
+            .toList());
+
+    assertThatThrownBy(() -> retract(0)).hasMessageContaining("not restored whole");
   }
 
   @Test

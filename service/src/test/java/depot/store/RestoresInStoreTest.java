@@ -145,7 +145,9 @@ class RestoresInStoreTest {
             now.pins(),
             now.loads(),
             List.of(new Removal(4, 0, 3, List.of()), new Removal(5, 2, 1, List.of(corner))),
-            Optional.empty());
+            Optional.empty(),
+            0,
+            List.of());
     Files.write(checkpoint.resolve(StoreManifest.FILE_NAME), before.encode());
 
     fresh.restore(checkpoint);

@@ -37,6 +37,9 @@ final class Ingestion {
   private final Terminal terminal;
   private final Map<DropFile, String> refusals = new ConcurrentHashMap<>();
 
+  /// Files with a load that was saved, and cannot be compared. Their other loads are still sent.
+  private final Map<DropFile, String> forgotten = new ConcurrentHashMap<>();
+
   Ingestion(FileLoads files, LoadClient client, Terminal terminal) {
     this.files = files;
     this.client = client;
@@ -56,6 +59,7 @@ final class Ingestion {
     Map<FilePart, Load> unfinished = open(checks);
     List<DropFile> taken = files.all().stream().filter(file -> !isRefused(file)).toList();
     long newRows = send(unfinished, batchesInFlight);
+    forgotten.forEach(refusals::putIfAbsent);
     long rows =
         files.parts().stream()
             .filter(part -> !refusals.containsKey(part.file()))
@@ -142,10 +146,11 @@ final class Ingestion {
             opened.put(
                 part, client.open(part.partition(), manifest, files.shareOf(part).thousandths()));
           } catch (ClusterException problem) {
-            if (problem.status() != 409) {
+            if (problem.status() != 409 && problem.status() != 410) {
               throw problem;
             }
-            refusals.putIfAbsent(part.file(), part.file() + ": " + problem.getMessage());
+            (problem.status() == 410 ? forgotten : refusals)
+                .putIfAbsent(part.file(), part.file() + ": " + problem.getMessage());
           }
         });
     if (isUnnamed() && opened.values().stream().allMatch(Load::hasAllRows)) {

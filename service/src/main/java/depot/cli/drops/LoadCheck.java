@@ -81,7 +81,7 @@ record LoadCheck(
       return Optional.of(
           "%s: load '%s' of partition %s was retracted. To save these rows, give a new id with --load"
               .formatted(part.file(), load.id(), load.partition()));
-    } else if (load.manifest().hasSameRowsAs(manifest)) {
+    } else if (load.manifest().hasSameRowsAs(manifest) || mayBeForgotten(load)) {
       return Optional.empty();
     } else if (load.manifest().hasSamePlacesAs(manifest)) {
       return Optional.of(
@@ -96,6 +96,11 @@ record LoadCheck(
                 load.hasAllRows()
                     ? "A saved load cannot be changed: to replace it, first retract it with the file as it was"
                     : "Only the file as it was can finish that load; if it is gone, see 'depot loads --close'"));
+  }
+
+  /// Only its opening tells a hash that a purge has forgotten from one that is withheld.
+  private boolean mayBeForgotten(Load load) {
+    return load.manifest().lacksHashes() && load.manifest().rows() == manifest.rows();
   }
 
   boolean isComplete() {

@@ -21,6 +21,7 @@ import depot.load.Load;
 import depot.load.LoadManifest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -67,6 +68,7 @@ public final class RetractCommand implements Callable<Integer> {
       checkEmptyFiles(files, client, terminal);
       Map<FilePart, Load> found = find(files, client);
       if (!dryRun) {
+        requireRetractable(files, found, new RemovalClient(connection, true));
         openTheRest(files, found, client);
       }
       // An earlier run may have retracted a load, and not reached the backups.
@@ -121,6 +123,27 @@ public final class RetractCommand implements Callable<Integer> {
     }
   }
 
+  /// A partition refuses a load before it takes any of it, but others may have begun by then. A dry
+  /// run of its first batch meets the same refusal.
+  private void requireRetractable(FileLoads files, Map<FilePart, Load> found, RemovalClient dryRuns)
+      throws IOException {
+    if (files.parts().size() == 1) {
+      return;
+    }
+    var whole = new HashMap<>(found);
+    whole.values().removeIf(Load::isRetracted);
+    files.send(
+        whole,
+        (load, index, drops) -> {
+          if (index == 0) {
+            var _ = dryRuns.retract(load, index, drops);
+          }
+          return new BatchAcknowledgment(load.partition(), 0, drops.size());
+        },
+        "Asking",
+        loads.batchesInFlight());
+  }
+
   /// Returns how many drops went.
   private long retract(FileLoads files, Map<FilePart, Load> found, RemovalClient client)
       throws IOException {
@@ -162,6 +185,12 @@ public final class RetractCommand implements Callable<Integer> {
       Load load = found.get(part);
       if (!known.contains(part.file()) || (load == null && begun.contains(part.file()))) {
         throw refusal(part, "has no load '%s'".formatted(manifest.id()), manifest, client);
+      } else if (load != null && load.manifest().lacksHashes() && !manifest.lacksHashes()) {
+        if (!isGone(load)) {
+          throw new IOException(
+              "%s: a purge has forgotten the hash of load '%s' of partition %s, so its rows cannot be checked, and nothing was retracted. Use 'depot erase' instead"
+                  .formatted(part.file(), load.id(), part.partition()));
+        }
       } else if (load != null && !load.manifest().hasSameRowsAs(manifest)) {
         String other = load.manifest().hasSamePlacesAs(manifest) ? "weights or dates" : "rows";
         throw refusal(

@@ -2,10 +2,11 @@ package depot.cluster.backup;
 
 import depot.cluster.objectstore.ObjectStore;
 import depot.store.BatchKey;
+import depot.store.Digest;
+import depot.store.ImageManifest;
 import depot.store.RunChanges;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -41,17 +42,25 @@ final class StoredHistory {
   /// after they have been sent again.
   boolean hasEveryChangeOf(StoredHistory other, long upTo) throws IOException {
     long common = lastCommonVersion(other);
-    var lacking = new HashSet<BatchKey>();
+    var lacking = new HashMap<Digest, BatchKey>();
     other.forEachChangeAfter(
         common,
         change -> {
           if (change.version() <= upTo) {
-            lacking.add(change.key().withoutSalt());
+            lacking.put(change.key().id(), change.key());
           }
         });
-    forEachChangeAfter(common, change -> lacking.remove(change.key().withoutSalt()));
-    image.laterReceipts().forEach(receipt -> lacking.remove(receipt.batch().withoutSalt()));
+    forEachChangeAfter(common, change -> strikeOff(change.key(), lacking));
+    image.laterReceipts().forEach(receipt -> strikeOff(receipt.batch(), lacking));
     return lacking.isEmpty();
+  }
+
+  /// Where a purge has forgotten the rows, only the id is left to compare.
+  private static void strikeOff(BatchKey key, Map<Digest, BatchKey> lacking) {
+    BatchKey other = lacking.get(key.id());
+    if (other != null && (other.matches(key) || other.isForgotten() || key.isForgotten())) {
+      lacking.remove(key.id());
+    }
   }
 
   /// Those of some erasures, by their versions here, that have overtaken a change of another
@@ -61,16 +70,16 @@ final class StoredHistory {
   ///   met a change here that it did not meet there
   Map<Long, Long> overtaking(StoredHistory other, Set<Long> erasures) throws IOException {
     long common = lastCommonVersion(other);
-    var firstVersions = new HashMap<BatchKey, Long>();
+    var firstVersions = new HashMap<Digest, Long>();
     other.forEachChangeAfter(
-        common, change -> firstVersions.put(change.key().withoutSalt(), change.version()));
+        common, change -> firstVersions.put(change.key().id(), change.version()));
     var erased = new HashMap<Long, Long>();
     var resent = new TreeMap<Long, Long>();
     var all = new TreeMap<Long, Long>();
     forEachChangeAfter(
         common,
         change -> {
-          long first = firstVersions.getOrDefault(change.key().withoutSalt(), Long.MAX_VALUE);
+          long first = firstVersions.getOrDefault(change.key().id(), Long.MAX_VALUE);
           all.put(change.version(), first);
           if (erasures.contains(change.version())) {
             erased.put(change.version(), first);
@@ -113,13 +122,14 @@ final class StoredHistory {
   }
 
   void forEachChangeAfter(long version, Consumer<RunChanges.Change> sink) throws IOException {
+    var unmasker = new ImageManifest(image.manifest().read(store)).unmasker();
     for (StoredPartition.Run run : image.runs()) {
       if (run.to() > version) {
         forEachChangeIn(
             run,
             change -> {
               if (change.version() > version && !change.isFiller()) {
-                sink.accept(change);
+                sink.accept(unmasker.apply(change));
               }
             });
       }

@@ -15,6 +15,7 @@ import depot.store.Digest;
 import depot.store.LoadQuery;
 import depot.store.PartitionStore;
 import depot.store.RemovedPlaces;
+import depot.store.Salt;
 import depot.store.SnapshotHandle;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,7 +25,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -130,7 +130,7 @@ record HostedPartition(
 
   private byte[] salted(int partition, byte[] entry) {
     return formatLevel.getAsInt() >= FormatLevels.RELEASE_0_4
-        ? PartitionCommand.Salted.encode(ThreadLocalRandom.current().nextLong(), partition, entry)
+        ? PartitionCommand.Salted.encode(Salt.draw(), partition, entry)
         : entry;
   }
 

@@ -18,6 +18,7 @@ import depot.store.ImageChunk;
 import depot.store.LoadBatch;
 import depot.store.LoadFormat;
 import depot.store.LoadQuery;
+import depot.store.Salt;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -52,7 +53,7 @@ import java.util.stream.Stream;
 /// expire  = 'M' dryRun:1 month:4
 /// stage   = 'I' load:text file:text fileBytes:8 offset:8 byte*
 /// install = 'J' load:text
-/// salted  = 's' salt:8 (save | strict | record)
+/// salted  = 's' share:8 secret:16 (save | strict | record)
 /// purged  = 'g' version:8
 /// ```
 ///
@@ -480,16 +481,14 @@ sealed interface PartitionCommand {
     }
   }
 
-  /// Another entry, with a random [salt][BatchKey] for its receipt. The leader draws it, so that
-  /// every replica has the same.
-  record Salted(long salt, PartitionCommand entry) implements PartitionCommand {
+  /// Another entry, with a [Salt] for its receipt.
+  record Salted(Salt salt, PartitionCommand entry) implements PartitionCommand {
     /// Takes the entry as it is encoded, since a batch may be large.
-    static byte[] encode(long salt, int partition, byte[] entry) {
+    static byte[] encode(Salt salt, int partition, byte[] entry) {
       int length = entry.length - HEADER_BYTES + 1;
-      return header(partition, 's', Long.BYTES + length)
-          .putLong(salt)
-          .put(entry, HEADER_BYTES - 1, length)
-          .array();
+      ByteBuffer bytes = header(partition, 's', Salt.BYTES + length);
+      salt.write(bytes);
+      return bytes.put(entry, HEADER_BYTES - 1, length).array();
     }
 
     @Override
@@ -739,7 +738,7 @@ sealed interface PartitionCommand {
       case 'X' -> new Strict(readWrapped(partition, "OCRTEU", bytes));
       case 'Y' -> new Recorded(readWrapped(partition, "TEAMU", bytes));
       case 'N' -> new Ordered(readWrapped(partition, "TEAM", bytes));
-      case 's' -> new Salted(bytes.getLong(), readWrapped(partition, "STEARXYN", bytes));
+      case 's' -> new Salted(Salt.read(bytes), readWrapped(partition, "STEARXYN", bytes));
       case 'g' -> new EndPurge(partition, bytes.getLong());
       case 'H' -> Exempt.read(partition, bytes);
       case 'W' -> new DiscardRestore(partition, LoadFormat.readText(bytes));

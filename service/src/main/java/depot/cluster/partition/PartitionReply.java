@@ -46,7 +46,9 @@ public record PartitionReply(
     /// The outcome is unknown. The command may yet take effect.
     UNKNOWN,
     /// The partition's loads do not allow the command, and sending it again will not help.
-    REJECTED
+    REJECTED,
+    /// The batch at this version, or a load, has the same id, and a purge has forgotten its rows.
+    FORGOTTEN
   }
 
   public PartitionReply(Kind kind, long version, long drops, long digest, String text) {

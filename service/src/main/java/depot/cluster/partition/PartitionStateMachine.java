@@ -154,7 +154,8 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   }
 
   private static PartitionReply refused(RefusedException refusal) {
-    Kind kind = refusal.isTemporary() ? Kind.REFUSED : Kind.REJECTED;
+    Kind lasting = refusal instanceof RefusedException.Forgotten ? Kind.FORGOTTEN : Kind.REJECTED;
+    Kind kind = refusal.isTemporary() ? Kind.REFUSED : lasting;
     return PartitionReply.of(kind, String.valueOf(refusal.getMessage()));
   }
 
@@ -286,7 +287,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
           return strict.run(current);
         };
       }
-      case PartitionCommand.Salted(long salt, var entry) -> {
+      case PartitionCommand.Salted(var salt, var entry) -> {
         StoreAction<PartitionReply> change = step(entry, rules);
         yield current -> current.withSalt(salt, () -> change.run(current));
       }
@@ -443,6 +444,8 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       }
       case SaveResult.Conflict(long version) ->
           new PartitionReply(Kind.CONFLICT, version, 0, 0, "");
+      case SaveResult.Forgotten(long version, int drops) ->
+          new PartitionReply(Kind.FORGOTTEN, version, drops, 0, "");
       case SaveResult.Incomplete() -> INCOMPLETE;
     };
   }

@@ -106,13 +106,11 @@ final class PlanInspector {
         .flatMap(Stream::ofNullable);
   }
 
-  /// A polygon that was itself erased tells nothing that the partitions do not keep.
   private Points vertices(Question question) {
     var vertices = new Points.Builder(space);
     var place = new double[space.axes()];
     int xAxis = space == Space.GEO ? 1 : 0;
     Stream.concat(question.scope().within().stream(), question.scope().exclude().stream())
-        .filter(polygon -> !removals.polygons().contains(polygon))
         .flatMap(polygon -> polygon.rings().stream())
         .forEach(ring -> {
           for (int vertex = 0; vertex < ring.size(); vertex++) {

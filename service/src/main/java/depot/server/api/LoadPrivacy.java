@@ -18,8 +18,8 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.databind.json.JsonMapper;
 
 /// What one caller may learn of loads. The rows of a small load can be guessed from its hashes, of
-/// which the default id of earlier releases is one. So a caller that may not see drops gets those
-/// hashes only if it has stated one of them, and otherwise an alias for the id.
+/// which the default id of earlier releases is one. So a caller that may not see drops gets a hash
+/// only if it has stated it, since any load may have few places, and an alias for a small one's id.
 ///
 /// @param aliases empty if the caller may see everything
 /// @param sendsRows whether it may ask if a load has a hash, as it must for rows to count once
@@ -55,9 +55,10 @@ record LoadPrivacy(Optional<Aliases> aliases, boolean sendsRows) {
   /// @param given as the caller gave it
   /// @param cursorPartition the one for which its cursor holds
   List<Load> shown(List<Load> loads, LoadQuery given, int cursorPartition) {
-    boolean statesHash = !given.sha256().isEmpty() || HASH.matcher(given.id()).find();
+    boolean statesHash = HASH.matcher(given.id()).find();
     boolean ownCursor = !given.afterId().isEmpty() && textOf(given.afterId()).isEmpty();
     return loads.stream()
+        .filter(_ -> sendsRows || aliases.isEmpty() || given.sha256().isEmpty())
         .filter(load -> sendsRows || !(statesHash && isGuessable(load.asOpenLoad())))
         .filter(load ->
             !(ownCursor && load.partition() == cursorPartition && hidesId(load.asOpenLoad())))
@@ -76,7 +77,7 @@ record LoadPrivacy(Optional<Aliases> aliases, boolean sendsRows) {
     boolean knowsRows = gaveSha256 || (gaveId && manifest.isNamedByHash());
     return new Load(
         load.partition(),
-        knowsRows || !isGuessable(load.asOpenLoad())
+        knowsRows
             ? manifest
             : manifest.withoutHashes(gaveId ? givenId : shownId(load.asOpenLoad())),
         load.state(),

@@ -356,6 +356,7 @@ public final class LoadRoutes {
   private static List<Load> loads(int partition, PartitionReply answer) {
     return switch (answer.kind()) {
       case DONE -> answer.loads();
+      case FORGOTTEN -> throw new ProblemException(410, answer.text());
       case REJECTED, CONFLICT -> throw new ProblemException(409, answer.text());
       case BUSY, INCOMPLETE, REFUSED, UNKNOWN, NOT_LEADER ->
           throw new ProblemException(

@@ -267,6 +267,14 @@ public final class PartitionRoutes {
                   "%s of partition %s was saved with other drops, as version %s. To change its places, weights or dates, retract it first, and then use a new id"
                       .formatted(name, partition, outcome.version()))
               .with("version", outcome.version());
+      case FORGOTTEN ->
+          throw new ProblemException(
+                  410,
+                  "%s of partition %s was saved, as version %s, and a purge has since forgotten its rows, so these cannot be compared with them. Nothing was added. If they are the same, do not send them again; other drops need a new id"
+                      .formatted(name, partition, outcome.version()))
+              .with("partition", partition)
+              .with("version", outcome.version())
+              .with("drops", outcome.drops());
       case REJECTED -> throw new ProblemException(409, outcome.text());
       case BUSY -> throw tryAgain(429, partition, outcome);
       case INCOMPLETE, REFUSED, UNKNOWN, NOT_LEADER -> throw tryAgain(503, partition, outcome);

@@ -210,7 +210,7 @@ public final class RemovalRoutes {
                   "%s, as version %s of partition %s; nothing was changed"
                       .formatted(conflict, outcome.version(), partition))
               .with("version", outcome.version());
-      case REJECTED -> throw new ProblemException(409, outcome.text());
+      case REJECTED, FORGOTTEN -> throw new ProblemException(409, outcome.text());
       case BUSY, INCOMPLETE, REFUSED, UNKNOWN, NOT_LEADER ->
           throw new ProblemException(
               outcome.kind() == PartitionReply.Kind.BUSY ? 429 : 503,

@@ -209,6 +209,44 @@ class RemovalsIT {
     }
   }
 
+  @Test
+  void afterAPurgeNoGuessIsConfirmedAndNoFileIsHalfRetracted() throws IOException {
+    double corner = -80.987654321098;
+    Path home = directory.resolve("cluster");
+    Path both = Files.writeString(directory.resolve("both.csv"), "lat,lon,p\n30,30,0\n-80,40,1\n");
+    try (var cluster = TestCluster.up(home, 3, 2);
+        ClusterConnection connection = cluster.connect()) {
+      var client = new PartitionClient(connection);
+      Path first = file("0.csv", usual(1));
+      Path second = file("1.csv", usual(2));
+      run(cluster, "ingest", first, second, "--load=large");
+      run(cluster, "ingest", both, "--partition-column=p", "--load=small");
+      client.save(1, "plain", Points.of(Space.GEO, -80, 40));
+      Polygon area = Polygon.rectangle(39, corner, 41, -79);
+      new RemovalClient(connection, false).erase(1, "ticket", List.of(area));
+      assertThat(filesWith(corner, home)).isNotEmpty();
+
+      run(cluster, "purge");
+
+      assertThat(filesWith(corner, home)).isEmpty();
+      for (double guess : new double[] {-80, -80.5}) {
+        assertThatThrownBy(() -> client.save(1, "plain", Points.of(Space.GEO, guess, 40)))
+            .hasMessageContainingAll("410", "was saved, as version 4");
+      }
+      String url = "--url=" + cluster.url();
+      assertThat(run(cluster, "ingest", first, second, "--load=large")).isNotEmpty();
+      assertThat(
+              CommandRun.depot("ingest", both, "--partition-column=p", "--load=small", url)
+                  .exits(1)
+                  .err())
+          .contains("has saved 1 of its 1 rows");
+      assertThat(CommandRun.depot("retract", first, second, "--load=large", url).exits(1).err())
+          .contains("forgotten where");
+      assertThat(drops(connection)).isEqualTo(USUAL_DROPS + 1);
+      assertThat(run(cluster, "retract", first, "--load=large")).contains("Retracted 70,000 drops");
+    }
+  }
+
   /// One address is erased, one retracted, and one was never a drop. Each reaches a plan only
   /// through its question, which the catalog notes.
   @Test

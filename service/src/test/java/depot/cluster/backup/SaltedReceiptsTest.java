@@ -13,6 +13,7 @@ import depot.store.Digest;
 import depot.store.EntryRules;
 import depot.store.PartitionStore;
 import depot.store.RemovalResult;
+import depot.store.Salt;
 import depot.store.SaveResult;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -160,7 +161,9 @@ class SaltedReceiptsTest {
   }
 
   private <R> R apply(PartitionStore.Change<R> change) throws Exception {
-    return salted ? partition().withSalt(salts.nextLong(), change) : change.make();
+    return salted
+        ? partition().withSalt(new Salt(salts.nextLong(), new Digest(salts.nextLong(), 1)), change)
+        : change.make();
   }
 
   private static BatchPart part(String id, int x) {

@@ -17,6 +17,7 @@ import depot.store.LoadBatch;
 import depot.store.LoadQuery;
 import depot.store.PartitionImage;
 import depot.store.PartitionStore;
+import depot.store.Salt;
 import java.io.IOException;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
@@ -62,7 +63,8 @@ final class RandomPartitionCommands {
     boolean takesSalt =
         command instanceof PartitionCommand.Save || command instanceof PartitionCommand.Ordered;
     return takesSalt && version % 2 == 0
-        ? new PartitionCommand.Salted(new SplittableRandom(version).nextLong(), command)
+        ? new PartitionCommand.Salted(
+            new Salt(new SplittableRandom(version).nextLong(), new Digest(version, 1)), command)
         : command;
   }
 

@@ -178,14 +178,13 @@ class PlanInspectorTest {
   }
 
   @Test
-  void aVertexOfTheQuestionsAreaCountsUnlessThatIsTheErasedPolygon() {
+  void aVertexOfTheQuestionsAreaCountsEvenIfThatIsTheErasedPolygon() {
     Polygon fromHome = Polygon.rectangle(-101.584318, 39, -101, 39.967686);
     for (Polygon excluded : List.of(fromHome, PLOT)) {
       var scope = new Scope(List.of(), List.of(), List.of(excluded));
       Plan plan = plan(Question.of(2, 0).withScope(scope), NEIGHBOUR, NEIGHBOUR, 1);
 
-      assertThat(isWithdrawn(plan, FAR.concat(NEIGHBOUR), erased(PLOT, 2)))
-          .isEqualTo(excluded.equals(fromHome));
+      assertThat(isWithdrawn(plan, FAR.concat(NEIGHBOUR), erased(PLOT, 2))).isTrue();
     }
   }
 
