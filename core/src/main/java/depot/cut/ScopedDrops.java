@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /// The drops of a [Scope]. The planner sees no others, so none can become a site or a row of a
@@ -121,6 +122,11 @@ public record ScopedDrops(DropSource all, SortedSet<Integer> only, List<DropFilt
   @Override
   public Set<Integer> onlySlow() {
     return all.onlySlow();
+  }
+
+  @Override
+  public CompletableFuture<Optional<Boolean>> isWeighted(Coverage cut, Deadline deadline) {
+    return all.isWeighted(cut, deadline);
   }
 
   @Override

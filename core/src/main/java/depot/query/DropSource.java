@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.concurrent.CompletableFuture;
 
 /// All that a planner knows of the drops, whether files hold them or a cluster. Safe to call from
 /// several threads.
@@ -72,6 +73,12 @@ public interface DropSource {
   default <R> CoveredResult<R> ask(
       Coverage cut, PartitionQuery<R> query, Deadline retryUntil, Deadline deadline) {
     return ask(cut, query, retryUntil);
+  }
+
+  /// Begins a [WeightedQuery], so that it costs no time beside an audit. The answer is empty if the
+  /// source cannot say.
+  default CompletableFuture<Optional<Boolean>> isWeighted(Coverage cut, Deadline deadline) {
+    return CompletableFuture.completedFuture(Optional.empty());
   }
 
   /// Says that a plan waits for nothing but its queries on this cut. On a cluster they then go

@@ -4,7 +4,9 @@ import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.search.Deadline;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 
 /// Drops held by this process, as when they were read from files. They never change or go away.
@@ -72,6 +74,11 @@ public final class LocalDropSource implements DropSource {
     var right = snapshot.withLayers(layers.subList(half, layers.size()));
     var rightAnswer = pool.submit(() -> answer(right, query));
     return query.combine(answer(left, query), rightAnswer.join());
+  }
+
+  @Override
+  public CompletableFuture<Optional<Boolean>> isWeighted(Coverage cut, Deadline deadline) {
+    return CompletableFuture.completedFuture(new WeightedQuery(space()).askOf(this, cut, deadline));
   }
 
   @Override

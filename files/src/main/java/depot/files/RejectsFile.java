@@ -3,10 +3,9 @@ package depot.files;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import depot.formats.FormulaGuard;
-import depot.formats.OutputFile;
 import depot.formats.RejectedRow;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.io.OutputStream;
 import java.util.List;
 
 /// Rows that were set aside, as CSV with the columns `file,line,reason,row`. Safe for any number of
@@ -16,9 +15,9 @@ public final class RejectsFile implements AutoCloseable {
 
   private final CsvWriter csv;
 
-  /// Replaces what is at the path, so that an earlier run's rows are not taken for this one's.
-  public RejectsFile(Path path) throws IOException {
-    csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(new OutputFile(path));
+  /// It closes the stream.
+  public RejectsFile(OutputStream file) {
+    csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(file);
     csv.writeRecord(HEADER.split(",", -1));
   }
 

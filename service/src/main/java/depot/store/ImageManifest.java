@@ -19,6 +19,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -39,7 +40,29 @@ public final class ImageManifest {
 
   /// The version of the latest removal that took drops, or 0.
   public long lastTakingRemoval() {
-    return state.removals().stream().mapToLong(Removal::version).max().orElse(0);
+    return lastTakingRemovalUpTo(state.version());
+  }
+
+  public long lastTakingRemovalUpTo(long version) {
+    return new RemovalTable(state.removals()).latestUpTo(version);
+  }
+
+  /// Whether nothing but batches and expiries has come since an earlier image. Any other receipt
+  /// has a positive count, and adds no drop, so the sum then exceeds the drops that there are.
+  ///
+  /// @param known empty removals that are passed over
+  public boolean hasOnlyBatchesAndExpiries(
+      Changes since, long earlierDrops, List<BackupReceipt> known) throws IOException {
+    Set<Digest> passed = known.stream().map(it -> it.batch().id()).collect(Collectors.toSet());
+    var drops = new AtomicLong(earlierDrops);
+    since.forEach(change -> {
+      if (Expiry.monthOf(change.key().id()) != Days.NONE) {
+        drops.addAndGet(-removedAt(change.version()));
+      } else if (!passed.contains(change.key().id())) {
+        drops.addAndGet(change.drops());
+      }
+    });
+    return drops.get() == state.drops();
   }
 
   /// The version of each polygon's latest erasure. A purge forgets those that took nothing.
@@ -55,6 +78,20 @@ public final class ImageManifest {
         .filter(it -> it.version() == version)
         .mapToLong(Removal::drops)
         .sum();
+  }
+
+  /// Gives a change of this image its true key, or a [forgotten][BatchKey#isForgotten] one.
+  public UnaryOperator<RunChanges.Change> unmasker() {
+    var masks = new ReceiptMasks(state.masks());
+    return change ->
+        change.masked()
+            ? new RunChanges.Change(
+                masks.toggled(change.key(), change.version()),
+                change.version(),
+                change.shareOfDigest(),
+                change.drops(),
+                false)
+            : change;
   }
 
   /// How many restores its partition has been through.
@@ -136,7 +173,9 @@ public final class ImageManifest {
                 state
                     .unpurged()
                     .orElseGet(() -> UnpurgedPlaces.first(new RemovalTable(state.removals())))
-                    .withErased(polygons, range.to())));
+                    .withErased(polygons, range.to())),
+            state.forgottenErasure(),
+            state.masks());
     return new TreeMap<>(
         Map.of(run, runOf(receipts, range, space), PartitionImage.MANIFEST, manifest.encode()));
   }

@@ -142,11 +142,13 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       throws IOException {
     PartitionCommand entry = command.unwrapped();
     if (entry instanceof PartitionCommand.Erase erase) {
-      return answer(current.countErasure(erase.id(), erase.polygons(), command.rules()));
+      return answer(current.countErasure(erase.id(), erase.polygons(), command.rules()))
+          .withRemovedBefore(current.erasedBy(erase.id()));
     } else if (entry instanceof PartitionCommand.Retract(boolean dryRun, var batch) && dryRun) {
       return retract(current, batch, dropsOf(batch), true, command.rules());
     } else if (entry instanceof PartitionCommand.Expire expiry) {
-      return answer(current.expire(expiry.before(), true));
+      return answer(current.expire(expiry.before(), true))
+          .withRemovedBefore(current.expiredBy(expiry.before()));
     } else if (entry instanceof PartitionCommand.FinishRestore(int _, String id, long version)) {
       current.requireRestored(id, version);
     }
@@ -154,7 +156,8 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   }
 
   private static PartitionReply refused(RefusedException refusal) {
-    Kind kind = refusal.isTemporary() ? Kind.REFUSED : Kind.REJECTED;
+    Kind lasting = refusal instanceof RefusedException.Forgotten ? Kind.FORGOTTEN : Kind.REJECTED;
+    Kind kind = refusal.isTemporary() ? Kind.REFUSED : lasting;
     return PartitionReply.of(kind, String.valueOf(refusal.getMessage()));
   }
 
@@ -286,7 +289,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
           return strict.run(current);
         };
       }
-      case PartitionCommand.Salted(long salt, var entry) -> {
+      case PartitionCommand.Salted(var salt, var entry) -> {
         StoreAction<PartitionReply> change = step(entry, rules);
         yield current -> current.withSalt(salt, () -> change.run(current));
       }
@@ -443,6 +446,8 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       }
       case SaveResult.Conflict(long version) ->
           new PartitionReply(Kind.CONFLICT, version, 0, 0, "");
+      case SaveResult.Forgotten(long version, int drops) ->
+          new PartitionReply(Kind.FORGOTTEN, version, drops, 0, "");
       case SaveResult.Incomplete() -> INCOMPLETE;
     };
   }
