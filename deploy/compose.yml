@@ -1,5 +1,6 @@
 # Three nodes on one machine, to try depot: 'docker load <"$(tools/image)"', then
-#   openssl rand -hex 32 >deploy/secret && docker compose -f deploy/compose.yml up
+#   openssl rand -hex 32 >deploy/secret && docker compose -f deploy/compose.yml up -d
+#   depot init --url http://127.0.0.1:7400 --token-file deploy/secret     (the first time only)
 # The API is at http://127.0.0.1:7400, with the secret as its token. They share one disk, so this is no safe home for drops.
 x-node: &node
   image: depot:0.4.0

@@ -39,6 +39,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [The wait for the first plan](decisions/first-plan.md) | One pin, a remembered scale, and code that is compiled beforehand on real drops |
 | [Who enforces the five seconds](decisions/five-seconds.md) | The catalog's leader stamps every entry; a repeated audit reads only what is new |
 | [Upgrades that lose nothing](decisions/format-levels.md) | Stop at an unknown entry, and raise one level in the catalog once every member supports it |
+| [Founding is an act](decisions/founding.md) | Empty seeds wait for `depot init`, whose order names a number that the first seed drew |
 | [Fuzzing the parsers](decisions/fuzzing.md) | Every target, and what it found |
 | [Handing a plan on](decisions/handing-on.md) | Lasting ids, sampled distances with a stated error, and several values of k as one entry in the archive |
 | [Hedged reads against plain ones](decisions/hedged-reads.md) | Ping a slow node before hedging |

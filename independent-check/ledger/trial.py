@@ -115,7 +115,8 @@ def refound():
     for node in NODES:
         node.kill(), shutil.rmtree(node.dir)
     note_publications(), note("refounded"), revive(*NODES)
-    expect(healthy(ARGS.start_seconds), 82, "the same commands founded no healthy cluster on emptied disks")
+    subprocess.run([SETUP.launcher, "init", "--url", NODES[0].url], capture_output=True)
+    expect(healthy(ARGS.start_seconds), 82, "the same commands and `depot init` founded no healthy cluster on emptied disks")
 
 
 def restore_with_mishaps(rng, folder):

@@ -20,7 +20,7 @@ def planned(node):
     return f"a {'complete' if plan['complete'] else 'partial'} plan has {plan['drops']}"
 
 
-@open_bug("K6", r"a batch got 200, and a complete plan has 1 of 11 drops")
+@mended("K6", r"no batch was saved")
 def emptied_seeds():
     """The three seeds are emptied and started again, while the other two nodes are paused."""
     nodes = formed([Node(number, "--partitions", 1) for number in range(5)], catalog_size=5)
@@ -29,10 +29,12 @@ def emptied_seeds():
     for node in nodes[3:]:
         node.process.send_signal(signal.SIGSTOP)
     wipe(seeds)
-    start(seeds)
-    if not until(lambda: seeds[0].call("PUT", "/v1/partitions/0/batches/second", batch(places(1)))[0] == 200):
-        return "no batch was saved"
-    return f"a batch got 200, and {planned(seeds[0])} of 11 drops"
+    for seed in seeds:
+        seed.start(init=False)
+    if until(lambda: seeds[0].call("PUT", "/v1/partitions/0/batches/second", batch(places(1)))[0] == 200):
+        return f"a batch got 200, and {planned(seeds[0])} of 11 drops"
+    assert "depot init" in seeds[0].call("GET", "/readyz")[1]["detail"]
+    return "no batch was saved"
 
 
 @mended("K30", r"three guesses got \[410, 410, 410\]")

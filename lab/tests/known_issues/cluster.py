@@ -7,6 +7,7 @@ import signal
 import struct
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -63,9 +64,17 @@ class Node:
         seeds = ",".join(f"127.0.0.1:{PORT + 2 * seed}" for seed in range(seed_count))
         self.options = ["--dir", self.dir, "--id", self.id, "--machine", self.id, "--port", self.port, "--seeds", seeds, *options]
 
-    def start(self):
+    def start(self, init=True):
+        """On an empty directory it also sends `depot init`, which changes nothing if there is a cluster."""
+        is_new = not (self.dir / "identity").exists()
         environment = {**os.environ, "DEPOT_JAVA_OPTIONS": self.jvm}
         self.process = spawn("node", *self.options, log=self.id, launcher=self.launcher, group=self.group, env=environment)
+        if init and is_new:
+            threading.Thread(target=self.init, args=(self.process,), daemon=True).start()
+
+    def init(self, process):
+        while process.poll() is None and self.call("POST", "/v1/admin/init", timeout=10)[0] in (0, 202, 412, 503):
+            time.sleep(0.2)
 
     def log(self):
         return (WORK / f"{self.id}.log").read_text(errors="replace")

@@ -197,6 +197,22 @@ public final class ClusterConnection implements AutoCloseable {
                 }));
   }
 
+  /// The reply of the first URL that gives one, for nodes that have no cluster to name yet.
+  HttpResponse<byte[]> sendWithoutIdentity(ApiRequest request) throws IOException {
+    ApiRequest unpinned =
+        request.withHeader(RequestIntegrity.IDENTITY_HEADER, RequestIntegrity.ANY_IDENTITY);
+    for (URI url : urls.subList(0, urls.size() - 1)) {
+      try {
+        return attempt(url, unpinned, request.timeout());
+      } catch (IOException failure) {
+        if (failure instanceof InterruptedIOException) {
+          throw failure;
+        }
+      }
+    }
+    return attempt(urls.getLast(), unpinned, request.timeout());
+  }
+
   private HttpResponse<byte[]> sendToAnyNode(
       ApiRequest request, long startNanos, Runnable beforeEachAttempt) throws IOException {
     Duration timeout = request.timeout();
@@ -523,7 +539,7 @@ public final class ClusterConnection implements AutoCloseable {
       builder.header(RequestIntegrity.DIGEST_HEADER, RequestIntegrity.digest(request.body()));
       builder.header(RequestIntegrity.PATH_HEADER, request.path().split("\\?", 2)[0]);
     }
-    if (pinned.isDone()) {
+    if (pinned.isDone() && !request.headers().containsKey(RequestIntegrity.IDENTITY_HEADER)) {
       builder.header(RequestIntegrity.IDENTITY_HEADER, pinned.join());
     }
     token.ifPresent(secret -> builder.header("Authorization", "Bearer " + secret));

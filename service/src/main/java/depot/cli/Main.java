@@ -16,6 +16,7 @@ import depot.cli.drops.RetractCommand;
 import depot.cli.nodes.AdminCommand;
 import depot.cli.nodes.CertsCommand;
 import depot.cli.nodes.DownCommand;
+import depot.cli.nodes.InitCommand;
 import depot.cli.nodes.NodeCommand;
 import depot.cli.nodes.StatusCommand;
 import depot.cli.nodes.TrainCommand;
@@ -61,6 +62,7 @@ import picocli.CommandLine.Model.CommandSpec;
       UpCommand.class,
       DownCommand.class,
       NodeCommand.class,
+      InitCommand.class,
       CertsCommand.class,
       StatusCommand.class,
       AdminCommand.class,

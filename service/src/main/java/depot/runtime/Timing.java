@@ -233,8 +233,8 @@ public final class Timing {
     /// the comparison earlier.
     public static final Duration RECONCILE_PERIOD = Duration.ofSeconds(1);
 
-    /// How long empty seeds wait to be greeted by an existing cluster, before they found a new one.
-    /// It spans two greetings of each node that greets, and adds to a cluster's first start.
+    /// How long empty seeds wait to be greeted by an existing cluster, before they take `depot
+    /// init`. It spans two greetings of each node that greets, and adds to a cluster's first start.
     public static final Duration LISTEN_BEFORE_FOUNDING =
         RECONCILE_PERIOD.multipliedBy(2).plusMillis(500);
 

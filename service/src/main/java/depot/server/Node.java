@@ -17,6 +17,7 @@ import depot.cluster.tls.NodeTls;
 import depot.raft.Replication;
 import depot.raft.replica.RatisReplication;
 import depot.server.api.ClusterRoutes;
+import depot.server.api.FoundingRoutes;
 import depot.server.api.MapRoutes;
 import depot.server.api.ProbeRoutes;
 import depot.server.api.RpcRoute;
@@ -25,6 +26,7 @@ import depot.server.http.Router;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -111,7 +113,7 @@ public final class Node implements AutoCloseable {
     var directory = open(new NodeDirectory(settings.directory(), settings.cluster(), self.id()));
     log.info("{} listens at {}", self.id(), transport.url(self.endpoint()));
 
-    MembershipTasks.Parts parts = findCluster(transport, directory, tls);
+    MembershipTasks.Parts parts = findCluster(transport, directory, tls, router);
     router.setIdentity(parts.cache().map().identity());
     NodeServices services =
         open(
@@ -183,7 +185,7 @@ public final class Node implements AutoCloseable {
   }
 
   private MembershipTasks.Parts findCluster(
-      HttpRpcTransport transport, NodeDirectory directory, Optional<SSLContext> tls)
+      HttpRpcTransport transport, NodeDirectory directory, Optional<SSLContext> tls, Router router)
       throws IOException, InterruptedException {
     var bootstrap =
         new Bootstrap(
@@ -195,9 +197,13 @@ public final class Node implements AutoCloseable {
             directory.storedMap(),
             directory.hadOtherSeeds(settings.seeds()));
     problem = () -> Optional.of(bootstrap.waitingFor());
+    new FoundingRoutes(bootstrap).addTo(router);
     UUID cluster = bootstrap.identify();
     directory.claim(cluster, settings.seeds());
     transport.setIdentity(cluster);
+    if (Files.exists(directory.groups().resolve(LocalReplicas.name(GroupAssignment.CATALOG)))) {
+      bootstrap.noteStoredCatalog();
+    }
 
     Replication replication = open(replication(cluster, directory.groups(), tls));
     var replicas = new LocalReplicas(replication);

@@ -7,6 +7,7 @@ import depot.cli.local.ClusterFile;
 import depot.cli.local.LocalCluster;
 import depot.cli.local.NodeProcesses;
 import depot.client.ClusterConnection;
+import depot.client.FoundingClient;
 import depot.cluster.membership.ClusterStatus;
 import depot.formats.RequestIntegrity;
 import depot.store.DurableFiles;
@@ -227,6 +228,13 @@ public final class TestCluster implements AutoCloseable {
     for (String id : ids) {
       NodeProcesses.start(node(id));
       await().atMost(TIMEOUT).until(() -> NodeProcesses.running(roster).containsKey(id));
+    }
+  }
+
+  /// Runs `depot init`, for seeds that were emptied and have been started.
+  public void init() throws IOException {
+    try (ClusterConnection connection = connect()) {
+      new FoundingClient(connection).found(TIMEOUT, _ -> {});
     }
   }
 

@@ -262,6 +262,7 @@ class ApiIT {
         .isEqualTo(1.0 / 1024);
     get(404, "/v1/basemap.pmtiles");
     String node = "/v1/admin/nodes/" + NODE;
+    call(409, "POST", "/v1/admin/init", "");
     call(200, "POST", node + "/activate", "");
     call(409, "POST", node + "/drain", "");
     call(400, "POST", node + "/lost", "");

@@ -131,6 +131,7 @@ class LateRequestsIT {
 
   @Test
   void noRequestChangesAnythingWhenItArrivesAgain() throws IOException {
+    foundAgain();
     eraseBeforeARestoreAndGrowth();
     changeBatchesAndLoads();
     changeRoads();
@@ -224,6 +225,14 @@ class LateRequestsIT {
     long earlier = json(deliver(askingForTheRevision)).get("revision").asLong();
     assertThatThrownBy(() -> send("POST", lost, "")).hasMessageContaining("is answering");
     assertThat(json(deliver(askingForTheRevision)).get("revision").asLong()).isGreaterThan(earlier);
+  }
+
+  private void foundAgain() throws IOException {
+    cluster.kill(NODE);
+    cluster.wipe(NODE);
+    cluster.start(NODE);
+    depot("init");
+    cluster.awaitHealthy();
   }
 
   private void eraseBeforeARestoreAndGrowth() throws IOException {

@@ -5,6 +5,8 @@ import static org.awaitility.Awaitility.await;
 
 import depot.cli.CommandRun;
 import depot.cli.local.FreePorts;
+import depot.client.ClusterConnection;
+import depot.client.FoundingClient;
 import depot.cluster.TestCluster;
 import java.io.IOException;
 import java.net.URI;
@@ -13,8 +15,10 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -44,11 +48,18 @@ final class NodeWithTokens implements AutoCloseable {
     }
     Files.writeString(directory.resolve("token"), token("ingest"));
     node = command.redirectOutput(directory.resolve("log").toFile()).start();
+    found(URI.create(url), token("admin"));
     await()
         .atMost(TestCluster.TIMEOUT)
         .ignoreExceptions()
         .until(() -> !node.isAlive() || get("read", "/readyz").statusCode() == 200);
     assertThat(node.isAlive()).as(Files.readString(directory.resolve("log"))).isTrue();
+  }
+
+  static void found(URI node, String token) throws IOException {
+    try (var connection = new ClusterConnection(List.of(node), Optional.of(token), Duration.ZERO)) {
+      new FoundingClient(connection).found(TestCluster.TIMEOUT, _ -> {});
+    }
   }
 
   @Override

@@ -72,6 +72,7 @@ class TokensIT {
       GET /v1/roads read,plan,export,admin
       POST /v1/admin/partitions/0/purge admin
       POST /v1/admin/nodes/n/purge admin
+      POST /v1/admin/init admin
       POST /v1/admin/nodes/n/drain admin
       POST /v1/admin/nodes/n/activate admin
       POST /v1/admin/nodes/n/remove admin
@@ -97,6 +98,7 @@ class TokensIT {
     }
     Process node = command.redirectErrorStream(true).redirectOutput(log.toFile()).start();
     try {
+      NodeWithTokens.found(URI.create("http://127.0.0.1:" + port), token("admin"));
       await()
           .atMost(TestCluster.TIMEOUT)
           .ignoreExceptions()

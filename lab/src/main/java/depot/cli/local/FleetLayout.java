@@ -67,6 +67,9 @@ public record FleetLayout(
       set(command, "--machine", planner ? node.id() : "machine-" + machineOf(nodes.size()));
       nodes.add(node.withCommand(command));
     }
+    if (!Files.exists(ClusterFile.file(directory))) {
+      LocalCluster.markAsNew(directory);
+    }
     ClusterFile laidOut = AotCache.withCurrent(plain.withNodes(nodes));
     laidOut.write(directory);
     return laidOut;

@@ -107,6 +107,7 @@ record FaultTrial(
       Path disk = Path.of(node.dir());
       Files.move(disk, NodeDisk.formerDisk(disk));
     }
+    LocalCluster.markAsNew(home);
     DepotProcess.run("up", "--dir", home);
   }
 

@@ -2,6 +2,7 @@ package depot.lab.simulation;
 
 import depot.client.ClusterConnection;
 import depot.client.ClusterException;
+import depot.client.FoundingClient;
 import depot.lab.faults.history.History;
 import depot.lab.faults.history.HistoryChecker;
 import depot.lab.faults.history.Promise;
@@ -82,6 +83,7 @@ final class SimulatedTrial {
         var operator =
             new ClusterConnection(cluster.urls(), Optional.empty(), RecoveryCheck.LIMIT);
         var traffic = new ClientTraffic(clients, shape.space(), shape.partitions(), RATES, seed)) {
+      new FoundingClient(operator).found(RecoveryCheck.LIMIT, log::info);
       var nemesis = new SimulatedNemesis(cluster, operator, clients, loop.random().split());
       faults = nemesis.counts();
       traffic.start();

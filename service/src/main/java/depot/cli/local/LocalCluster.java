@@ -4,6 +4,9 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import depot.client.ClusterConnection;
+import depot.client.ClusterException;
+import depot.client.FoundingClient;
+import depot.cluster.membership.Bootstrap;
 import depot.cluster.membership.ClusterStatus;
 import depot.server.NodeSettings;
 import depot.store.DurableFiles;
@@ -25,10 +28,16 @@ import java.util.function.Consumer;
 public final class LocalCluster {
   static final String LOCK_FILE = "up.lock";
 
+  /// Marks a new directory until its cluster is founded, so that an interrupted `up` can finish.
+  static final String UNFOUNDED_FILE = "unfounded";
+
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
   /// How long a cluster that serves gets to become healthy. A full disk, say, does not pass.
   private static final Duration DEGRADED_TIMEOUT = Duration.ofSeconds(30);
+
+  /// How long emptied seeds get to hear from another node that has kept their cluster.
+  private static final Duration EMPTY_SEEDS_TIMEOUT = Duration.ofSeconds(30);
 
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
   private static final int MAX_PORT_ATTEMPTS = 3;
@@ -70,6 +79,7 @@ public final class LocalCluster {
       ClusterFile clusterFile =
           (attempt == 1 ? shape : shape.onAnyPorts()).clusterFile(home, random);
       requireUnused(clusterFile);
+      markAsNew(home);
       var started = new HashMap<ClusterFile.Entry, ProcessHandle>();
       try {
         return start(home, clusterFile, Map.of(), started, progress);
@@ -80,12 +90,18 @@ public final class LocalCluster {
           // kept.
           if (clusterFile.nodes().stream().noneMatch(node -> Files.exists(Path.of(node.dir())))) {
             Files.deleteIfExists(ClusterFile.file(home));
+            Files.deleteIfExists(home.resolve(UNFOUNDED_FILE));
           }
           throw failure;
         }
         erase(home, clusterFile);
       }
     }
+  }
+
+  /// Lets the next [#up] found a cluster in the directory.
+  public static void markAsNew(Path home) throws IOException {
+    Files.write(home.resolve(UNFOUNDED_FILE), new byte[0]);
   }
 
   /// Another program may take a port between the search and the node's start.
@@ -187,22 +203,28 @@ public final class LocalCluster {
     }
     clusterFile.withNodes(entries).write(home);
     progress.accept("Started %s of %s nodes".formatted(started.size(), entries.size()));
-    awaitService(clusterFile, started, progress);
+    awaitService(home, clusterFile, started, progress);
     return clusterFile.withNodes(entries);
   }
 
   private static void awaitService(
+      Path home,
       ClusterFile clusterFile,
       Map<ClusterFile.Entry, ProcessHandle> started,
       Consumer<String> progress)
       throws IOException, InterruptedException {
     long start = System.nanoTime();
     Duration notServingAt = Duration.ZERO;
+    Duration notEmptyAt = Duration.ZERO;
     long notes = 0;
     try (ClusterConnection connection = clusterFile.connect(Duration.ZERO)) {
-      for (Optional<Obstacle> obstacle = obstacle(connection, clusterFile);
-          obstacle.isPresent();
-          obstacle = obstacle(connection, clusterFile)) {
+      var founding = new FoundingClient(connection);
+      while (true) {
+        Optional<Obstacle> obstacle =
+            foundIfNew(home, founding).or(() -> obstacle(connection, clusterFile));
+        if (obstacle.isEmpty()) {
+          return;
+        }
         for (var node : started.entrySet()) {
           if (!node.getValue().isAlive()) {
             throw new EarlyExit(
@@ -211,6 +233,13 @@ public final class LocalCluster {
         }
         String reason = obstacle.get().reason();
         Duration waited = Duration.ofNanos(System.nanoTime() - start);
+        if (!reason.contains(Bootstrap.AWAITING_INIT)) {
+          notEmptyAt = waited;
+        } else if (waited.minus(notEmptyAt).compareTo(EMPTY_SEEDS_TIMEOUT) > 0) {
+          throw new IOException(
+              "%s, with --url %s"
+                  .formatted(Bootstrap.AWAITING_INIT, clusterFile.nodes().getFirst().url()));
+        }
         if (!obstacle.get().serves()) {
           notServingAt = waited;
         } else if (waited.minus(notServingAt).compareTo(DEGRADED_TIMEOUT) > 0) {
@@ -228,6 +257,26 @@ public final class LocalCluster {
         Thread.sleep(100 + 20L * clusterFile.nodes().size());
       }
     }
+  }
+
+  /// Takes a step towards founding the cluster of a new directory. Empty once there is one.
+  private static Optional<Obstacle> foundIfNew(Path home, FoundingClient founding)
+      throws IOException {
+    Path mark = home.resolve(UNFOUNDED_FILE);
+    if (!Files.exists(mark)) {
+      return Optional.empty();
+    }
+    try {
+      if (founding.step().isEmpty()) {
+        return Optional.of(new Obstacle(false, "the seeds are founding the cluster"));
+      }
+    } catch (IOException failure) {
+      if (!(failure instanceof ClusterException refusal && refusal.problem().has("identity"))) {
+        return Optional.of(new Obstacle(false, String.valueOf(failure.getMessage())));
+      }
+    }
+    Files.delete(mark);
+    return Optional.empty();
   }
 
   /// What keeps the cluster from being healthy, if anything does.

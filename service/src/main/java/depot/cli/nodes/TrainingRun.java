@@ -3,6 +3,7 @@ package depot.cli.nodes;
 import depot.cli.local.FreePorts;
 import depot.client.ApiRequest;
 import depot.client.ClusterConnection;
+import depot.client.FoundingClient;
 import depot.client.PartitionClient;
 import depot.client.PlanClient;
 import depot.client.tls.TlsContexts;
@@ -73,7 +74,6 @@ final class TrainingRun {
   }
 
   private void run() throws IOException, InterruptedException {
-    inParallel(NODES, this::start);
     List<URI> urls =
         IntStream.range(0, NODES).mapToObj(node -> URI.create("https://" + address(node))).toList();
     try (var connection =
@@ -82,6 +82,16 @@ final class TrainingRun {
             Optional.of(secret),
             Optional.of(TlsContexts.trusting(tls.authorities())),
             ClusterConnection.DEFAULT_RETRY_TIMEOUT)) {
+      inParallel(
+          NODES + 1,
+          index -> {
+            if (index < NODES) {
+              start(index);
+            } else {
+              new FoundingClient(connection)
+                  .found(ClusterConnection.DEFAULT_RETRY_TIMEOUT, _ -> {});
+            }
+          });
       awaitHealth(connection);
       var partitions = new PartitionClient(connection);
       inParallel(

@@ -4,11 +4,13 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.CatalogState;
 import depot.cluster.catalog.ClusterConfig;
+import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
+import depot.cluster.membership.FoundingAnswer.Kind;
 import depot.cluster.rpc.MessageCodec;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcException;
@@ -34,11 +36,19 @@ import org.slf4j.LoggerFactory;
 /// How a starting node finds its cluster: first the [identity][#identify], without changing its
 /// disk, and then the [map][#findMap].
 ///
-/// Only if every seed answers, none has an identity, and no node of an earlier cluster [greets]
-/// [SeedGreeter] them, do the seeds found a cluster. So a seed with an emptied disk joins the live
-/// cluster, or waits, and the same command serves for the first start and all others.
+/// The seeds found a cluster only when [told to][#init], and only if all answer, none has a map,
+/// and no node of an earlier cluster [greets][SeedGreeter] them. So a seed with an emptied disk
+/// joins the live cluster, or waits, and the same command serves for the first start and all
+/// others.
 public final class Bootstrap {
   private static final Logger log = LoggerFactory.getLogger(Bootstrap.class);
+
+  public static final String AWAITING_INIT =
+      "no seed has a cluster on its disk. If they should, stop them and check their --dir and its volume. To found a new cluster, run 'depot init'";
+
+  /// Passes an order's revision on to the first seed.
+  private static final RpcMethod<Long, FoundingAnswer> INIT =
+      RpcMethod.of("node.init", Long.class, FoundingAnswer.class);
 
   /// The request may name the caller. One that does not is answered too.
   static final RpcMethod<Optional<Greeting>, BootstrapMessage> HELLO =
@@ -74,13 +84,14 @@ public final class Bootstrap {
   private final List<RpcEndpoint> groupPeers;
   private final boolean seedsChanged;
   private final boolean hasStoredMap;
+  private final FoundingOrder order = new FoundingOrder();
   private volatile Optional<Survivor> survivor = Optional.empty();
 
   /// The addresses at which a version below [FormatLevels#OLDEST_SERVED] has answered.
   private final Set<String> outdatedPeers = new ConcurrentSkipListSet<>();
 
   /// When all the seeds first answered, and none with a map.
-  private Optional<Long> seedsBlankSinceNanos = Optional.empty();
+  private volatile Optional<Long> seedsBlankSinceNanos = Optional.empty();
 
   /// Whether that was so in the last poll. Only then is a caller asked: a silent seed might know
   /// that the caller's cluster is another.
@@ -97,6 +108,7 @@ public final class Bootstrap {
   private volatile String waitingFor = "starting";
   private List<RpcEndpoint> catalogMembers;
   private boolean isSeed;
+  private boolean hadCatalog;
 
   /// @param config the configuration to use if this node founds the cluster
   /// @param storedCluster the identity on the disk
@@ -130,6 +142,57 @@ public final class Bootstrap {
     this.catalogMembers = summary.map(BootstrapMessage.MapSummary::catalog).orElse(List.of());
     this.groupPeers = storedMap.map(map -> groupPeers(map, self.id())).orElse(List.of());
     transport.serve(HELLO, (caller, _) -> answer(caller));
+    transport.serve(INIT, (revision, _) -> init(revision, false));
+  }
+
+  /// Tells the seeds to found a cluster. Any node takes the order, and it is safe to repeat.
+  public FoundingAnswer init(ExpectedRevision expected) {
+    return init(expected.revision(), true);
+  }
+
+  private FoundingAnswer init(long revision, boolean mayPassOn) {
+    BootstrapMessage here = own.apply(Optional.empty());
+    if (here.map().isPresent()) {
+      return exists(here);
+    }
+    IdentityPoll poll = pollOf(seeds, BoundedFanOut.map(seeds, this::hello));
+    Optional<BootstrapMessage> holder =
+        poll.seeds().stream().filter(seed -> seed.map().isPresent()).findFirst();
+    if (holder.isPresent()) {
+      return exists(holder.get());
+    } else if (!poll.silentSeeds().isEmpty()) {
+      return new FoundingAnswer(Kind.NOT_YET, poll.waitForSeeds().reason());
+    } else if (poll.isFirstSeed()) {
+      return takeOrder(revision, poll);
+    }
+    Member first = poll.firstSeed();
+    return Optional.of(first.endpoint())
+        .filter(_ -> mayPassOn)
+        .flatMap(seed -> transport.tryCall(seed, INIT, revision, Timeouts.SLOW_CALL))
+        .orElse(
+            new FoundingAnswer(
+                Kind.NOT_YET,
+                "waiting for the seed %s, which founds the cluster".formatted(first.id())));
+  }
+
+  private static FoundingAnswer exists(BootstrapMessage holder) {
+    return new FoundingAnswer(Kind.EXISTS, holder.cluster().orElseThrow().toString());
+  }
+
+  private FoundingAnswer takeOrder(long revision, IdentityPoll poll) {
+    Optional<String> refusal =
+        poll.clusters().size() > 1
+            ? Optional.of(poll.conflict().reason())
+            : whySeedsCannotFound(poll).or(this::survivorsObjection);
+    if (refusal.isPresent()) {
+      order.cancel();
+      return new FoundingAnswer(Kind.REFUSED, refusal.get());
+    }
+    return hasListened()
+        ? order.give(revision)
+        : new FoundingAnswer(
+            Kind.NOT_YET,
+            "listening for the nodes of an existing cluster, before founding a new one");
   }
 
   private BootstrapMessage answer(Optional<Greeting> caller) {
@@ -195,7 +258,10 @@ public final class Bootstrap {
             }
             report(obstacle.get());
           }
-          case IdentityPoll.Wait(String reason) -> report(reason);
+          case IdentityPoll.Wait(String reason) -> {
+            order.cancel();
+            report(reason);
+          }
         }
       }
       pause(round);
@@ -237,20 +303,35 @@ public final class Bootstrap {
     return Optional.empty();
   }
 
-  /// Seeds that were all emptied look like new ones. Only the rest of their cluster knows better.
   private Optional<String> obstacleToFounding() {
-    long now = System.nanoTime();
-    long listenNanos = Timing.Membership.LISTEN_BEFORE_FOUNDING.toNanos();
-    Optional<Survivor> heard = survivor.filter(it -> now - it.heardAtNanos() < listenNanos);
-    if (heard.isPresent()) {
-      return Optional.of(
-          ("founding no cluster, since %s belongs to one that has this node as a seed. To found a"
-                  + " new one, stop and empty all its nodes first")
-              .formatted(heard.get().endpoint().node()));
-    }
-    return seedsBlankSinceNanos.filter(since -> now - since >= listenNanos).isPresent()
-        ? Optional.empty()
-        : Optional.of("listening for the nodes of an existing cluster, before founding a new one");
+    Optional<String> objection = survivorsObjection();
+    objection.ifPresent(_ -> order.cancel());
+    return objection.or(() -> Optional.of(AWAITING_INIT).filter(_ -> !order.isGiven()));
+  }
+
+  /// Seeds that were all emptied look like new ones, also to a script that runs `depot init` at
+  /// every start. Only the rest of their cluster knows better.
+  private Optional<String> survivorsObjection() {
+    return survivor
+        .filter(heard -> isWithinListeningTime(heard.heardAtNanos()))
+        .map(heard ->
+            ("founding no cluster, since %s belongs to one that has this node as a seed. To found a"
+                    + " new one, stop and empty all its nodes first")
+                .formatted(heard.endpoint().node()));
+  }
+
+  private boolean hasListened() {
+    return seedsBlankSinceNanos.filter(since -> !isWithinListeningTime(since)).isPresent();
+  }
+
+  private static boolean isWithinListeningTime(long sinceNanos) {
+    return System.nanoTime() - sinceNanos < Timing.Membership.LISTEN_BEFORE_FOUNDING.toNanos();
+  }
+
+  /// Says that the disk has a replica of the catalog, so a founding that a restart cut short needs
+  /// no second order. An identity alone shows nothing: an emptied seed takes that of its cluster.
+  public void noteStoredCatalog() {
+    hadCatalog = true;
   }
 
   /// Returns once this node has a map, however long that takes.
@@ -424,7 +505,12 @@ public final class Bootstrap {
       return unfit.get();
     }
     if (replicas.get(GroupAssignment.CATALOG).isEmpty()) {
-      Optional<String> obstacle = obstacleToFounding();
+      // The group elects nobody until all its founders run it, so the first seed decides for all.
+      Optional<String> obstacle =
+          poll.isFirstSeed() && !hadCatalog ? obstacleToFounding() : survivorsObjection();
+      if (obstacle.isEmpty() && !order.isGiven() && hadCatalog && !hasListened()) {
+        return "listening for the nodes of an existing cluster";
+      }
       if (obstacle.isPresent()) {
         return obstacle.get();
       }
@@ -433,7 +519,10 @@ public final class Bootstrap {
     }
     founding = Optional.of(new MapChange.Found(cluster.toString(), config.orElseThrow(), founders));
     submitFounding(replicas);
-    return "founding the cluster with the other seeds";
+    return poll.isFirstSeed()
+        ? "founding the cluster with the other seeds"
+        : "waiting for the seed %s to found the cluster; its /readyz says more"
+            .formatted(poll.firstSeed().id());
   }
 
   /// Only the leader's submission has an effect. The resulting map ends the wait.

@@ -481,7 +481,9 @@ class ClusterBackupsIT {
     cluster.killAll();
     for (String node : cluster.nodes()) {
       cluster.wipe(node);
+      cluster.start(node);
     }
+    cluster.init();
     cluster.upAgain();
     cluster.awaitHealthy();
   }

@@ -41,6 +41,7 @@ class DeathWhileFoundingTest {
     var replicas = new LocalReplicas(fake(Replication.class, (_, _, _) -> replica));
     var announcements = new AddressAnnouncements(transport, cache, replicas, seeds);
     Bootstrap bootstrap = network.members().stream().map(this::start).toList().getFirst();
+    bootstrap.noteStoredCatalog();
     var founding =
         new FutureTask<>(() -> {
           bootstrap.findMap(cluster, cache, replicas, catalog, announcements);

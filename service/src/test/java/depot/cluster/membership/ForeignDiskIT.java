@@ -33,7 +33,9 @@ class ForeignDiskIT {
     try (var cluster = TestCluster.up(directory, 3, PARTITIONS)) {
       liveAndBeEmptied(cluster);
       var deliveries = new AcknowledgedBatches(cluster, PARTITIONS);
-      restartAndCheck(cluster, deliveries, A, B, C);
+      cluster.start(A, B, C);
+      cluster.init();
+      restartAndCheck(cluster, deliveries);
 
       // One foreign disk is set aside, untouched.
       cluster.kill(A);

@@ -53,6 +53,12 @@ class FormationIT {
     start(node(1, "--id b --machine south"));
     start(node(2, "--id c --machine east"));
     URI url = URI.create("http://127.0.0.1:" + firstPort);
+    String noSeed = "http://127.0.0.1:" + (firstPort + 6);
+    assertThat(depot("init", "--url", noSeed).err()).contains("401");
+    assertThat(
+            succeed(
+                "init", "--url", noSeed, "--token-file", directory.resolve("secret").toString()))
+        .contains("Founded cluster");
 
     try (var trusted = new ClusterConnection(List.of(url), Optional.of(SECRET), Duration.ZERO);
         var stranger = ClusterConnection.to(url)) {

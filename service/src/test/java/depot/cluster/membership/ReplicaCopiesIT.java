@@ -186,6 +186,7 @@ class ReplicaCopiesIT {
         cluster.wipe(node);
       }
       cluster.nodes().forEach(node -> start(cluster.node(node), Map.of("--nodes", "5")));
+      cluster.init();
       cluster.awaitStatus(status -> assertThat(status.nodes()).hasSize(4));
       cluster.kill("node-03");
 

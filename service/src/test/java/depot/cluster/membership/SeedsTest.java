@@ -7,10 +7,12 @@ import depot.cluster.FakeNetwork;
 import depot.cluster.TestCluster;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.ClusterConfig;
+import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.TestClusterMaps;
+import depot.cluster.membership.FoundingAnswer.Kind;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcTransport;
@@ -56,8 +58,41 @@ class SeedsTest {
   }
 
   @Test
-  void aSeedThatNobodyGreetsDrawsAnIdentity() throws InterruptedException {
-    assertThat(emptyOnlySeed(1).identify()).isNotEqualTo(CLUSTER);
+  void anEmptySeedDrawsAnIdentityOnlyAtItsOwnRevision() {
+    Bootstrap seed = emptyOnlySeed(1);
+    var identity = new FutureTask<>(seed::identify);
+    Thread thread = Thread.startVirtualThread(identity);
+    try {
+      long revision = revisionOf(seed);
+      assertThat(seed.init(new ExpectedRevision(revision + 1)).kind()).isEqualTo(Kind.STALE);
+      assertThat(seed.waitingFor()).contains("depot init");
+      assertThat(identity).isNotDone();
+
+      assertThat(seed.init(new ExpectedRevision(revision)).kind()).isEqualTo(Kind.ORDERED);
+
+      assertThat(identity).succeedsWithin(TestCluster.TIMEOUT).isNotEqualTo(CLUSTER);
+    } finally {
+      thread.interrupt();
+    }
+  }
+
+  @Test
+  void aSeedThatItsClusterGreetsRefusesTheOrder() {
+    Bootstrap seed = emptyOnlySeed(1);
+
+    greeter(cache("n1", MAP)).greet(SEEDS.getFirst());
+
+    FoundingAnswer answer = seed.init(ExpectedRevision.NONE);
+    assertThat(answer.kind()).isEqualTo(Kind.REFUSED);
+    assertThat(answer.detail()).contains("n1 belongs to one");
+  }
+
+  private static long revisionOf(Bootstrap seed) {
+    return Long.parseLong(
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .until(() -> seed.init(ExpectedRevision.NONE), answer -> answer.kind() == Kind.STALE)
+            .detail());
   }
 
   @Test

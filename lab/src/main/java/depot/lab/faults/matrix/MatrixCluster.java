@@ -52,6 +52,7 @@ final class MatrixCluster implements AutoCloseable {
   MatrixCluster(Path directory, int partitionCount, SmallFileBuild build, boolean traced)
       throws IOException, InterruptedException {
     rig = build.startCluster(directory, partitionCount, traced);
+    rig.foundInBackground();
     log = new PrintWriter(Files.newBufferedWriter(directory.resolve("faults.log")), true);
     clients = RecordingClient.onRealClocks(rig::urls, Optional.empty());
     catalog = new TrackedCatalog(clients, rig.machines());

@@ -3,6 +3,7 @@ package depot.lab.faults.rig;
 import depot.cli.local.ClusterFile;
 import depot.cli.local.FreePorts;
 import depot.client.ClusterConnection;
+import depot.client.FoundingClient;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import java.util.function.UnaryOperator;
 
 /// A cluster of real processes whose disks, clocks and links can be made to fail.
@@ -25,6 +27,7 @@ public final class FaultyCluster implements AutoCloseable {
   private final SplittableRandom random;
   private final Path library;
   private final ClusterConnection operator;
+  private FutureTask<String> founding = new FutureTask<>(() -> "");
 
   /// Takes over a stopped cluster, and starts it.
   ///
@@ -65,7 +68,14 @@ public final class FaultyCluster implements AutoCloseable {
     return network;
   }
 
-  /// For status and administration, which are no part of the history.
+  /// For status and administration, which are no part of the history. Runs `depot init`, for a
+  /// cluster that was started on empty disks. It outlasts their faults.
+  public void foundInBackground() {
+    founding =
+        new FutureTask<>(() -> new FoundingClient(operator).found(Duration.ofDays(1), _ -> {}));
+    Thread.startVirtualThread(founding);
+  }
+
   public ClusterConnection operator() {
     return operator;
   }
@@ -106,6 +116,7 @@ public final class FaultyCluster implements AutoCloseable {
   public void close() throws IOException {
     machines.forEach(FaultyMachine::kill);
     Runtime.getRuntime().removeShutdownHook(cleanUp);
+    founding.cancel(true);
     operator.close();
     network.close();
   }
