@@ -15,10 +15,10 @@ protocol was written first, as a pure state machine (`depot.shard`, in the lab u
 3. A batch passes an ancestor only on "sealed, and not here", from any running replica. All else is for that shard's log to say.
 4. **On its way down a batch sums the seals that it passes: its *lineage*.** A shard records the lineage of its first batch, and takes none of another.
 5. A cut takes the tree from the catalog's leader as it begins. It is final once each shard with a batch has the lineage of its pinned ancestors, each sealed shard's
-   split is in the catalog, and no shard is below an earlier plan, an unlisted one counting as 0. Otherwise it pins those shards again; if that does not help, the partition is missing.
-6. The catalog numbers erasures and expiries. Each is for the shards that are open in that entry, and each shard applies them in order.
+   split is in the catalog, no shard lacks an erasure that shard 0 has finished, and no shard is below an earlier plan, an unlisted one counting as 0. Otherwise it pins those shards again; if that does not help, the partition is missing.
+6. [An erasure walks down from shard 0](erasures-across-shards.md), one at a time, and passes on from each shard that was sealed when it first came. An expiry walks as a fence does. A shard with children seals before it applies either.
 7. A load's fence walks down from shard 0. A batch carries the highest fence that it passes, and only the leaf refuses it.
-8. A backup is a cut. A restore opens the children of every shard that has any, sets all shards and the catalog to the highest erasure, recounts the loads, and serves
+8. A backup is a cut. A restore opens the children of every shard that has any, finishes shard 0's unfinished erasure, recounts the loads, and serves
    nothing until it has ended. A removal replaces a stored partition whole.
 9. To accept an ancestor's loss, a shard gives up the ids that its ancestors now have too, and takes the new lineage, in one entry that names the version that was compared. Cuts from before then begin again.
 
@@ -39,11 +39,11 @@ between an ancestor's loss and its acceptance.
 ## What was searched
 
 A shard is its committed log, a replica is any prefix of it or of a lost history, and any message may be late by any number of steps. Two old or empty disks make a
-shard fall back to any version, or the catalog forget a split. Eleven small scenarios are searched exhaustively, 1.8 million states in all, in under a minute.
+shard fall back to any version, or the catalog forget a split. Fifteen small scenarios are searched exhaustively, 0.9 million states in all, in under a minute.
 Two large ones mix everything on seven shards: twelve senders, three planners, two erasures, a closing, a retraction and a backup with its restore, without and with three losses.
 After each random schedule, sealing and accepting must make a cut possible again. 200,000 seeds of each held; the check runs 5,000.
 
-`SplitModelTest` plants 26 mistakes, and each is found. `lab/run split-model SCENARIO --hole HOLE` prints its shortest schedule. Nineteen are the eighteen holes that a review had found in the first draft; it had only reasoned four of those. Seven are new:
+`SplitModelTest` plants 29 mistakes, and each is found. `lab/run split-model SCENARIO --hole HOLE` prints its shortest schedule. Fifteen are holes that a review had found in the first draft, and seven more concern [erasures](erasures-across-shards.md). These seven are new:
 
 | Mistake | What happens |
 |---|---|
@@ -63,6 +63,6 @@ After each random schedule, sealing and accepting must make a cut possible again
 ## Not modelled
 
 - **Whole nodes.** The simulation runs real nodes, so it can meet splits only once they run them.
-- Batches in parts, purges, placement, partial plans and `openLoads`. An expiry is an erasure there.
-- After two faulty disks, only that no cut counts a batch twice or omits one that a disk still has. A late erasure may then take later drops, and a removal may be lost.
+- Batches in parts, purges, placement, partial plans and `openLoads`.
+- After two faulty disks, only that no cut counts a batch twice or omits one that a disk still has, and that a later erasure or expiry reaches every shard. A late erasure may then take later drops, and a removal may be lost.
 - The recovery of a catalog that has lost a split. The partition stays missing.

@@ -1,5 +1,6 @@
 package depot.shard;
 
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SortedMap;
@@ -37,6 +38,9 @@ public class CutRules {
       if (!hasItsLineage(shard, pins)) {
         again.addAll(suspects(shard, pins));
       }
+      ShardTree.childrenOf(shard).stream()
+          .filter(child -> !missedErasures(child, pins).isEmpty())
+          .forEach(again::add);
     });
     return again;
   }
@@ -56,6 +60,22 @@ public class CutRules {
   protected boolean hasItsLineage(int shard, Map<Integer, Pin> pins) {
     OptionalLong own = stateOf(shard, pins).lineage();
     return own.isEmpty() || own.equals(lineageOf(shard, pins));
+  }
+
+  /// The erasures that shard 0 has finished, that come to this shard, and that it lacks. No restore
+  /// could finish them, and a repeat would take later drops.
+  public List<Integer> missedErasures(int child, Map<Integer, Pin> pins) {
+    Erasures root = stateOf(ShardTree.ROOT, pins).erasures();
+    return root.passedOnById().keySet().stream()
+        .filter(id -> root.isFinished(id) && comesTo(child, id, pins))
+        .filter(id -> !stateOf(child, pins).erasures().has(id))
+        .toList();
+  }
+
+  private static boolean comesTo(int shard, int erasure, Map<Integer, Pin> pins) {
+    int parent = ShardTree.parentOf(shard);
+    return shard == ShardTree.ROOT
+        || (stateOf(parent, pins).erasures().passesOn(erasure) && comesTo(parent, erasure, pins));
   }
 
   /// Empty unless all the shard's ancestors are pinned, and sealed.
@@ -88,26 +108,21 @@ public class CutRules {
 
   private static ShardState stateOf(int shard, Map<Integer, Pin> pins) {
     Pin pin = pins.get(shard);
-    return pin == null ? ShardState.opened(0) : pin.state();
+    return pin == null ? ShardState.OPENED : pin.state();
   }
 
   /// The tree of a restore. A shard that was sealed after the backup began gets empty children.
   ///
   /// @param stored the catalog's tree when the backup's cut became final
   public ShardTree restoredTree(ShardTree stored, SortedMap<Integer, Pin> pins) {
-    long last = pins.values().stream().mapToLong(it -> it.state().lastErasure()).max().orElse(0);
     var splits = new TreeMap<Integer, ShardTree.Split>();
     stored
         .splitByParent()
         .forEach((parent, split) -> {
           if (pins.containsKey(parent)) {
-            splits.put(parent, new ShardTree.Split(split.id(), last));
+            splits.put(parent, split);
           }
         });
-    return new ShardTree(splits, last, true);
-  }
-
-  public ShardState restoredState(ShardState stored, ShardTree restored) {
-    return stored.withLastErasure(restored.erasures());
+    return new ShardTree(splits, true);
   }
 }

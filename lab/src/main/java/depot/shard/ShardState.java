@@ -8,9 +8,12 @@ import java.util.OptionalLong;
 /// @param lineage its ancestors' seals, as its first batch found them
 /// @param fence the least revision of the load whose batches may still be new. A real shard has one
 ///   for each load
-public record ShardState(Optional<Seal> seal, OptionalLong lineage, long lastErasure, int fence) {
+public record ShardState(Optional<Seal> seal, OptionalLong lineage, Erasures erasures, int fence) {
   /// The lineage of shard 0.
   public static final long NO_ANCESTORS = 0;
+
+  public static final ShardState OPENED =
+      new ShardState(Optional.empty(), OptionalLong.empty(), Erasures.NONE, 0);
 
   /// After it the shard takes no new batch id, and everything else as before.
   ///
@@ -23,27 +26,23 @@ public record ShardState(Optional<Seal> seal, OptionalLong lineage, long lastEra
     }
   }
 
-  public static ShardState opened(long erasuresBefore) {
-    return new ShardState(Optional.empty(), OptionalLong.empty(), erasuresBefore, 0);
-  }
-
   public boolean isSealed() {
     return seal.isPresent();
   }
 
   public ShardState withSeal(Seal made) {
-    return new ShardState(Optional.of(made), lineage, lastErasure, fence);
+    return new ShardState(Optional.of(made), lineage, erasures, fence);
   }
 
   public ShardState withLineage(long found) {
-    return new ShardState(seal, OptionalLong.of(found), lastErasure, fence);
+    return new ShardState(seal, OptionalLong.of(found), erasures, fence);
   }
 
-  public ShardState withLastErasure(long number) {
-    return new ShardState(seal, lineage, number, fence);
+  public ShardState withErasures(Erasures now) {
+    return new ShardState(seal, lineage, now, fence);
   }
 
   public ShardState withFence(int revision) {
-    return new ShardState(seal, lineage, lastErasure, Math.max(fence, revision));
+    return new ShardState(seal, lineage, erasures, Math.max(fence, revision));
   }
 }

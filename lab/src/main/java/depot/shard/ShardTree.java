@@ -1,6 +1,7 @@
 package depot.shard;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -8,17 +9,14 @@ import java.util.TreeSet;
 
 /// What the catalog knows of one partition's shards. Shard s has the children 2s+1 and 2s+2, which
 /// divide its batch ids by the next bit of their hash.
-///
-/// @param erasures the number of the last erasure or expiry
-public record ShardTree(SortedMap<Integer, Split> splitByParent, long erasures, boolean restoring) {
+public record ShardTree(SortedMap<Integer, Split> splitByParent, boolean restoring) {
   public static final int ROOT = 0;
-  public static final ShardTree UNSPLIT = new ShardTree(new TreeMap<>(), 0, false);
+  public static final ShardTree UNSPLIT = new ShardTree(new TreeMap<>(), false);
 
   /// The catalog's entry that opened two children.
   ///
   /// @param id drawn at random, so that a catalog that has lost the entry cannot make it again
-  /// @param erasuresBefore the children count these as applied
-  public record Split(long id, long erasuresBefore) {}
+  public record Split(long id) {}
 
   public ShardTree {
     var copy = new TreeMap<Integer, Split>();
@@ -35,6 +33,10 @@ public record ShardTree(SortedMap<Integer, Split> splitByParent, long erasures, 
 
   public static int firstChildOf(int shard) {
     return 2 * shard + 1;
+  }
+
+  public static List<Integer> childrenOf(int shard) {
+    return List.of(firstChildOf(shard), firstChildOf(shard) + 1);
   }
 
   public static int childOnPath(int shard, long idHash) {
@@ -63,14 +65,10 @@ public record ShardTree(SortedMap<Integer, Split> splitByParent, long erasures, 
   public ShardTree with(int parent, Split split) {
     var splits = new TreeMap<>(splitByParent);
     splits.put(parent, split);
-    return new ShardTree(splits, erasures, restoring);
-  }
-
-  public ShardTree withErasures(long last) {
-    return new ShardTree(splitByParent, last, restoring);
+    return new ShardTree(splits, restoring);
   }
 
   public ShardTree withRestoring(boolean now) {
-    return new ShardTree(splitByParent, erasures, now);
+    return new ShardTree(splitByParent, now);
   }
 }

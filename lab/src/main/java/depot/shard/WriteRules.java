@@ -1,7 +1,7 @@
 package depot.shard;
 
 import java.util.List;
-import java.util.SortedSet;
+import java.util.Optional;
 
 /// Decides what a shard, or the catalog, does with each change. The model plants a bug by
 /// overriding one rule.
@@ -37,8 +37,8 @@ public class WriteRules {
     return isServed(tree) && tree.has(shard) && !tree.isSplit(shard) && !replica.isSealed();
   }
 
-  public ShardTree.Split split(ShardTree tree, long id, ShardState parent) {
-    return new ShardTree.Split(id, tree.erasures());
+  public ShardTree.Split split(long id) {
+    return new ShardTree.Split(id);
   }
 
   /// The children open first, so no write waits for the catalog. The same rule seals a shard again
@@ -74,20 +74,36 @@ public class WriteRules {
     return write(lookup, Integer.MAX_VALUE, state, hasReceipt);
   }
 
-  /// Where a load's fence goes next, from a shard that has just committed it.
+  /// Where a load's fence or an expiry goes next, from a shard that has just committed it.
   public List<Integer> fenceGoesTo(int shard, ShardState state) {
-    int child = ShardTree.firstChildOf(shard);
-    return state.isSealed() ? List.of(child, child + 1) : List.of();
+    return state.isSealed() ? ShardTree.childrenOf(shard) : List.of();
   }
 
-  /// The shards that must apply an erasure before it is acknowledged.
+  /// Shard 0 takes a new erasure only once the last has reached every leaf. Otherwise the rest of
+  /// that one's walk could come after this one's acknowledgment.
+  public boolean admitsErasure(Erasures root, int revision) {
+    return root.unfinished().isEmpty() && revision == root.revision();
+  }
+
+  /// A shard that has children seals before it applies an erasure or an expiry. Its seal may have
+  /// been lost, and it would then hide their batches, and take their ids again.
   ///
-  /// @param numbering the tree in the catalog's entry that gave the number
-  public SortedSet<Integer> erasureGoesTo(ShardTree numbering) {
-    return numbering.shards();
+  /// @param known the catalog's tree as of the sending; an older one serves unless a seal was lost
+  public boolean mayRemove(int shard, ShardState state, ShardTree known) {
+    return state.isSealed() || !known.isSplit(shard);
   }
 
-  public boolean appliesErasure(ShardState state, long number) {
-    return number == state.lastErasure() + 1;
+  /// The state of a shard that has applied an erasure for the first time.
+  public ShardState erase(int shard, ShardState state, Erasures.Erasure erasure) {
+    Erasures after = state.erasures().with(erasure.id(), state.isSealed());
+    return state.withErasures(
+        state.isSealed() && shard == ShardTree.ROOT
+            ? after.withUnfinished(Optional.of(erasure))
+            : after);
+  }
+
+  /// Where an erasure or its repeat goes next, from a shard that has its receipt.
+  public List<Integer> erasureGoesTo(int shard, ShardState state, int id) {
+    return state.erasures().passesOn(id) ? ShardTree.childrenOf(shard) : List.of();
   }
 }

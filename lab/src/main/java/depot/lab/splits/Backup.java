@@ -36,6 +36,8 @@ record Backup(int load, Optional<PendingCut> cut) implements Actor {
           new Restore(load, images, List.copyOf(tree.shards())),
           after -> {
             cut.get().checkFinal(after);
+            // A lost batch may have come again after its erasure, which then owes it nothing.
+            after.restoredLive = after.losses > 0 ? 0 : World.liveIn(images.values());
             found(after, tree);
           });
       steps.add(
@@ -51,9 +53,10 @@ record Backup(int load, Optional<PendingCut> cut) implements Actor {
   private static void found(World world, ShardTree tree) {
     world.tree = tree;
     world.logs = Map.of();
-    tree.shards().forEach(shard -> world.install(shard, ShardImage.empty(0)));
+    tree.shards().forEach(shard -> world.install(shard, ShardImage.EMPTY));
     world.lostImages = Map.of();
     world.floors = Map.of();
+    world.sentAtErasure = Map.of();
     world.restored = true;
     world.losses = 0;
     world.sent = world.acknowledged = world.lostWithDisks = world.loadRevision = 0;
@@ -65,19 +68,17 @@ record Backup(int load, Optional<PendingCut> cut) implements Actor {
     @Override
     public void addSteps(World world, Steps steps) {
       if (left.isEmpty()) {
-        steps.add(
-            "end the restore", new Ended(), after -> after.tree = after.tree.withRestoring(false));
+        steps.add("end the restore", new Ended(), Restore::end);
         return;
       }
       // One order is enough, since nothing else is served meanwhile.
       int shard = left.getFirst();
-      ShardImage stored = images.getOrDefault(storedAs(world, shard), ShardImage.empty(0));
+      ShardImage stored = images.getOrDefault(storedAs(world, shard), ShardImage.EMPTY);
       boolean complete =
           stored.loadIsComplete()
               && (world.has(Hole.RESTORE_TRUSTS_A_COMPLETE_LOAD)
                   || (World.receiptsOf(images.values()) & load) == load);
-      ShardImage image =
-          stored.with(world.cuts.restoredState(stored.state(), world.tree), complete);
+      ShardImage image = stored.with(stored.state(), complete);
       steps.add(
           "install " + shard,
           new Restore(load, images, World.without(left, Set.of(shard))),
@@ -85,6 +86,15 @@ record Backup(int load, Optional<PendingCut> cut) implements Actor {
             after.sent |= image.receipts();
             after.install(shard, image);
           });
+    }
+
+    private static void end(World world) {
+      if (!world.has(Hole.RESTORE_LEAVES_AN_ERASURE_UNFINISHED)) {
+        Eraser.finishWalk(world);
+      }
+      world.tree = world.tree.withRestoring(false);
+      // Any of the backup's erasures may have been acknowledged.
+      world.noteErasure(world.head(ShardTree.ROOT).state().erasures().revision() - 1);
     }
 
     /// Raft's groups are numbered in the order of their splits, which a restore does not repeat.

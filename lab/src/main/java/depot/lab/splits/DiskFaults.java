@@ -63,7 +63,7 @@ record DiskFaults(int left, boolean ofTheCatalog) implements Actor {
   private static void forget(World world, int shard) {
     var splits = new TreeMap<>(world.tree.splitByParent());
     splits.remove(shard);
-    world.tree = new ShardTree(splits, world.tree.erasures(), false);
+    world.tree = new ShardTree(splits, false);
     var logs = new TreeMap<>(world.logs);
     logs.keySet().retainAll(world.tree.shards());
     world.logs = logs;

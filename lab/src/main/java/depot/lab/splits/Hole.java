@@ -1,12 +1,14 @@
 package depot.lab.splits;
 
 import depot.shard.CutRules;
+import depot.shard.Erasures;
 import depot.shard.Lookup;
 import depot.shard.ShardState;
 import depot.shard.ShardTree;
 import depot.shard.WriteRules;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -20,10 +22,13 @@ enum Hole {
   CUT_BY_AN_OLD_MAP,
   FLOORS_OF_LISTED_SHARDS_ONLY,
   EVERY_SPLIT_FORCES_NEW_PINS,
-  CHILD_INHERITS_THE_LAST_ERASURE,
-  ERASURE_BY_AN_OLD_MAP,
-  ERASURES_IN_ANY_ORDER,
-  RESTORE_FORGETS_THE_COUNTER,
+  REPEAT_FOLLOWS_A_LATER_SEAL,
+  ERASURE_ONLY_IN_SHARD_0,
+  ERASURE_OVERTAKES_A_WALK,
+  ERASURE_AT_ANY_REVISION,
+  ERASURE_TRUSTS_A_LOST_SEAL,
+  CUT_HAS_HALF_AN_ERASURE,
+  RESTORE_LEAVES_AN_ERASURE_UNFINISHED,
   FENCE_ONLY_IN_SHARD_0,
   LOOKUP_IGNORES_FENCES,
   SEALED_SHARD_SAYS_NEVER_SAVED,
@@ -61,10 +66,8 @@ enum Hole {
     }
 
     @Override
-    public ShardTree.Split split(ShardTree tree, long id, ShardState parent) {
-      return hole == CHILD_INHERITS_THE_LAST_ERASURE
-          ? new ShardTree.Split(id, parent.lastErasure())
-          : super.split(tree, hole == SEAL_NAMES_NO_SPLIT ? 1 : id, parent);
+    public ShardTree.Split split(long id) {
+      return super.split(hole == SEAL_NAMES_NO_SPLIT ? 1 : id);
     }
 
     @Override
@@ -113,15 +116,25 @@ enum Hole {
     }
 
     @Override
-    public SortedSet<Integer> erasureGoesTo(ShardTree numbering) {
-      return super.erasureGoesTo(hole == ERASURE_BY_AN_OLD_MAP ? ShardTree.UNSPLIT : numbering);
+    public boolean admitsErasure(Erasures root, int revision) {
+      return super.admitsErasure(
+          hole == ERASURE_OVERTAKES_A_WALK ? root.withUnfinished(Optional.empty()) : root,
+          hole == ERASURE_AT_ANY_REVISION ? root.revision() : revision);
     }
 
     @Override
-    public boolean appliesErasure(ShardState state, long number) {
-      return hole == ERASURES_IN_ANY_ORDER
-          ? number > state.lastErasure()
-          : super.appliesErasure(state, number);
+    public boolean mayRemove(int shard, ShardState state, ShardTree known) {
+      return hole == ERASURE_TRUSTS_A_LOST_SEAL || super.mayRemove(shard, state, known);
+    }
+
+    @Override
+    public List<Integer> erasureGoesTo(int shard, ShardState state, int id) {
+      if (hole == ERASURE_ONLY_IN_SHARD_0) {
+        return List.of();
+      }
+      return hole == REPEAT_FOLLOWS_A_LATER_SEAL && state.isSealed()
+          ? ShardTree.childrenOf(shard)
+          : super.erasureGoesTo(shard, state, id);
     }
   }
 
@@ -165,12 +178,12 @@ enum Hole {
       if (hole == RESTORE_OPENS_ONLY_STORED_SHARDS) {
         splits.keySet().removeIf(parent -> !pins.containsKey(ShardTree.firstChildOf(parent)));
       }
-      return new ShardTree(splits, hole == RESTORE_FORGETS_THE_COUNTER ? 0 : tree.erasures(), true);
+      return new ShardTree(splits, true);
     }
 
     @Override
-    public ShardState restoredState(ShardState stored, ShardTree restored) {
-      return hole == RESTORE_FORGETS_THE_COUNTER ? stored : super.restoredState(stored, restored);
+    public List<Integer> missedErasures(int child, Map<Integer, Pin> pins) {
+      return hole == CUT_HAS_HALF_AN_ERASURE ? List.of() : super.missedErasures(child, pins);
     }
   }
 }

@@ -1,11 +1,13 @@
 package depot.lab.splits;
 
 import depot.shard.CutRules;
+import depot.shard.Erasures;
 import depot.shard.ShardTree;
 import java.util.OptionalLong;
 
 /// The administrator accepts an ancestor's loss. A shard then gives up the ids that its ancestors
-/// have too, and takes their new lineage, in one entry.
+/// have too, and takes their new lineage, in one entry. After its own loss, it gets back the
+/// receipts of the erasures that it has lost, whose drops are reported and not taken.
 record LossAcceptance() implements Actor {
   @Override
   public void addSteps(World world, Steps steps) {
@@ -13,6 +15,15 @@ record LossAcceptance() implements Actor {
     world
         .heads()
         .forEach((shard, head) -> {
+          if (shard != ShardTree.ROOT) {
+            for (int id : world.cuts.missedErasures(shard, pins)) {
+              Erasures noted = head.state().erasures().with(id, head.state().isSealed());
+              steps.add(
+                  "%s passes over erasure %s".formatted(shard, id),
+                  this,
+                  after -> after.commit(shard, head.next(head.state().withErasures(noted))));
+            }
+          }
           OptionalLong own = head.state().lineage();
           OptionalLong now = CutRules.lineageOf(shard, pins);
           if (own.isPresent() && now.isPresent() && !own.equals(now)) {
@@ -21,6 +32,14 @@ record LossAcceptance() implements Actor {
                 new Compared(shard, head, now.getAsLong(), receiptsAbove(world, shard)));
           }
         });
+  }
+
+  /// The live batches, less the second receipts that a loss has allowed. No cut has those, and an
+  /// acceptance gives them up.
+  static int lastingBatches(World world) {
+    return world.heads().entrySet().stream()
+        .mapToInt(shard -> shard.getValue().live() & ~receiptsAbove(world, shard.getKey()))
+        .reduce(0, (all, one) -> all | one);
   }
 
   private static int receiptsAbove(World world, int shard) {

@@ -52,11 +52,13 @@ record PendingCut(
   }
 
   /// Without a loss or an earlier plan, only a parent that was pinned before its seal is pinned
-  /// again. That happens once, so splits cannot starve a cut.
+  /// again, or a child before an erasure that shard 0's pin has. So splits cannot starve a cut.
   private boolean hasCause(World world, Map<Integer, Long> floors, Set<Integer> again) {
     return world.losses > 0
         || !floors.isEmpty()
         || again.stream()
+            .filter(it ->
+                it == ShardTree.ROOT || world.cuts.missedErasures(it, pinsOf(images)).isEmpty())
             .allMatch(shard ->
                 images.containsKey(shard)
                     && images.get(shard).state().seal().isEmpty()

@@ -9,9 +9,7 @@ import depot.shard.ShardState;
 /// @param loadIsComplete shard 0's cache of the sum of the shares
 record ShardImage(
     ShardState state, int receipts, int live, boolean loadIsComplete, long version, long digest) {
-  static ShardImage empty(long erasuresBefore) {
-    return new ShardImage(ShardState.opened(erasuresBefore), 0, 0, false, 0, 0);
-  }
+  static final ShardImage EMPTY = new ShardImage(ShardState.OPENED, 0, 0, false, 0, 0);
 
   boolean has(int batch) {
     return (receipts & batch) != 0;

@@ -9,10 +9,14 @@ enum SplitScenario {
   PLANS,
   TWO_PLANS,
   ERASURES,
+  EXPIRY,
   CLOSING,
   RETRACTION,
   BACKUP,
-  ERASURES_AND_A_BACKUP,
+  ERASURE_AND_A_BACKUP,
+  EXPIRY_AND_A_BACKUP,
+  ERASURE_AND_A_LOST_SEAL,
+  EXPIRY_AND_A_LOST_SEAL,
   LOST_SEAL,
   TWO_LOSSES,
   LOST_SPLIT,
@@ -38,12 +42,17 @@ enum SplitScenario {
       case IDS -> List.of(twice, first, first, first, second);
       case PLANS -> List.of(twice, first, new Sender(4), planner);
       case TWO_PLANS -> List.of(once, first, second, planner, planner);
-      case ERASURES -> List.of(once, first, second, new Eraser(3), new Eraser(0));
+      case ERASURES -> List.of(once, first, second, new Eraser(1, 3), new Eraser(2, 0));
+      case EXPIRY -> List.of(twice, first, first, second, new Expirer());
       case CLOSING -> List.of(twice, first, first, second, LoadFence.closing());
       case RETRACTION -> List.of(twice, first, first, second, LoadFence.retracting(3));
       case BACKUP -> List.of(once, first, first, new Backup(1));
-      case ERASURES_AND_A_BACKUP ->
-          List.of(once, first, new Eraser(0), new Eraser(1), new Backup(1));
+      case ERASURE_AND_A_BACKUP -> List.of(once, first, second, new Eraser(1, 3), new Backup(3));
+      case EXPIRY_AND_A_BACKUP -> List.of(once, first, second, new Expirer(), new Backup(3));
+      case ERASURE_AND_A_LOST_SEAL ->
+          List.of(once, first, new Eraser(1, 1), operator, new DiskFaults(1, false));
+      case EXPIRY_AND_A_LOST_SEAL ->
+          List.of(once, first, second, new Expirer(), operator, new DiskFaults(1, false));
       case LOST_SEAL ->
           List.of(once, first, first, second, planner, operator, new DiskFaults(1, false));
       case TWO_LOSSES -> List.of(once, first, first, planner, operator, new DiskFaults(2, false));
@@ -63,8 +72,8 @@ enum SplitScenario {
             new Planner(),
             new Planner(),
             new Planner(),
-            new Eraser(0b0101),
-            new Eraser(0b0011),
+            new Eraser(1, 0b0101),
+            new Eraser(2, 0b0011),
             LoadFence.closing(),
             LoadFence.retracting(0b1111),
             new Backup(0b1111)));

@@ -29,11 +29,10 @@ record Splitter(List<Integer> shards) implements Actor {
   }
 
   private static void open(World world, int shard) {
-    ShardTree.Split split =
-        world.writes.split(world.tree, ++world.splitsMade, world.head(shard).state());
+    ShardTree.Split split = world.writes.split(++world.splitsMade);
     world.tree = world.tree.with(shard, split);
     int child = ShardTree.firstChildOf(shard);
-    world.install(child, ShardImage.empty(split.erasuresBefore()));
-    world.install(child + 1, ShardImage.empty(split.erasuresBefore()));
+    world.install(child, ShardImage.EMPTY);
+    world.install(child + 1, ShardImage.EMPTY);
   }
 }

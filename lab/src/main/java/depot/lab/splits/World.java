@@ -23,7 +23,7 @@ final class World {
   ShardTree tree = ShardTree.UNSPLIT;
 
   /// Each open shard's image at every version.
-  Map<Integer, List<ShardImage>> logs = Map.of(ShardTree.ROOT, List.of(ShardImage.empty(0)));
+  Map<Integer, List<ShardImage>> logs = Map.of(ShardTree.ROOT, List.of(ShardImage.EMPTY));
 
   /// What a replica that is cut off may still show of a history that was lost.
   Map<Integer, List<ShardImage>> lostImages = Map.of();
@@ -43,6 +43,10 @@ final class World {
   int removed;
   int lostWithDisks;
   int loadRevision;
+  int restoredLive;
+
+  /// By the revision that an erasure named, the batches that were sent before its acknowledgment.
+  Map<Integer, Integer> sentAtErasure = Map.of();
 
   Optional<String> violation = Optional.empty();
 
@@ -78,14 +82,25 @@ final class World {
     copy.removed = removed;
     copy.lostWithDisks = lostWithDisks;
     copy.loadRevision = loadRevision;
+    copy.restoredLive = restoredLive;
+    copy.sentAtErasure = sentAtErasure;
     return copy;
   }
 
   /// Equal for worlds with the same future.
   Object key() {
     List<Integer> numbers =
-        List.of(splitsMade, losses, sent, acknowledged, removed, lostWithDisks, loadRevision);
-    return List.of(actors, tree, logs, lostImages, floors, restored, acceptances, numbers);
+        List.of(
+            splitsMade,
+            losses,
+            sent,
+            acknowledged,
+            removed,
+            lostWithDisks,
+            loadRevision,
+            restoredLive);
+    return List.of(
+        actors, tree, logs, lostImages, floors, restored, acceptances, numbers, sentAtErasure);
   }
 
   List<Step> stepsOf(int actor) {
@@ -145,6 +160,10 @@ final class World {
   /// Whatever a running replica may show.
   List<ShardImage> replicas(int shard) {
     return concat(log(shard), lostImages.getOrDefault(shard, List.of()));
+  }
+
+  void noteErasure(int revision) {
+    sentAtErasure = with(sentAtErasure, revision, sentAtErasure.getOrDefault(revision, sent));
   }
 
   void commit(int shard, ShardImage next) {

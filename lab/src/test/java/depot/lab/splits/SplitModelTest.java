@@ -41,14 +41,14 @@ class SplitModelTest {
               new Expected(SplitScenario.TWO_PLANS, "a partition's version falls");
           case EVERY_SPLIT_FORCES_NEW_PINS ->
               new Expected(SplitScenario.PLANS, "a split makes a cut pin again");
-          case CHILD_INHERITS_THE_LAST_ERASURE ->
+          case REPEAT_FOLLOWS_A_LATER_SEAL, ERASURE_OVERTAKES_A_WALK, ERASURE_AT_ANY_REVISION ->
               new Expected(SplitScenario.ERASURES, "an erasure takes a later drop");
-          case ERASURE_BY_AN_OLD_MAP ->
+          case ERASURE_ONLY_IN_SHARD_0 ->
               new Expected(SplitScenario.ERASURES, "an erased drop stays");
-          case ERASURES_IN_ANY_ORDER ->
-              new Expected(SplitScenario.ERASURES, "an erased drop stays");
-          case RESTORE_FORGETS_THE_COUNTER ->
-              new Expected(SplitScenario.ERASURES_AND_A_BACKUP, "an erased drop stays");
+          case ERASURE_TRUSTS_A_LOST_SEAL ->
+              new Expected(SplitScenario.ERASURE_AND_A_LOST_SEAL, "an erased drop stays");
+          case CUT_HAS_HALF_AN_ERASURE, RESTORE_LEAVES_AN_ERASURE_UNFINISHED ->
+              new Expected(SplitScenario.ERASURE_AND_A_BACKUP, "an erasure takes a later drop");
           case FENCE_ONLY_IN_SHARD_0 ->
               new Expected(SplitScenario.RETRACTION, "a fenced batch is new");
           case LOOKUP_IGNORES_FENCES ->
@@ -87,6 +87,14 @@ class SplitModelTest {
   void lineagesAlsoKeepABackupFromPinningAParentBeforeItsSeal() {
     assertThat(violation(SplitScenario.BACKUP, Hole.CUT_IGNORES_LINEAGES))
         .contains("an id has two receipts");
+  }
+
+  @Test
+  void anExpiryNeedsTheCatalogsTreeAndItsMonthMustTravelWithLookups() {
+    assertThat(violation(SplitScenario.EXPIRY_AND_A_LOST_SEAL, Hole.ERASURE_TRUSTS_A_LOST_SEAL))
+        .contains("an expired drop stays");
+    assertThat(violation(SplitScenario.EXPIRY, Hole.LOOKUP_IGNORES_FENCES))
+        .contains("an expired drop stays");
   }
 
   private static String violation(SplitScenario scenario, Hole hole) {
