@@ -142,7 +142,7 @@ class BatchIngestionIT {
     TestCluster.succeed(ingest);
     TestCluster.succeed(ingest);
     Files.write(files.resolve("2.csv"), DropCsv.write(small.concat(drops(3, 7))));
-    assertThat(TestCluster.depot(ingest).err()).contains("2.csv begins with the 100 rows of load");
+    assertThat(TestCluster.depot(ingest).err()).contains("2.csv has other rows than load 'monday'");
     assertHolds(1, version(1), large);
     assertHolds(2, version(2), small);
   }
