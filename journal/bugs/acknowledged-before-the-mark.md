@@ -44,3 +44,9 @@ A start beside one silent member no longer waits merely because the other had be
 **Tests.** `WitnessTest.besideAMemberThatHasLongBeenAwayEveryWriteWaitsForItsMark`, and the lab's `TF3b`. The tests of an omitted member now plant the record that 0.3.0 would leave, with the mark behind the log.
 The model keeps the permit under `THREE_DISKS`, since a leader of 0.3.0 may be in the group; `TWO_FAULTY_DISKS` is the present rule.
 On release 0.3.0, `TF3b` has its batch saved, and then a complete plan of 20 of 30 drops. With the change the batch waits, and the plan has 20 of 20.
+
+| Run | Result |
+|---|---|
+| Five nodes of 0.3.0 omit a replica, and save a batch with the catalog down. All restart with this version, one holder emptied | The group waits for the other holder, and then has 30 of 30 drops |
+| `lab/upgrade-from` 0.3.0, three nodes under traffic | 2,070 batches, 97 plans, no violation |
+| `lab/run faults --one --seed 1 --rounds machine-then-zone,reboot-during-repair`, once, with over 100 runnable threads on 32 cores | Nothing lost in 7,150 batches, but **four partitions missed the 20 s for a write** after the zone's loss. Partition 6 was being rebuilt: its seal came after 14 s, and its move 9 s later. No member had been silent for 30 s, so 0.3.0 would have omitted nobody either. We suspect the overload, and have not shown that |
