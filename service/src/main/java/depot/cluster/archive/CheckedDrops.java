@@ -251,6 +251,11 @@ public final class CheckedDrops implements DropSource {
   }
 
   @Override
+  public int formatLevel() {
+    return drops.formatLevel();
+  }
+
+  @Override
   public CompletableFuture<Optional<Boolean>> isWeighted(Coverage cut, Deadline deadline) {
     return drops.isWeighted(cut, deadline);
   }

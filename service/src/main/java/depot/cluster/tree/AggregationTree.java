@@ -421,6 +421,11 @@ public final class AggregationTree {
     }
 
     @Override
+    public int formatLevel() {
+      return topology.map().formatLevel();
+    }
+
+    @Override
     public CompletableFuture<Optional<Boolean>> isWeighted(Coverage cut, Deadline deadline) {
       var query = new WeightedQuery(space());
       return topology.objectionToFormatLevel(query.formatLevel()).isPresent()

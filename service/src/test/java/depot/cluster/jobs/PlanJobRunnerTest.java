@@ -28,6 +28,7 @@ import depot.cluster.tree.AggregationTree;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
+import depot.plan.Capacity;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
@@ -339,6 +340,23 @@ class PlanJobRunnerTest {
     network.setFormatLevel(FormatLevels.OLDEST_SERVED);
 
     assertThat(planOf(answer("a", Question.of(1, 1))).sites().size()).isOne();
+  }
+
+  @Test
+  void aPlanStatesItsLimitOnCandidatesOnlyOnceEveryNodeKnowsOfThat() throws Exception {
+    Points plots = Points.of(Space.EUCLIDEAN_2, 0.5, 0.5, 9, 9);
+    Question question = Question.of(2, 0).withCandidates(plots).withCapacity("300").withFresh(true);
+    for (int level : List.of(FormatLevels.RELEASE_0_3, FormatLevels.RELEASE_0_4)) {
+      network.setFormatLevel(level);
+
+      Plan plan = planOf(answer("at level " + level, question));
+
+      boolean states = level == FormatLevels.RELEASE_0_4;
+      assertThat(plan.radius()).as("each plot has one depot").isGreaterThan(10);
+      assertThat(plan.details(Capacity.Outcome.class).orElseThrow().perCandidate())
+          .isEqualTo(states ? 1 : 0);
+      assertThat(plan.lowerBound() > 1).as("the bound counts on the limit").isEqualTo(states);
+    }
   }
 
   private void loseFirstPlan() throws Exception {
