@@ -97,7 +97,7 @@ record CapacityAudit(CapacityCells on, CellAssignment assigned) {
             List.of(statistics, assignment, on.limits().outcome()),
             0,
             List.of());
-    return on.context().question().rules().find(PartialCover.class).isEmpty()
+    return on.context().model().cover().isEmpty()
         ? evaluation
         : evaluation.withDetails(
             new PartialCover.Outcome(

@@ -7,12 +7,10 @@ import depot.bound.boxes.TownPacking;
 import depot.cut.BoxFetcher;
 import depot.cut.Cut;
 import depot.geometry.Points;
-import depot.plan.PartialCover;
 import depot.plan.Question;
 import depot.plan.Siting;
 import depot.query.PivotCellsQuery;
 import depot.search.IntList;
-import depot.search.Problem;
 import depot.search.cells.Allowance;
 import depot.search.cells.AllowedPlaces;
 import depot.search.cells.CellBalls;
@@ -37,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /// The counted cells of one cut under a [Capacity], and the searches that work on them.
 record CapacityCells(
-    StrategyContext context,
+    SearchContext context,
     Cut cut,
     CellBalls cells,
     Allowance allowance,
@@ -60,15 +58,10 @@ record CapacityCells(
   /// better.
   private static final double MIN_CAPACITIES_IN_REACH = 0.3;
 
-  /// Drops that arrive during the search raise what a share leaves out. The bound allows for this
-  /// much more.
-  private static final double ARRIVALS_SHARE = 0.005;
-
   /// A few cells with all the drops.
   ///
   /// @param earlier the limits of an earlier cut, if there was one
-  static CapacityCells coarsest(
-      StrategyContext context, Cut cut, @Nullable CapacityLimits earlier) {
+  static CapacityCells coarsest(SearchContext context, Cut cut, @Nullable CapacityLimits earlier) {
     return of(
         context,
         cut,
@@ -89,31 +82,27 @@ record CapacityCells(
 
   /// A multiple of the mean keeps its figure, as long as that stands and holds the drops.
   private static CapacityCells of(
-      StrategyContext context,
+      SearchContext context,
       Cut cut,
       CellBalls cells,
       @Nullable CapacityLimits earlier,
       @Nullable AllowedPlaces known) {
     Question question = context.question();
     long total = cells.boxes().totalWeight();
-    Allowance allowance = new CoverAudit(cover(question), context.fixed()).allowance(total);
+    Allowance allowance = context.model().allowance(total);
     int newSites = question.kind() == Question.Kind.FEWEST ? Question.MAX_SITES : question.k();
     CapacityLimits limits =
         earlier != null
                 && earlier.standFor(total, cut.inArea().drops())
                 && earlier.sitesToHold(allowance.needed()) <= newSites
             ? earlier
-            : CapacityLimits.of(question, cut, total);
+            : CapacityLimits.of(question, context.model(), cut, total);
     limits.requireRoom(allowance.needed(), newSites);
     AllowedPlaces places =
         known == null || question.siting() instanceof Siting.AtDrops
             ? AllowedPlaces.of(question.siting(), cells, new CellRefiner(new BoxFetcher(cut)))
             : known;
     return new CapacityCells(context, cut, cells, allowance, limits, places);
-  }
-
-  private static PartialCover cover(Question question) {
-    return question.rules().find(PartialCover.class).orElse(PartialCover.ofShare(1));
   }
 
   CapacityCells forSites(int newSites) {
@@ -154,8 +143,7 @@ record CapacityCells(
 
   /// For sites that ignore the capacities.
   PartialCoverSearch coverSearch() {
-    return new PartialCoverSearch(
-        Problem.of(context.question(), context.space(), 1), allowance, refiner(), cells);
+    return new PartialCoverSearch(context.model().problem(1), allowance, refiner(), cells);
   }
 
   BottleneckAssignment assignment(
@@ -171,10 +159,9 @@ record CapacityCells(
         this, RecursiveBisection.assign(problem(), cells, search.withRoom(all, k)));
   }
 
-  /// What a later cut is unlikely to leave out more than.
-  long uncoveredLater() {
-    boolean grows = cover(context.question()).share() < 1 && cut.drops().acceptsWrites();
-    return allowance.uncovered() + (grows ? (long) (ARRIVALS_SHARE * allowance.stake()) : 0);
+  /// What a later cut is unlikely to exceed.
+  Allowance laterAllowance() {
+    return context.model().withRoomForArrivals(allowance, cut);
   }
 
   /// @param radius about the one to be proved
@@ -184,8 +171,8 @@ record CapacityCells(
     CellBalls start = refiner().fewEnoughFor(cells, sites, chord, allowance.stake());
     int budgeted = (int) ((long) sites * start.size() / cells.size());
     return new BoxBoundSearch(
-            Problem.of(context.question(), context.space(), k),
-            new Allowance(uncoveredLater(), allowance.total()),
+            context.model().problem(k),
+            laterAllowance(),
             refiner(),
             refiner().evenly(start, allowance.stake(), sites, budget(budgeted, ROWS_PER_SITE)),
             MAX_CELLS,
@@ -196,7 +183,7 @@ record CapacityCells(
   /// @param byReach whether a town may count on the candidates in its reach alone
   Optional<TownPacking> packTowns(int k, double ceiling, boolean byReach) {
     KdTree candidates =
-        byReach && context.question().siting() instanceof Siting.Among among
+        byReach && context.model().siting() instanceof Siting.Among among
             ? new KdTree(Vectors.of(among.candidates()))
             : null;
     return TownPacking.forK(
@@ -205,12 +192,12 @@ record CapacityCells(
 
   /// Empty unless there are candidates, and too few of them.
   Optional<BoxWeights> candidateShortage(int k, double ceiling) {
-    return context.question().siting() instanceof Siting.Among among
+    return context.model().siting() instanceof Siting.Among among
         ? context
             .untimedScheduler()
             .compute(loop ->
                 CandidateShortage.forK(
-                    Problem.of(context.question(), context.space(), k),
+                    context.model().problem(k),
                     among.candidates(),
                     cells,
                     limits.forBound(),
@@ -252,7 +239,7 @@ record CapacityCells(
   private CapacityProblem problem() {
     return new CapacityProblem(
         context.fixed(),
-        context.question().siting(),
+        context.model().siting(),
         places,
         limits.capacities(),
         allowance,

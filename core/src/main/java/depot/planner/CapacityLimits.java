@@ -2,7 +2,6 @@ package depot.planner;
 
 import depot.cut.Cut;
 import depot.geometry.Points;
-import depot.geometry.Space;
 import depot.geometry.Weights;
 import depot.plan.Capacity;
 import depot.plan.DateWindow;
@@ -32,12 +31,11 @@ record CapacityLimits(
     Capacity.Outcome outcome,
     boolean wholeDrops) {
   /// @param total the weight of the drops in scope
-  static CapacityLimits of(Question question, Cut cut, long total) {
-    Space space = cut.drops().space();
-    long drops = cut.inArea().drops();
-    Capacity rule = question.rules().find(Capacity.class).orElseThrow();
-    int fixed = question.fixedIn(space).size();
+  static CapacityLimits of(Question question, Model model, Cut cut, long total) {
 
+    long drops = cut.inArea().drops();
+    Capacity rule = model.capacity().orElseThrow();
+    int fixed = model.fixed().size();
     boolean ofMean = rule.unit() == Capacity.Unit.TIMES_MEAN;
     boolean whole = ofMean && total == drops * Weights.UNIT;
     long usual =
@@ -48,7 +46,7 @@ record CapacityLimits(
     boolean statesLimit =
         question.siting() instanceof Siting.Among
             && (rule.perCandidate() > 1 || cut.drops().formatLevel() >= FormatLevel.RELEASE_0_4);
-    SiteCapacities capacities = capacitiesOf(question, space, usual == 0 ? total : usual);
+    SiteCapacities capacities = capacitiesOf(question, model, usual == 0 ? total : usual);
     return new CapacityLimits(
         capacities,
         capacities.supply(),
@@ -58,10 +56,10 @@ record CapacityLimits(
   }
 
   /// @param usual that of a depot which has none of its own
-  static SiteCapacities capacitiesOf(Question question, Space space, long usual) {
-    Capacity rule = question.rules().find(Capacity.class).orElseThrow();
+  static SiteCapacities capacitiesOf(Question question, Model model, long usual) {
+    Capacity rule = model.capacity().orElseThrow();
     long days = days(question, rule);
-    long[] ofFixed = each(rule.fixed(), question.fixedIn(space).size(), days, usual);
+    long[] ofFixed = each(rule.fixed(), model.fixed().size(), days, usual);
     int candidates =
         question.siting() instanceof Siting.Among among ? among.candidates().size() : 0;
     var capacities =
@@ -142,7 +140,7 @@ record CapacityLimits(
       sites += taken;
       held += taken * equal.getKey();
     }
-    throw new PlanStrategy.UnanswerableException(
+    throw new UnanswerableException(
         "the capacity of all %s depots is %s, but drops that weigh %s must be served; raise the capacity or %s"
             .formatted(
                 capacities.fixed().length + sites,
@@ -165,7 +163,7 @@ record CapacityLimits(
 
   private static long times(long amount, long factor) {
     if (amount > Weights.MAX_TOTAL / factor) {
-      throw new PlanStrategy.UnanswerableException(
+      throw new UnanswerableException(
           "the capacity comes to over 1,000,000,000,000,000; give a smaller one");
     }
     return amount * factor;
@@ -183,7 +181,7 @@ record CapacityLimits(
                 day -> window.months().isEmpty() || window.months().contains(day.getMonthValue()))
             .count();
     if (days == 0) {
-      throw new PlanStrategy.UnanswerableException(
+      throw new UnanswerableException(
           "the window (%s) has no days, so a daily capacity holds nothing".formatted(window));
     }
     return days;
@@ -191,7 +189,7 @@ record CapacityLimits(
 
   private static long[] each(List<Long> own, int depots, long days, long usual) {
     if (!own.isEmpty() && own.size() != depots) {
-      throw new PlanStrategy.UnanswerableException(
+      throw new UnanswerableException(
           "there are %s capacities for %s sites; give one for each".formatted(own.size(), depots));
     }
     return IntStream.range(0, depots)

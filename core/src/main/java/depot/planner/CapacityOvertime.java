@@ -15,16 +15,16 @@ final class CapacityOvertime {
   private CapacityOvertime() {}
 
   /// From now until a little after the question's time.
-  static Scheduler forSites(StrategyContext context) {
+  static Scheduler forSites(SearchContext context) {
     return context.scheduler(context.deadline().secondsLeft() + SITES_SECONDS);
   }
 
-  static Scheduler onFinalCut(StrategyContext context) {
+  static Scheduler onFinalCut(SearchContext context) {
     return context.scheduler(FINAL_SEARCH_SECONDS);
   }
 
   /// For a few rounds, which are cut short only if there is a bound without them.
-  static Scheduler forBound(StrategyContext context, BooleanSupplier hasBound) {
+  static Scheduler forBound(SearchContext context, BooleanSupplier hasBound) {
     Scheduler overtime = context.scheduler(BOUND_SECONDS);
     return context.untimedScheduler().until(() -> overtime.isOver() && hasBound.getAsBoolean());
   }

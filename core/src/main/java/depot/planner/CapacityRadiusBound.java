@@ -1,46 +1,33 @@
 package depot.planner;
 
-import static depot.planner.CapacityRadiusStrategy.GREEDY_SHARE;
-import static depot.planner.CapacityRadiusStrategy.MAX_SITES_FOR_SEVERAL_RUNS;
+import static depot.planner.CapacityRadiusEngine.GREEDY_SHARE;
+import static depot.planner.CapacityRadiusEngine.MAX_SITES_FOR_SEVERAL_RUNS;
 
-import depot.bound.boxes.BoxBound;
 import depot.bound.boxes.BoxBoundSearch;
-import depot.bound.boxes.BoxWeights;
+import depot.search.Bound;
 import depot.search.schedule.GrowingRuns;
 import depot.search.schedule.Scheduler;
 import java.util.function.DoubleSupplier;
 
-/// The best lower bound of a [CapacityRadiusStrategy], and the searches for one.
+/// The searches for the lower bound of a [CapacityRadiusEngine].
 final class CapacityRadiusBound {
   private static final int FIRST_BOUND_ROUNDS = 60;
   private static final int QUICK_BOUND_ROUNDS = 8;
   private static final int LAST_RESORT_BOUND_ROUNDS = 200;
 
-  private final StrategyContext context;
+  private final SearchContext context;
   private final int k;
-  private final DoubleSupplier radius;
-  private final BoxDrafts drafts;
-  private final Runnable onRise;
-  private volatile BoxBound bound;
+  private final BestSoFar best;
   private boolean hasSearched;
 
-  /// @param radius that of the best assignment
-  CapacityRadiusBound(
-      StrategyContext context, DoubleSupplier radius, BoxDrafts drafts, Runnable onRise) {
+  CapacityRadiusBound(SearchContext context) {
     this.context = context;
     this.k = context.question().k();
-    this.radius = radius;
-    this.drafts = drafts;
-    this.onRise = onRise;
-    this.bound = BoxWeights.none(context.space());
-  }
-
-  BoxBound best() {
-    return bound;
+    this.best = context.best();
   }
 
   boolean holdsOn(CapacityCells on) {
-    return beatsK(bound, on);
+    return beatsK(best.bound(), on);
   }
 
   /// Whether a [#search] has had time for a result.
@@ -49,7 +36,7 @@ final class CapacityRadiusBound {
   }
 
   void forget() {
-    bound = BoxWeights.none(context.space());
+    best.forgetBound();
     hasSearched = false;
   }
 
@@ -57,7 +44,7 @@ final class CapacityRadiusBound {
     scheduler.runAbortably(loop -> {
       loop.abortIfOver();
       if (k <= MAX_SITES_FOR_SEVERAL_RUNS) {
-        on.packTowns(k, radius.getAsDouble(), false).ifPresent(packing -> offer(packing, on));
+        on.packTowns(k, best.radius(), false).ifPresent(packing -> offer(packing, on));
       }
       BoxBoundSearch search =
           on.boundSearch(
@@ -74,8 +61,8 @@ final class CapacityRadiusBound {
           scheduler,
           rounds ->
               search.raiseRadius(
-                  Math.max(bound.radius(), GREEDY_SHARE * likelyRadius.getAsDouble()),
-                  radius,
+                  Math.max(best.bound().radius(), GREEDY_SHARE * likelyRadius.getAsDouble()),
+                  best::radius,
                   rounds,
                   scheduler.share(1),
                   loop));
@@ -86,26 +73,25 @@ final class CapacityRadiusBound {
     forget();
     proveQuickly(on);
     Scheduler untilProved =
-        context.untimedScheduler().until(() -> bound.radius() > 0 || on.cut().isCancelled());
+        context.untimedScheduler().until(() -> best.bound().radius() > 0 || on.cut().isCancelled());
     untilProved.runAbortably(loop -> {
       loop.abortIfOver();
-      BoxBoundSearch search =
-          on.boundSearch(k, radius.getAsDouble(), weights -> offer(weights, on), loop);
+      BoxBoundSearch search = on.boundSearch(k, best.radius(), weights -> offer(weights, on), loop);
       search.proveOutOfReach(loop);
       search.raiseRadius(
-          radius.getAsDouble() / 2, radius, LAST_RESORT_BOUND_ROUNDS, untilProved, loop);
+          best.radius() / 2, best::radius, LAST_RESORT_BOUND_ROUNDS, untilProved, loop);
     });
     if (!holdsOn(on)) {
-      on.packTowns(k, radius.getAsDouble(), true).ifPresent(packing -> offer(packing, on));
+      on.packTowns(k, best.radius(), true).ifPresent(packing -> offer(packing, on));
     }
     if (!holdsOn(on)) {
-      on.candidateShortage(k, radius.getAsDouble()).ifPresent(shortage -> offer(shortage, on));
+      on.candidateShortage(k, best.radius()).ifPresent(shortage -> offer(shortage, on));
     }
     if (!holdsOn(on)) {
       PlainSearches.anyBound(context, on.cut(), on.allowance()).ifPresent(it -> offer(it, on));
     }
     if (!holdsOn(on)) {
-      throw new PlanStrategy.UnanswerableException(
+      throw new UnanswerableException(
           "no lower bound could be proved, since %s depots at the drops' own places hold almost exactly their weight; change k or the capacity a little"
               .formatted(k));
     }
@@ -113,28 +99,25 @@ final class CapacityRadiusBound {
 
   /// A few rounds, which end with their overtime if there is any bound by then.
   void proveQuickly(CapacityCells on) {
-    Scheduler quick = CapacityOvertime.forBound(context, () -> bound.radius() > 0);
+    Scheduler quick = CapacityOvertime.forBound(context, () -> best.bound().radius() > 0);
     quick.runAbortably(loop -> {
-      BoxBoundSearch search =
-          on.boundSearch(k, radius.getAsDouble(), weights -> offer(weights, on), loop);
+      BoxBoundSearch search = on.boundSearch(k, best.radius(), weights -> offer(weights, on), loop);
       search.proveOutOfReach(loop);
       search.raiseRadius(
-          GREEDY_SHARE * radius.getAsDouble(), radius, QUICK_BOUND_ROUNDS, quick, loop);
-      if (bound.radius() < radius.getAsDouble() / 2 && !quick.isOver()) {
-        on.packTowns(k, radius.getAsDouble(), false).ifPresent(packing -> offer(packing, on));
+          GREEDY_SHARE * best.radius(), best::radius, QUICK_BOUND_ROUNDS, quick, loop);
+      if (best.bound().radius() < best.radius() / 2 && !quick.isOver()) {
+        on.packTowns(k, best.radius(), false).ifPresent(packing -> offer(packing, on));
       }
     });
   }
 
-  private boolean beatsK(BoxBound proof, CapacityCells on) {
+  private boolean beatsK(Bound proof, CapacityCells on) {
     return proof.sitesAllowing(on.allowance().uncovered()) > k;
   }
 
-  void offer(BoxBound proof, CapacityCells on) {
-    if (proof.radius() > bound.radius() && beatsK(proof, on)) {
-      bound = proof;
-      onRise.run();
+  void offer(Bound proof, CapacityCells on) {
+    if (beatsK(proof, on)) {
+      best.offer(proof);
     }
-    drafts.offer(proof);
   }
 }

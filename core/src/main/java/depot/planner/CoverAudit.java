@@ -10,43 +10,24 @@ import depot.plan.Certificate;
 import depot.plan.PartialCover;
 import depot.search.cells.Allowance;
 import depot.spatial.Rounding;
-import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 
-/// Measures sites on a cut under [PartialCover].
-record CoverAudit(PartialCover rule, Points fixed) {
-  /// @param allowance on the cut that was audited
-  record Result(SiteEvaluation evaluation, Allowance allowance) {}
-
-  /// @param total the weight of the drops in scope, in thousandths
-  Allowance allowance(long total) {
-    long uncovered =
-        rule.leaveOut()
-            + BigDecimal.ONE
-                .subtract(BigDecimal.valueOf(rule.share()))
-                .multiply(BigDecimal.valueOf(total))
-                .longValue();
-    if (uncovered >= total) {
-      throw new PlanStrategy.UnanswerableException(
-          "leaveOut is %s, but all the drops weigh only %s; leave out less"
-              .formatted(Weights.decimal(uncovered), Weights.decimal(total)));
-    }
-    return new Allowance(uncovered, total);
-  }
-
-  /// The published figures of some new sites, with no certificate yet.
-  ///
+/// The published figures of some sites on a cut under a [PartialCover], with no certificate yet.
+///
+/// @param allowance on that cut
+record CoverAudit(SiteEvaluation evaluation, Allowance allowance) {
   /// @param guess at the radius
-  Result exact(Cut cut, Points newSites, double guess) {
+  static CoverAudit of(Model model, Cut cut, Points newSites, double guess) {
+    Points fixed = model.fixed();
     Points none = Points.of(fixed.space());
     Points all = fixed.concat(newSites);
     SiteEvaluation served =
         SiteEvaluation.exact(cut, all, Certificate.none(fixed.space()), cut.tally(all))
             .withoutUselessSites(fixed.size(), none);
     Allowance allowance =
-        allowance(Arrays.stream(served.statistics().weightsInThousandths()).sum());
+        model.allowance(Arrays.stream(served.statistics().weightsInThousandths()).sum());
     double radius =
         Rounding.radiusUp(
             DistanceQuantile.of(
@@ -62,7 +43,7 @@ record CoverAudit(PartialCover rule, Points fixed) {
                     new PartialCover.NearSite(
                         bin.key() - BandAudit.BINS, bin.drops(), Weights.decimal(bin.weight())))
                 .toList());
-    return new Result(
+    return new CoverAudit(
         served.withRadius(radius).withDetails(new PartialCover.Outcome(false, beyond)), allowance);
   }
 }

@@ -5,11 +5,7 @@ import depot.bound.boxes.BoxWeights;
 import depot.cut.BoxFetcher;
 import depot.cut.Cut;
 import depot.cut.DistanceQuantile;
-import depot.cut.VacatedSites;
 import depot.geometry.Points;
-import depot.plan.Coverage;
-import depot.plan.PartialCover;
-import depot.plan.Plan;
 import depot.search.Problem;
 import depot.search.Solution;
 import depot.search.cells.Allowance;
@@ -17,24 +13,18 @@ import depot.search.cells.CellBalls;
 import depot.search.cells.CellRefiner;
 import depot.search.schedule.ParallelLoop;
 import depot.solver.partial.PartialCoverSearch;
-import java.util.BitSet;
-import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /// The counted cells of one cut, and the searches that work on them.
-record CoverCells(StrategyContext context, Cut cut, CellBalls cells, Allowance allowance) {
+record CoverCells(SearchContext context, Cut cut, CellBalls cells, Allowance allowance) {
   private static final int CELLS_PER_SITE = 100;
   private static final int MIN_CELLS = 4_096;
   private static final double MAX_GROWTH_BY_WEIGHT = 5;
 
-  /// Drops that arrive during the search raise what a share leaves out. The bound allows for this
-  /// much more, at about a tenth of that in the bound.
-  private static final double ARRIVALS_SHARE = 0.005;
-
-  static CoverCells coarsest(StrategyContext context, CoverAudit audit, Cut cut) {
+  static CoverCells coarsest(SearchContext context, Cut cut) {
     CellBalls cells = new CellRefiner(new BoxFetcher(cut)).coarsest(context.space());
-    return new CoverCells(context, cut, cells, audit.allowance(cells.boxes().totalWeight()));
+    return new CoverCells(
+        context, cut, cells, context.model().allowance(cells.boxes().totalWeight()));
   }
 
   /// @param sites with the fixed depots
@@ -87,13 +77,8 @@ record CoverCells(StrategyContext context, Cut cut, CellBalls cells, Allowance a
   }
 
   /// With the allowance that a later cut is unlikely to exceed.
-  CoverCells withRoomForArrivals(PartialCover rule) {
-    long room =
-        rule.share() < 1 && cut.drops().acceptsWrites()
-            ? (long) (ARRIVALS_SHARE * allowance.stake())
-            : 0;
-    return new CoverCells(
-        context, cut, cells, new Allowance(allowance.uncovered() + room, allowance.total()));
+  CoverCells withRoomForArrivals() {
+    return new CoverCells(context, cut, cells, context.model().withRoomForArrivals(allowance, cut));
   }
 
   /// Some new sites, with their exact radius on this cut.
@@ -103,47 +88,8 @@ record CoverCells(StrategyContext context, Cut cut, CellBalls cells, Allowance a
         DistanceQuantile.of(cut, context.fixed().concat(sites), allowance.uncovered(), guess));
   }
 
-  /// Those of some sites for an earlier cut that show no drop which has been removed since.
-  static Points surviving(Points sites, Coverage earlier, Cut cut) {
-    return sites.isEmpty() || cut.descendsFrom(earlier)
-        ? sites
-        : VacatedSites.since(earlier, sites, cut)
-            .map(vacated -> without(sites, vacated))
-            .orElse(Points.of(sites.space()));
-  }
-
-  /// The sites from which a question starts: those of a lost planner, an earlier plan or its own.
-  static Points givenSites(StrategyContext context, Cut cut) {
-    SearchDraft inherited = context.handover().inherited().orElse(null);
-    if (inherited != null) {
-      return surviving(inherited.sites(), inherited.cut(), cut);
-    }
-    Plan earlier = context.earlier();
-    if (earlier == null) {
-      return Objects.requireNonNullElse(context.question().from(), Points.of(context.space()));
-    }
-    BitSet gone =
-        cut.descendsFrom(earlier.coverage()) ? new BitSet() : VacatedSites.of(earlier, cut);
-    gone.set(0, earlier.fixedSites());
-    return without(earlier.sites(), gone);
-  }
-
-  /// The radius that the [#givenSites] had on their own drops, or 0 if that is not known.
-  static double radiusOfGiven(StrategyContext context) {
-    Plan earlier = context.earlier();
-    return context
-        .handover()
-        .inherited()
-        .map(SearchDraft::radius)
-        .orElse(earlier == null ? 0 : earlier.radius());
-  }
-
-  private static Points without(Points sites, BitSet gone) {
-    return sites.select(IntStream.range(0, sites.size()).filter(site -> !gone.get(site)).toArray());
-  }
-
   private Problem problem(int k) {
-    return Problem.of(context.question(), context.space(), k);
+    return context.model().problem(k);
   }
 
   private int maxCells() {

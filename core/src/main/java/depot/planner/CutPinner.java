@@ -6,6 +6,7 @@ import depot.cut.RefusalDeadline;
 import depot.plan.Coverage;
 import depot.query.DropSource;
 import depot.search.Deadline;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -68,12 +69,16 @@ final class CutPinner {
     return partitions.stream().filter(away::contains).toList();
   }
 
-  /// Those of the partitions that the last cut lacked that are known to be unavailable. The others
-  /// are only slow, or the question had too little time left to tell.
+  /// Those of the partitions that the last cut lacked that were waited for in vain. For the others,
+  /// the question had too little time left to tell.
   List<Integer> unavailable() {
-    var slow = new HashSet<>(drops.onlySlow());
-    slow.removeAll(failedOnce);
-    return unavailable.stream().filter(partition -> !slow.contains(partition)).toList();
+    return unavailable;
+  }
+
+  /// Whether all of those answer probes, so that only their pins are slow.
+  boolean areOnlySlow() {
+    return drops.onlySlow().containsAll(unavailable)
+        && Collections.disjoint(unavailable, failedOnce);
   }
 
   private List<Integer> seenAway(Cut cut, double waitedSeconds) {

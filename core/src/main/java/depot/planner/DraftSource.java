@@ -1,10 +1,7 @@
 package depot.planner;
 
-import static java.util.Objects.requireNonNullElse;
-
 import depot.audit.AuditResult;
 import depot.cut.Cut;
-import depot.cut.VacatedSites;
 import depot.geometry.Points;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
@@ -16,12 +13,11 @@ import depot.search.NetSource;
 import depot.search.Problem;
 import depot.search.workingset.NetSizes;
 import java.util.BitSet;
-import java.util.Optional;
 import java.util.OptionalDouble;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/// Keeps a strategy's draft of k sites, and makes it valid on each cut that it is wanted for.
+/// Keeps a [NearestRadiusEngine]'s draft of k sites, and makes it valid on each cut that it is
+/// wanted for.
 ///
 /// The first draft is a lost planner's, a background search's, an earlier plan's, the question's
 /// own sites, or else a greedy solution. A draft outlives any one cut, so that a silent partition
@@ -32,7 +28,7 @@ final class DraftSource {
   /// than the default time gets that much less.
   private static final double MAX_REPROOF_SECONDS = 2;
 
-  private final StrategyContext context;
+  private final SearchContext context;
   private final Problem problem;
   private final @Nullable Plan earlier;
   private final SiteExchange exchange;
@@ -40,9 +36,6 @@ final class DraftSource {
 
   private @Nullable DraftPlan draft;
   private boolean hurried;
-
-  /// A lost planner's draft, until a search has tried to take it up.
-  private @Nullable SearchDraft inherited;
 
   /// The search's best certificate among those that no new drop can weaken.
   private Certificate forAnyCentre;
@@ -52,18 +45,15 @@ final class DraftSource {
   /// The radius of the background search whose sites the first draft has, if it has such.
   private OptionalDouble preparedRadius = OptionalDouble.empty();
 
-  DraftSource(StrategyContext context, Problem problem) {
+  DraftSource(SearchContext context, Problem problem) {
     this.context = context;
     this.problem = problem;
-    this.earlier = context.earlier();
+    this.earlier = context.origin().earlier();
     this.forAnyCentre = Certificate.none(problem.space());
     this.exchange = new SiteExchange(problem, context.deadline().cancelled());
-    Points origin =
-        earlier != null
-            ? earlier.newSites()
-            : requireNonNullElse(context.question().from(), Points.of(problem.space()));
+    Points origin = context.origin().seen();
     this.limit = new MoveLimit(origin, context.question().maxMoved(), exchange);
-    this.inherited = context.handover().inherited().orElse(null);
+    SearchDraft inherited = context.origin().inherited().orElse(null);
     if (inherited != null) {
       this.draft =
           new DraftPlan(
@@ -85,15 +75,6 @@ final class DraftSource {
 
   MoveLimit limit() {
     return limit;
-  }
-
-  /// A lost planner's draft, if a search can go on from it, on its cut. It is given only once. If
-  /// batches were lost meanwhile, or other partitions are missing, that draft is only a start that
-  /// [#on] checks like any other.
-  Optional<SearchDraft> takeOver(Cut newest) {
-    Optional<SearchDraft> taken = Optional.ofNullable(inherited);
-    inherited = null;
-    return taken.filter(lost -> lost.canResumeOn(newest));
   }
 
   /// A greedy draft will be made quickly, and on cached nets, whatever they lack.
@@ -132,7 +113,8 @@ final class DraftSource {
         withoutSites = draft;
         draft = null;
       } else {
-        draft = withoutVacatedSites(draft, cut).orElse(null);
+        Points left = Origin.surviving(draft.sites(), draft.source(), cut);
+        draft = left.isEmpty() ? null : draft.withSites(left);
       }
     }
     if (draft == null) {
@@ -164,7 +146,7 @@ final class DraftSource {
   private DraftPlan firstDraft(Cut cut) {
     preparedRadius = OptionalDouble.empty();
     SearchDraft prepared =
-        context.handover().prepared().filter(it -> cut.descendsFrom(it.cut())).orElse(null);
+        context.origin().prepared().filter(it -> cut.descendsFrom(it.cut())).orElse(null);
     if (prepared != null && !prepared.sites().isEmpty()) {
       preparedRadius = OptionalDouble.of(prepared.radius());
       return new DraftPlan(problem, prepared.sites(), prepared.certificate(), prepared.cut(), true);
@@ -229,25 +211,15 @@ final class DraftSource {
     return exchange.admitted(usableOrigin(cut), areDrops, net);
   }
 
-  /// The sites to start from, less those of an earlier plan that show a removed drop. No purge
-  /// could tell that from a plan that kept one.
+  /// The sites to start from, less those that show a removed drop; but some depot in any case.
   private Points usableOrigin(Cut cut) {
     if (earlier == null || !maySiteBeVacated(earlier.coverage(), cut)) {
       return limit.origin();
     }
-    BitSet vacated = VacatedSites.of(earlier, cut);
-    Points left =
-        without(limit.origin(), vacated.get(earlier.fixedSites(), earlier.sites().size()));
+    Points left = context.origin().seenOn(cut);
     return problem.withFixed(left).isEmpty()
         ? DraftPlan.firstOf(DraftPlan.coarseNet(problem, context.nets(cut)), 1)
         : left;
-  }
-
-  /// Empty if no site is left, or if nothing tells any more which of them stood on drops.
-  private static Optional<DraftPlan> withoutVacatedSites(DraftPlan last, Cut cut) {
-    return VacatedSites.since(last.source(), last.sites(), cut)
-        .map(vacated -> last.withSites(without(last.sites(), vacated)))
-        .filter(left -> !left.sites().isEmpty());
   }
 
   /// Sites at drops are looked up anyway, and candidates were given. A drop of a missing partition
@@ -255,10 +227,5 @@ final class DraftSource {
   /// purge.
   private boolean maySiteBeVacated(Coverage since, Cut cut) {
     return problem.siting() instanceof Siting.Anywhere && !cut.descendsFrom(since);
-  }
-
-  private static Points without(Points sites, BitSet unwanted) {
-    return sites.select(
-        IntStream.range(0, sites.size()).filter(site -> !unwanted.get(site)).toArray());
   }
 }

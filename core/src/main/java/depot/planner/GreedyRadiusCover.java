@@ -5,7 +5,6 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Question;
 import depot.plan.Siting;
-import depot.planner.PlanStrategy.UnanswerableException;
 import depot.search.CandidateIndex;
 import depot.search.NetSource;
 import depot.search.workingset.NetSizes;

@@ -29,7 +29,7 @@ public final class LastStepTimes {
 
   private static final double MAX_OVERRUN_SECONDS = 2;
 
-  /// @param neededSeconds from the end of its strategy's time until it was published
+  /// @param neededSeconds from the end of its search's time until it was published
   private record TimedPlan(double askedSeconds, double neededSeconds) {}
 
   private final Deque<Double> commits = new ArrayDeque<>();
@@ -53,7 +53,7 @@ public final class LastStepTimes {
         : Math.min(pinSeconds, MAX_TYPICAL_SECONDS) + COMMITS_BESIDE_PIN * commitSeconds();
   }
 
-  /// How long before a question's end its strategy should have finished the final audit.
+  /// How long before a question's end its search should have finished the final audit.
   synchronized double marginSeconds(double askedSeconds) {
     if (commits.isEmpty()) {
       return 0;

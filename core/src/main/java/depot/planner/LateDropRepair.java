@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /// Before the search it sets a few sites aside. On the final cut those go to the new places, and if
 /// they are too few, so do the sites that are missed least. A short search then closes the gaps.
 final class LateDropRepair {
-  /// The strategy's own search, for a short time on the final cut.
+  /// The engine's own search, for a short time on the final cut.
   interface ShortSearch {
     /// The best draft that it found, and its audited radius.
     record Result(DraftPlan best, double radius) {}
@@ -78,7 +78,7 @@ final class LateDropRepair {
   /// How often the sites are changed again for drops that the final audit finds.
   private static final int MAX_ABSORBING_ROUNDS = 3;
 
-  private final StrategyContext context;
+  private final SearchContext context;
   private final DraftSource drafts;
   private final ShortSearch search;
   private final Problem problem;
@@ -108,11 +108,11 @@ final class LateDropRepair {
 
   private boolean waitedForQueries;
 
-  LateDropRepair(StrategyContext context, DraftSource drafts, ShortSearch search) {
+  LateDropRepair(SearchContext context, DraftSource drafts, ShortSearch search) {
     this.context = context;
     this.drafts = drafts;
     this.search = search;
-    this.earlier = context.earlier();
+    this.earlier = context.origin().earlier();
     this.exchange = drafts.exchange();
     this.limit = drafts.limit();
     this.problem = exchange.problem();
@@ -227,7 +227,7 @@ final class LateDropRepair {
 
   /// The draft, changed for the drops that the final cut has gained, and its tally.
   ///
-  /// @param inHaste as for [PlanStrategy#evaluateInHaste]
+  /// @param inHaste as for [PlanSearch#evaluate]
   AuditedDraft auditedOn(Cut cut, boolean inHaste) {
     DraftPlan last = drafts.on(cut);
     AuditedDraft audited;

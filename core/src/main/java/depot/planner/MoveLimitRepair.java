@@ -5,9 +5,9 @@ import depot.geometry.Points;
 
 /// Brings a final draft within the question's [MoveLimit], which counts both the sites that move
 /// and the starting sites that close.
-record MoveLimitRepair(StrategyContext context, DraftSource drafts) {
-  /// @throws PlanStrategy.UnanswerableException if no plan is found that keeps both the limit and
-  ///   the guaranteed factor
+record MoveLimitRepair(SearchContext context, DraftSource drafts) {
+  /// @throws UnanswerableException if no plan is found that keeps both the limit and the guaranteed
+  ///   factor
   AuditedDraft withinLimit(AuditedDraft audited, Cut cut) {
     AuditedDraft open = withDepotsReopened(audited, cut);
     return drafts.limit().allows(open.draft().sites(), open.radius())
@@ -40,7 +40,7 @@ record MoveLimitRepair(StrategyContext context, DraftSource drafts) {
       // Those at removed drops have gone to other drops, which may be more moves than are needed.
       // Given sites that cannot stay are left out only if they are hardly missed.
       Points unmoved = limit.unmoved(sites, bound);
-      if (context.earlier() != null || limit.hardlyMisses(unmoved, sites, net, reach)) {
+      if (context.origin().earlier() != null || limit.hardlyMisses(unmoved, sites, net, reach)) {
         sites = unmoved;
       }
     }

@@ -2,12 +2,12 @@ package depot.planner;
 
 import depot.audit.AuditResult;
 import depot.bound.BoundSearch;
-import depot.bound.boxes.BoxBound;
 import depot.bound.boxes.ProvedBoxes;
 import depot.cut.BoxFetcher;
 import depot.cut.Cut;
 import depot.geometry.Points;
 import depot.plan.Certificate;
+import depot.search.Bound;
 import depot.search.NetSource;
 import depot.search.Problem;
 import depot.search.Solution;
@@ -18,13 +18,14 @@ import depot.solver.RadiusSearch;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
+import java.util.function.ToDoubleBiFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
 /// The searches of a question without its cover or capacity, which are the stronger ones wherever
 /// that rule changes little. Each has a short trial, and goes on unless the rule then matters. See
 /// journal/decisions/plain-searches-under-a-rule.md.
-final class PlainSearches implements AutoCloseable {
+final class PlainSearches {
   /// The heap must hold this many, to have room for nets beside the cells of the rule.
   private static final int MIN_CELLS_PER_SITE = 400;
 
@@ -38,7 +39,7 @@ final class PlainSearches implements AutoCloseable {
   /// A rule matters once it changes the radius by this share, or is worth twice that of the sites.
   private static final double NEGLIGIBLE_CHANGE = 0.02;
 
-  private final StrategyContext context;
+  private final SearchContext context;
   private final Problem problem;
   private final Cut cut;
   private final Allowance allowance;
@@ -50,7 +51,7 @@ final class PlainSearches implements AutoCloseable {
   private volatile boolean boundHolds = true;
   private boolean startWasTried;
 
-  private PlainSearches(StrategyContext context, Problem problem, Cut cut, Allowance allowance) {
+  private PlainSearches(SearchContext context, Problem problem, Cut cut, Allowance allowance) {
     this.context = context;
     this.problem = problem;
     this.cut = cut;
@@ -61,10 +62,39 @@ final class PlainSearches implements AutoCloseable {
     this.certificate = Certificate.none(problem.space());
   }
 
+  /// Runs a rule's own searches side by side, each after a trial of the plain one.
+  ///
+  /// @param seen sites that users have seen, and that should not move without need; or none
+  /// @param underRule takes some sites, and returns their radius under the rule
+  static void runBefore(
+      SearchContext context,
+      Cut cut,
+      Allowance allowance,
+      Points seen,
+      ToDoubleBiFunction<Solution, Scheduler> underRule,
+      Scheduler scheduler,
+      double boundShare,
+      Consumer<Scheduler> ownSites,
+      Consumer<Scheduler> ownBound) {
+    Optional<PlainSearches> plain = start(context, cut, allowance, scheduler);
+    scheduler.runSideBySide(
+        boundShare,
+        sites -> {
+          plain.ifPresent(
+              it -> it.shrinkRadius(seen, sites, found -> underRule.applyAsDouble(found, sites)));
+          ownSites.accept(sites.share(1));
+        },
+        proof -> {
+          plain.ifPresent(it -> it.raiseBound(proof, context.best()::offer));
+          ownBound.accept(proof.share(1));
+        });
+    plain.ifPresent(it -> it.workingSet.close());
+  }
+
   /// Empty if more than a few drops may be left out, or the heap is small.
-  static Optional<PlainSearches> start(
-      StrategyContext context, Cut cut, Allowance allowance, Scheduler scheduler) {
-    Problem problem = Problem.of(context.question(), context.space(), context.question().k());
+  private static Optional<PlainSearches> start(
+      SearchContext context, Cut cut, Allowance allowance, Scheduler scheduler) {
+    Problem problem = context.model().problem(context.question().k());
     if (scheduler.isOver()
         || (long) MIN_CELLS_PER_SITE * problem.k() > context.planner().maxCells()
         || allowance.uncovered() > allowance.total() / problem.k()
@@ -97,22 +127,22 @@ final class PlainSearches implements AutoCloseable {
   }
 
   /// The bound of a greedy packing, for a plan that has had no time for a search.
-  static Optional<ProvedBoxes> quickBound(StrategyContext context, Cut cut, Allowance allowance) {
+  static Optional<ProvedBoxes> quickBound(SearchContext context, Cut cut, Allowance allowance) {
     return problemForBound(context, cut, allowance)
         .flatMap(wider -> packed(wider, context, cut, allowance));
   }
 
   /// The last resort where drops are too close for boxes. It tries a few numbers of further sites.
-  static Optional<ProvedBoxes> anyBound(StrategyContext context, Cut cut, Allowance allowance) {
+  static Optional<ProvedBoxes> anyBound(SearchContext context, Cut cut, Allowance allowance) {
     int k = context.question().k();
     return IntStream.rangeClosed(k, k + MAX_FURTHER_SITES)
-        .mapToObj(sites -> Problem.of(context.question(), context.space(), sites))
+        .mapToObj(sites -> context.model().problem(sites))
         .flatMap(wider -> packed(wider, context, cut, allowance).stream())
         .findFirst();
   }
 
   private static Optional<ProvedBoxes> packed(
-      Problem wider, StrategyContext context, Cut cut, Allowance allowance) {
+      Problem wider, SearchContext context, Cut cut, Allowance allowance) {
     NetSource nets = context.nets(cut);
     DraftPlan greedy = DraftPlan.solveRoughly(wider, DraftPlan.coarseNet(wider, nets), cut);
     return underRule(greedy.withPackingBound(nets).certificate(), wider, context, cut, allowance);
@@ -120,12 +150,12 @@ final class PlainSearches implements AutoCloseable {
 
   /// It has one more site for each drop that may be left out. Empty unless those are few.
   private static Optional<Problem> problemForBound(
-      StrategyContext context, Cut cut, Allowance allowance) {
+      SearchContext context, Cut cut, Allowance allowance) {
     int k = context.question().k();
     long drops = dropsLeftOut(cut, allowance);
     return drops > negligibleSites(k)
         ? Optional.empty()
-        : Optional.of(Problem.of(context.question(), context.space(), k + (int) drops));
+        : Optional.of(context.model().problem(k + (int) drops));
   }
 
   private static long dropsLeftOut(Cut cut, Allowance allowance) {
@@ -137,15 +167,14 @@ final class PlainSearches implements AutoCloseable {
   }
 
   private static Optional<ProvedBoxes> underRule(
-      Certificate plain, Problem wider, StrategyContext context, Cut cut, Allowance allowance) {
+      Certificate plain, Problem wider, SearchContext context, Cut cut, Allowance allowance) {
     int k = context.question().k();
     return ProvedBoxes.ofDrops(plain, k, wider.k() - k, allowance.uncovered(), new BoxFetcher(cut))
         .filter(it -> it.maxUncovered() >= allowance.uncovered());
   }
 
-  /// @param seen sites that users have seen, and that should not move without need; or none
-  /// @param underRule takes some sites, and returns their radius under the rule
-  void shrinkRadius(Points seen, Scheduler scheduler, ToDoubleFunction<Solution> underRule) {
+  private void shrinkRadius(
+      Points seen, Scheduler scheduler, ToDoubleFunction<Solution> underRule) {
     if (!hasStart(scheduler)) {
       return;
     }
@@ -193,7 +222,7 @@ final class PlainSearches implements AutoCloseable {
   }
 
   /// @param better gets only bounds that hold under the rule
-  void raiseBound(Scheduler scheduler, Consumer<BoxBound> better) {
+  private void raiseBound(Scheduler scheduler, Consumer<Bound> better) {
     Problem wider = problemForBound(context, cut, allowance).orElse(null);
     if (wider == null || scheduler.isOver() || !hasStart(scheduler)) {
       return;
@@ -219,10 +248,5 @@ final class PlainSearches implements AutoCloseable {
           BoundSearch.improve(
               wider, certificate, () -> best.radius(), workingSet, scheduler, better);
     }
-  }
-
-  @Override
-  public void close() {
-    workingSet.close();
   }
 }

@@ -5,15 +5,15 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Certificate;
 import depot.plan.Question;
-import depot.search.HoleSource;
 import depot.search.NetSource;
 import depot.search.Problem;
+import depot.search.Solution;
 import depot.search.schedule.Scheduler;
 import depot.solver.greedy.FarthestFirst;
 import java.util.List;
 import java.util.OptionalInt;
 
-/// Narrows a [SiteCountBounds] from both ends, with the two searches for a given k.
+/// Narrows the number of sites from both ends, with the two searches for a given k.
 ///
 /// Where drops have dimension d, the radius goes as k^(-1/d). So each round searches at one k, sees
 /// what radius or bound comes of it, and from that estimates the k that would just have met the
@@ -71,7 +71,7 @@ final class SiteCountSearch {
   private static final double TYPICAL_SEARCH_GAIN_IN_VOLUME = 1.15;
 
   private final Question question;
-  private final SiteCountBounds bounds;
+  private final BestSoFar best;
   private final Cut cut;
   private final NetSource nets;
   private final Space space;
@@ -79,24 +79,21 @@ final class SiteCountSearch {
   private final double tallySeconds;
   private final double dimension;
 
-  SiteCountSearch(
-      Question question, SiteCountBounds bounds, Cut cut, NetSource nets, double tallySeconds) {
+  SiteCountSearch(Question question, BestSoFar best, Cut cut, NetSource nets, double tallySeconds) {
     this.question = question;
-    this.bounds = bounds;
+    this.best = best;
     this.cut = cut;
     this.nets = nets;
     this.space = cut.drops().space();
     this.cover = new GreedyRadiusCover(question, cut);
     this.tallySeconds = tallySeconds;
     // The bounds start as a greedy cover at the radius, and a packing at twice that.
-    double doubling = (double) bounds.sites().size() / Math.max(1, bounds.leastSites());
+    double doubling = (double) best.sites().size() / Math.max(1, best.leastSites());
     this.dimension = Math.clamp(StrictMath.log(doubling) / StrictMath.log(2), 1, space.axes());
   }
 
   void run(Scheduler scheduler) {
-    scheduler
-        .until(() -> bounds.isWithin(question.factor()))
-        .runSideBySide(0.5, this::lowerSiteCount, this::raiseLowerBound);
+    scheduler.runSideBySide(0.5, this::lowerSiteCount, this::raiseLowerBound);
   }
 
   private void lowerSiteCount(Scheduler scheduler) {
@@ -125,7 +122,10 @@ final class SiteCountSearch {
       double patchable =
           round == 1 && isVolume() ? MAX_PATCHABLE_RATIO_IN_VOLUME : MAX_PATCHABLE_RATIO;
       if (met || cover.isMetBy(searches.radius() / patchable)) {
-        bounds.offer(met ? last.sites() : cover.completed(last.sites()));
+        Points reaching = met ? last.sites() : cover.completed(last.sites());
+        // A search leaves the sites that it has no use for on top of others.
+        best.offer(
+            new Solution(FarthestFirst.traverse(reaching, reaching.size()), question.radius()));
       }
       double exponent =
           met || !isVolume()
@@ -195,14 +195,13 @@ final class SiteCountSearch {
       if (last != null && k.getAsInt() <= last.problem().k()) {
         start = start.with(last.certificate());
       }
-      var searches =
-          new Searches(start, 2 * question.radius(), cut, nets, HoleSource.NONE, 1, _ -> {});
+      var searches = new Searches(start, 2 * question.radius(), cut, nets);
       searches.raiseBound(scheduler.share(round));
       last = searches.best();
       double bound = last.certificate().lowerBound();
       boolean proved = bound >= cover.radiusWithMargin();
       if (proved) {
-        bounds.offer(last.certificate(), k.getAsInt());
+        best.offer(new PlainBound(last.certificate(), k.getAsInt() + 1), k.getAsInt() + 1);
       }
       guess = estimate(k.getAsInt(), bound * (1 - margin(proved)));
     }
@@ -211,8 +210,8 @@ final class SiteCountSearch {
   /// The k nearest to a guess that is not yet known to be enough or too few; empty if there is
   /// none, or no time to try it.
   private OptionalInt nearestUndecided(double guess, Scheduler scheduler) {
-    int min = Math.max(1, bounds.leastSites());
-    int max = bounds.sites().size() - 1;
+    int min = Math.max(1, best.leastSites());
+    int max = best.sites().size() - 1;
     return scheduler.isOver() || min > max
         ? OptionalInt.empty()
         : OptionalInt.of(Math.clamp((long) guess, min, max));
@@ -239,7 +238,6 @@ final class SiteCountSearch {
   }
 
   private Searches searches(DraftPlan start) {
-    return new Searches(
-        start, cut.tally(start.allSites()).radius(), cut, nets, HoleSource.NONE, 1, _ -> {});
+    return new Searches(start, cut.tally(start.allSites()).radius(), cut, nets);
   }
 }

@@ -13,7 +13,6 @@ import depot.plan.Coverage;
 import depot.plan.Distances;
 import depot.plan.Plan;
 import depot.plan.RoadMap;
-import depot.planner.PlanStrategy.UnanswerableException;
 import depot.roads.Hierarchy;
 import depot.roads.SnappedPlaces;
 import depot.roads.StopDemand;

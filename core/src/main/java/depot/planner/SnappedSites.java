@@ -6,7 +6,6 @@ import depot.plan.ByRoad;
 import depot.plan.Question;
 import depot.plan.RoadMap;
 import depot.plan.Siting;
-import depot.planner.PlanStrategy.UnanswerableException;
 import depot.roads.IntMap;
 import depot.roads.SnappedPlaces;
 import depot.roads.StopIndex;

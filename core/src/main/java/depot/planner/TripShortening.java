@@ -71,7 +71,7 @@ final class TripShortening {
   /// Leaves room for rounding the radius up.
   private static final double ROUNDING = 1 - 1e-6;
 
-  /// The strategy's search for the radius alone, with as many sites as the start has.
+  /// The engine's search for the radius alone, with as many sites as the start has.
   interface RadiusSearcher {
     Solution shrink(
         DraftPlan start,
@@ -82,20 +82,20 @@ final class TripShortening {
         double seconds);
   }
 
-  private final StrategyContext context;
+  private final SearchContext context;
   private final Question question;
   private final SiteExchange exchange;
   private final MoveLimit moves;
   private final RadiusSearcher searcher;
   private final Optional<ShorterTrips> rule;
 
-  TripShortening(StrategyContext context, DraftSource drafts, RadiusSearcher searcher) {
+  TripShortening(SearchContext context, DraftSource drafts, RadiusSearcher searcher) {
     this.context = context;
     this.question = context.question();
     this.exchange = drafts.exchange();
     this.moves = drafts.limit();
     this.searcher = searcher;
-    this.rule = question.rules().find(ShorterTrips.class);
+    this.rule = context.model().trips();
   }
 
   boolean wasAskedFor() {
@@ -192,7 +192,7 @@ final class TripShortening {
           best = new Solution(start, far.radius());
         }
       }
-      Plan earlier = context.earlier();
+      Plan earlier = context.origin().earlier();
       if (earlier != null) {
         // The search began from sites that have had their share. A second one would compound it.
         double asBefore =

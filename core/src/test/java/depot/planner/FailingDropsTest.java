@@ -568,11 +568,11 @@ class FailingDropsTest {
   }
 
   @Test
-  void aRefusalListsThePartitionThatIsDownAndNotTheSlowOne() {
+  void aRefusalListsThePartitionThatIsDownAndTheOneThatNeverPins() {
     unpinned.addAll(List.of(1, 2));
     onlySlow = Set.of(1);
 
-    assertThat(((PlanOutcome.Unavailable) ask(false, null)).missing()).containsExactly(2);
+    assertThat(((PlanOutcome.Unavailable) ask(false, null)).missing()).containsExactly(1, 2);
   }
 
   @Test
@@ -582,7 +582,7 @@ class FailingDropsTest {
 
     var refusal = (PlanOutcome.Unavailable) ask(false, null);
 
-    assertThat(refusal.missing()).isEmpty();
+    assertThat(refusal.missing()).containsExactly(1);
     assertThat(refusal.reason()).contains("The time went to pinning the partitions (9.7 s)");
   }
 

@@ -4,6 +4,7 @@ import depot.geometry.Space;
 import depot.plan.Certificate;
 import depot.plan.PricedBoxes;
 import depot.plan.RowBoxes;
+import depot.search.Bound;
 import depot.search.IntList;
 import depot.spatial.CellBoxes;
 import java.util.Arrays;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent")
 public record BoxWeights(
     CellBoxes boxes, double[] weights, double radius, double sites, @Nullable PricedDemand priced)
-    implements BoxBound {
+    implements Bound {
   /// Outweighs the sweep's tolerance and the rounding of its sums.
   private static final double MARGIN = 1e-9;
 

@@ -4,6 +4,7 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Certificate;
 import depot.plan.RowBoxes;
+import depot.search.Bound;
 import depot.search.BoxSource;
 import depot.spatial.CellBoxes;
 import depot.spatial.ZOrder;
@@ -15,7 +16,7 @@ import java.util.Optional;
 /// A certificate of boxes that another search has proved for k sites.
 ///
 /// @param maxUncovered it holds while no more weight than this may be left out
-public record ProvedBoxes(Certificate certificate, int k, long maxUncovered) implements BoxBound {
+public record ProvedBoxes(Certificate certificate, int k, long maxUncovered) implements Bound {
   /// A verifier of boxes only bisects the centres, so it needs this share of the radius as room.
   private static final double RADIUS_MARGIN = 2e-4;
 

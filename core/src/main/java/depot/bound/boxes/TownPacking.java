@@ -3,6 +3,7 @@ package depot.bound.boxes;
 import depot.geometry.Points;
 import depot.plan.Certificate;
 import depot.plan.RowBoxes;
+import depot.search.Bound;
 import depot.search.IntList;
 import depot.search.cells.CellBalls;
 import depot.search.cells.SiteCapacities;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /// @param radius of the balls, as a distance
 @SuppressWarnings("ArrayRecordComponent")
 public record TownPacking(CellBoxes boxes, long[] unserved, long[] capacities, double radius)
-    implements BoxBound {
+    implements Bound {
   private static final int MAX_HALVINGS = 12;
   private static final double PRECISION = 1.005;
 

@@ -1,15 +1,13 @@
 package depot.planner;
 
-import depot.bound.boxes.BoxBound;
 import depot.bound.boxes.BoxBoundSearch;
-import depot.bound.boxes.BoxWeights;
 import depot.bound.boxes.TownPacking;
 import depot.cut.Cut;
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.plan.Siting;
+import depot.search.Bound;
 import depot.search.schedule.GrowingRuns;
 import depot.search.schedule.Scheduler;
 import depot.solver.capacity.CapacitySearch;
@@ -23,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Finds the fewest new sites that serve enough within a radius and their capacities, and proves a
 /// lower bound on their number.
-final class CapacitySitesStrategy implements PlanStrategy {
+final class CapacitySitesEngine implements Engine {
   private static final int FIRST_SITE_ROUNDS = CapacitySearch.MIN_ROUNDS;
   private static final int FIRST_BOUND_ROUNDS = 60;
   private static final int QUICK_BOUND_ROUNDS = 8;
@@ -48,73 +46,31 @@ final class CapacitySitesStrategy implements PlanStrategy {
   /// Of the question's seconds, for the final cut and publishing.
   private static final double FINAL_SHARE = 0.08;
 
-  private final StrategyContext context;
+  private final SearchContext context;
   private final double radius;
   private final double chord;
-  private volatile @Nullable AssignedCut best;
-  private volatile BoxBound bound;
-  private volatile int leastSites;
+  private final BestSoFar best;
 
-  CapacitySitesStrategy(StrategyContext context) {
+  /// That of the best sites.
+  private volatile @Nullable AssignedCut assigned;
+
+  /// Cells for about as many sites as it takes.
+  private @Nullable CapacityCells cells;
+
+  CapacitySitesEngine(SearchContext context) {
     this.context = context;
     Space space = context.space();
     radius = context.question().radius();
     chord = Math.max(0, space.toChord(radius * Slack.CHORD_SUM) - 4 * space.embeddingError());
-    bound = BoxWeights.none(space);
+    best = context.best();
   }
 
+  /// Completes whatever sites there are, greedily.
   @Override
-  public void search(Cut cut, double pinSeconds) {
-    CapacityCells on = startOn(cut);
-    context.timer().charge("solve");
-    double reserve =
-        Math.min(pinSeconds, 0.1)
-            + FINAL_SHARE * Math.min(context.question().seconds(), Question.DEFAULT_SECONDS);
-    try {
-      context
-          .scheduler(context.deadline().secondsLeft() - reserve)
-          .until(() -> sites().size() <= leastSites)
-          .runSideBySide(0.5, sites -> reduceSites(on, sites), proof -> raiseBound(on, proof));
-      requireBound(on);
-    } finally {
-      context.timer().charge("search");
-    }
-  }
-
-  @Override
-  public SiteEvaluation evaluate(Cut cut) {
-    AssignedCut searched = best;
-    if (searched == null || !cut.descendsFrom(searched.on().cut().coverage())) {
-      requireBound(startOn(cut));
-    }
-    AssignedCut found =
-        Objects.requireNonNull(best)
-            .movedTo(cut, flow -> flow.byOpening(Question.MAX_SITES))
-            .orElseThrow(this::unreachable);
-    best = found;
-    SiteEvaluation evaluation = new CapacityAudit(found.on(), shortened(found)).run();
-    int least = sitesProved(bound, found.on());
-    return least == 0
-        ? evaluation
-        : evaluation.withCertificate(bound.certificate().withBound(0)).withLeastSites(least);
-  }
-
-  /// Sites are opened at the radius that was asked for, and may then do with a shorter one.
-  private CellAssignment shortened(AssignedCut found) {
-    return found.assigned().sites().size() > MAX_SITES_FOR_SEVERAL_RUNS
-        ? found.assigned()
-        : found.shortened(context.untimedScheduler()).assigned();
-  }
-
-  /// Completes whatever sites there are on a cut, greedily, and returns cells for about that many.
-  private CapacityCells startOn(Cut cut) {
-    AssignedCut earlier = best;
-    Points kept =
-        earlier == null
-            ? Points.of(context.space())
-            : CoverCells.surviving(earlier.newSites(), earlier.on().cut().coverage(), cut);
-    CapacityCells coarse = CapacityCells.coarsest(context, cut, null).forChord(chord);
-    var found =
+  public SearchTerms start(SearchStart start) {
+    Points kept = start.sites().get();
+    CapacityCells coarse = CapacityCells.coarsest(context, start.cut(), null).forChord(chord);
+    keep(
         new AssignedCut(
             coarse,
             context
@@ -123,13 +79,55 @@ final class CapacitySitesStrategy implements PlanStrategy {
                     coarse
                         .assignment(coarse.cells(), kept, chord, loop)
                         .byOpening(Question.MAX_SITES))
-                .orElseThrow(this::unreachable));
-    if (earlier == null || !cut.descendsFrom(earlier.on().cut().coverage())) {
-      bound = BoxWeights.none(context.space());
+                .orElseThrow(this::unreachable)));
+    Bound before = best.bound();
+    best.forgetBound();
+    if (start.keepsBound()) {
+      offer(before, coarse);
     }
-    best = found;
-    leastSites = sitesProved(bound, coarse);
-    return coarse.forSites(likelySites());
+    cells = coarse.forSites(likelySites());
+    if (start.isFinal()) {
+      return SearchTerms.NO_SEARCH;
+    }
+    context.timer().charge("solve");
+    return SearchTerms.reserving(context.secondsToPublish(start, FINAL_SHARE));
+  }
+
+  @Override
+  public void improve(Scheduler scheduler) {
+    CapacityCells on = Objects.requireNonNull(cells);
+    if (!scheduler.isOver()) {
+      scheduler.runSideBySide(0.5, sites -> reduceSites(on, sites), proof -> raiseBound(on, proof));
+    }
+    requireBound(on);
+  }
+
+  @Override
+  public Fit absorb(Cut cut, boolean inHaste) {
+    keep(
+        Objects.requireNonNull(assigned)
+            .movedTo(cut, flow -> flow.byOpening(Question.MAX_SITES))
+            .orElseThrow(this::unreachable));
+    return Fit.GOOD;
+  }
+
+  @Override
+  public SiteEvaluation audit(Cut cut, boolean inHaste) {
+    AssignedCut found = Objects.requireNonNull(assigned);
+    return best.proving(
+        new CapacityAudit(found.on(), shortened(found)).run(), found.on().allowance().uncovered());
+  }
+
+  private void keep(AssignedCut found) {
+    assigned = found;
+    best.replace(found.solution(), found.on().cut().coverage());
+  }
+
+  /// Sites are opened at the radius that was asked for, and may then do with a shorter one.
+  private CellAssignment shortened(AssignedCut found) {
+    return found.assigned().sites().size() > MAX_SITES_FOR_SEVERAL_RUNS
+        ? found.assigned()
+        : found.shortened(context.untimedScheduler()).assigned();
   }
 
   private UnanswerableException unreachable() {
@@ -161,7 +159,8 @@ final class CapacitySitesStrategy implements PlanStrategy {
           Scheduler run = scheduler.share(1);
           int fewer = sites().size() - 1;
           // Few sites are tried halfway to the greatest count that has failed.
-          int tried = Math.clamp((Math.max(failed.get(), leastSites) + fewer + 1) / 2, 1, fewer);
+          int tried =
+              Math.clamp((Math.max(failed.get(), best.leastSites()) + fewer + 1) / 2, 1, fewer);
           CapacitySearch.Result found =
               fewer > MAX_SITES_FOR_FIXED_COUNTS
                   ? search.annealForRadius(
@@ -187,10 +186,12 @@ final class CapacitySitesStrategy implements PlanStrategy {
                           loop)
                       .dueBy(run)
                       .byOpening(fewer))
-              .flatMap(assigned -> assigned)
-              .ifPresent(assigned -> {
-                best = new AssignedCut(on, assigned);
-                report();
+              .flatMap(flow -> flow)
+              .map(flow -> new AssignedCut(on, flow))
+              .ifPresent(fewest -> {
+                if (best.offer(fewest.solution())) {
+                  assigned = fewest;
+                }
               });
           if (sites().size() > tried) {
             failed.set(tried);
@@ -211,7 +212,7 @@ final class CapacitySitesStrategy implements PlanStrategy {
   }
 
   private void requireBound(CapacityCells on) {
-    if (2 * leastSites < sites().size()) {
+    if (2 * best.leastSites() < sites().size()) {
       packTowns(on);
       Scheduler untimed = context.untimedScheduler();
       untimed.runAbortably(loop ->
@@ -237,31 +238,14 @@ final class CapacitySitesStrategy implements PlanStrategy {
   }
 
   private Points sites() {
-    return Objects.requireNonNull(best).newSites();
+    return best.sites();
   }
 
   private int likelySites() {
     return Math.max(1, (int) (GREEDY_SHARE * sites().size()));
   }
 
-  private static int sitesProved(BoxBound proof, CapacityCells on) {
-    return (int) Math.ceil(proof.sitesAllowing(on.allowance().uncovered()));
-  }
-
-  private void offer(BoxBound proof, CapacityCells on) {
-    int proved = sitesProved(proof, on);
-    if (proved > leastSites) {
-      bound = proof;
-      leastSites = proved;
-      report();
-    }
-  }
-
-  private synchronized void report() {
-    context
-        .progress()
-        .accept(
-            new PlanProgress(
-                context.deadline().secondsElapsed(), radius, 0, sites().size(), leastSites));
+  private void offer(Bound proof, CapacityCells on) {
+    best.offer(proof, proof.sitesAllowing(on.allowance().uncovered()));
   }
 }

@@ -1,9 +1,9 @@
-package depot.bound.boxes;
+package depot.search;
 
 import depot.plan.Certificate;
 
-/// Boxes of drops that prove how many sites it takes to beat a radius.
-public sealed interface BoxBound permits BoxWeights, ProvedBoxes, TownPacking {
+/// Drops that prove how many sites it takes to beat a radius.
+public interface Bound {
   /// A distance.
   double radius();
 

@@ -18,13 +18,13 @@ import java.util.List;
 /// g + δ, against a bound of g/2. That is 2+ε once δ ≤ εg/2.
 ///
 /// @param heapBytes about the most that the plan may take
-record OneRoundStrategy(Question question, long heapBytes) implements PlanStrategy {
+record OneRoundEngine(Question question, long heapBytes) implements Engine {
   /// A coordinate takes 8 bytes. The net is held at several levels and copied as it is merged, and
   /// farthest-first builds an index of it.
   private static final int HEAP_BYTES_PER_COORDINATE = 96;
 
   @Override
-  public SiteEvaluation evaluate(Cut cut) {
+  public SiteEvaluation audit(Cut cut, boolean inHaste) {
     int k = question.k();
     double factor = question.guaranteedFactor();
     var nets = new NetFetcher(cut);

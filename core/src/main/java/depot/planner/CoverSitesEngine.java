@@ -4,7 +4,6 @@ import depot.bound.boxes.BoxWeights;
 import depot.cut.Cut;
 import depot.cut.DistanceQuantile;
 import depot.geometry.Points;
-import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.search.Solution;
 import depot.search.schedule.GrowingRuns;
@@ -14,12 +13,13 @@ import depot.solver.partial.PartialCoverSearch;
 import depot.spatial.Rounding;
 import depot.spatial.Slack;
 import java.util.ArrayList;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /// Finds the fewest new sites that cover enough within a radius, under [PartialCover], and proves a
 /// lower bound on their number.
-final class CoverSitesStrategy implements PlanStrategy {
+final class CoverSitesEngine implements Engine {
   private static final int FIRST_SITE_ROUNDS = 20;
   private static final int FIRST_BOUND_ROUNDS = 60;
   private static final int QUICK_BOUND_ROUNDS = 4;
@@ -45,83 +45,73 @@ final class CoverSitesStrategy implements PlanStrategy {
   private static final int AUDITS_RESERVED = 8;
   private static final double PUBLISHING_SHARE = 0.03;
 
-  private final StrategyContext context;
-  private final CoverAudit audit;
+  private final SearchContext context;
+  private final BestSoFar best;
   private final double radius;
   private @Nullable CoverCells cells;
-  private volatile Points best;
-  private volatile BoxWeights bound;
+  private @Nullable CoverAudit audited;
 
-  CoverSitesStrategy(StrategyContext context, CoverAudit audit) {
+  CoverSitesEngine(SearchContext context) {
     this.context = context;
-    this.audit = audit;
+    this.best = context.best();
     this.radius = context.question().radius();
-    this.best = Points.of(context.space());
-    this.bound = BoxWeights.none(context.space());
-  }
-
-  @Override
-  public void search(Cut cut, double pinSeconds) {
-    CoverCells on = startOn(cut);
-    context.timer().charge("solve");
-    var _ = excess(on, best);
-    double reserve =
-        AUDITS_RESERVED * context.timer().charge("audit")
-            + Math.min(pinSeconds, 0.1)
-            + PUBLISHING_SHARE * Math.min(context.question().seconds(), Question.DEFAULT_SECONDS);
-    try {
-      context
-          .scheduler(context.deadline().secondsLeft() - reserve)
-          .until(() -> best.size() <= leastSites(bound))
-          .runSideBySide(0.5, sites -> reduceSites(on, sites), proof -> raiseBound(on, proof));
-      requireBound(on);
-    } finally {
-      context.timer().charge("search");
-    }
-  }
-
-  @Override
-  public SiteEvaluation evaluate(Cut cut) {
-    CoverCells searched = cells;
-    if (searched == null || !cut.descendsFrom(searched.cut().coverage())) {
-      requireBound(startOn(cut));
-    }
-    CoverAudit.Result found = audit.exact(cut, best, radius);
-    if (found.evaluation().radius() > Rounding.radiusUp(radius)) {
-      best = completed(cellsOf(cut), best).orElseThrow(this::unreachable);
-      found = audit.exact(cut, best, radius);
-    }
-    int least = (int) Math.ceil(bound.sitesAllowing(found.allowance().uncovered()));
-    return least == 0
-        ? found.evaluation()
-        : found
-            .evaluation()
-            .withCertificate(bound.certificate().withBound(0))
-            .withLeastSites(least);
-  }
-
-  private CoverCells cellsOf(Cut cut) {
-    return CoverCells.coarsest(context, audit, cut).forRadius(radius);
   }
 
   /// Fetches a cut's cells, and carries over to it whatever sites and bound there are.
-  private CoverCells startOn(Cut cut) {
-    CoverCells coarse = cellsOf(cut);
-    Points kept = cells == null ? best : CoverCells.surviving(best, cells.cut().coverage(), cut);
-    Points sites = completed(coarse, kept).orElseThrow(this::unreachable);
+  @Override
+  public SearchTerms start(SearchStart start) {
+    CoverCells coarse = cellsOf(start.cut());
+    Points sites = completed(coarse, start.sites().get()).orElseThrow(this::unreachable);
     CoverCells on =
-        coarse.forSites(Math.ceilDiv(sites.size(), GREEDY_EXCESS) + audit.fixed().size(), 1);
+        coarse.forSites(Math.ceilDiv(sites.size(), GREEDY_EXCESS) + context.fixed().size(), 1);
     var again = new ArrayList<BoxWeights>();
-    if (bound.sites() > 0) {
+    if (best.bound() instanceof BoxWeights before) {
       context
           .untimedScheduler()
-          .runAbortably(loop -> on.boundSearch(1, again::add).proveAgain(bound, loop));
+          .runAbortably(loop -> on.boundSearch(1, again::add).proveAgain(before, loop));
     }
-    best = sites;
-    bound = BoxWeights.none(context.space());
+    best.replace(new Solution(sites, radius), start.cut().coverage());
+    best.forgetBound();
     again.forEach(this::offer);
     cells = on;
-    return on;
+    if (start.isFinal()) {
+      return SearchTerms.NO_SEARCH;
+    }
+    context.timer().charge("solve");
+    var _ = excess(on, sites);
+    return SearchTerms.reserving(
+        AUDITS_RESERVED * context.timer().charge("audit")
+            + context.secondsToPublish(start, PUBLISHING_SHARE));
+  }
+
+  @Override
+  public void improve(Scheduler scheduler) {
+    CoverCells on = Objects.requireNonNull(cells);
+    if (!scheduler.isOver()) {
+      scheduler.runSideBySide(0.5, sites -> reduceSites(on, sites), proof -> raiseBound(on, proof));
+    }
+    requireBound(on);
+  }
+
+  @Override
+  public Fit absorb(Cut cut, boolean inHaste) {
+    audited = CoverAudit.of(context.model(), cut, best.sites(), radius);
+    if (audited.evaluation().radius() > Rounding.radiusUp(radius)) {
+      Points sites = completed(cellsOf(cut), best.sites()).orElseThrow(this::unreachable);
+      best.replace(new Solution(sites, radius), cut.coverage());
+      audited = CoverAudit.of(context.model(), cut, sites, radius);
+    }
+    return Fit.GOOD;
+  }
+
+  @Override
+  public SiteEvaluation audit(Cut cut, boolean inHaste) {
+    CoverAudit found = Objects.requireNonNull(audited);
+    return best.proving(found.evaluation(), found.allowance().uncovered());
+  }
+
+  private CoverCells cellsOf(Cut cut) {
+    return CoverCells.coarsest(context, cut).forRadius(radius);
   }
 
   /// Adds sites until an audit finds that they cover enough.
@@ -139,7 +129,7 @@ final class CoverSitesStrategy implements PlanStrategy {
               return Optional.of(sites);
             }
             int before = on.cells().size();
-            on = round == 0 ? on : on.finerBeyond(audit.fixed().concat(sites), radius, loop);
+            on = round == 0 ? on : on.finerBeyond(context.fixed().concat(sites), radius, loop);
             Points more = on.siteSearch().additions(sites, excess, radius, loop);
             if (round > 0 && more.isEmpty() && on.cells().size() == before) {
               // A drop may be within the chord, and beyond the radius once that is rounded.
@@ -156,7 +146,7 @@ final class CoverSitesStrategy implements PlanStrategy {
 
   /// How much more weight lies beyond the radius than may.
   private long excess(CoverCells on, Points sites) {
-    Points all = audit.fixed().concat(sites);
+    Points all = context.fixed().concat(sites);
     return all.isEmpty()
         ? on.allowance().needed()
         : DistanceQuantile.beyond(on.cut(), all, radius).weightBeyond()
@@ -171,7 +161,7 @@ final class CoverSitesStrategy implements PlanStrategy {
 
   private void reduceSites(CoverCells on, Scheduler scheduler) {
     var runs = new Runs(on, scheduler);
-    if (best.size() <= MAX_SITES_FOR_SEVERAL_RUNS) {
+    if (best.sites().size() <= MAX_SITES_FOR_SEVERAL_RUNS) {
       GrowingRuns.run(FIRST_SITE_ROUNDS, scheduler, runs::next);
     } else if (!scheduler.isOver()) {
       runs.next(GrowingRuns.UNLIMITED);
@@ -186,7 +176,7 @@ final class CoverSitesStrategy implements PlanStrategy {
 
     /// Annealing would bring greedy sites to about this radius.
     private Solution last =
-        new Solution(best, radius / StrictMath.pow(GREEDY_EXCESS, 1 / SITES_EXPONENT));
+        new Solution(best.sites(), radius / StrictMath.pow(GREEDY_EXCESS, 1 / SITES_EXPONENT));
 
     private boolean warm;
 
@@ -203,12 +193,13 @@ final class CoverSitesStrategy implements PlanStrategy {
           Math.max(
               1,
               Math.min(
-                  best.size() - 1,
+                  best.sites().size() - 1,
                   Math.max(
-                      (int) suggested, Math.max(leastSites(bound), best.size() / GREEDY_EXCESS))));
+                      (int) suggested,
+                      Math.max(best.leastSites(), best.sites().size() / GREEDY_EXCESS))));
       Solution start = scheduler.compute(loop -> search.resized(last.sites(), count, loop));
       Solution guess =
-          best.size() > MAX_SITES_FOR_FIXED_COUNTS
+          best.sites().size() > MAX_SITES_FOR_FIXED_COUNTS
               ? search.annealForRadius(
                   new Solution(start.sites(), radius),
                   rounds,
@@ -224,7 +215,7 @@ final class CoverSitesStrategy implements PlanStrategy {
       if (last.radius() <= radius) {
         offer(last.sites());
       } else {
-        completed(on, last.sites()).ifPresent(CoverSitesStrategy.this::offer);
+        completed(on, last.sites()).ifPresent(CoverSitesEngine.this::offer);
       }
     }
   }
@@ -232,46 +223,30 @@ final class CoverSitesStrategy implements PlanStrategy {
   private void raiseBound(CoverCells on, Scheduler scheduler) {
     scheduler.runAbortably(loop ->
         GrowingRuns.run(
-            best.size() > MAX_SITES_FOR_SEVERAL_RUNS ? GrowingRuns.UNLIMITED : FIRST_BOUND_ROUNDS,
+            best.sites().size() > MAX_SITES_FOR_SEVERAL_RUNS
+                ? GrowingRuns.UNLIMITED
+                : FIRST_BOUND_ROUNDS,
             scheduler,
             rounds -> raiseBound(on, rounds, scheduler.share(1), loop)));
   }
 
   private void raiseBound(CoverCells on, int rounds, Scheduler scheduler, ParallelLoop loop) {
-    on.boundSearch(Math.max(1, best.size() / GREEDY_EXCESS), this::offer)
+    on.boundSearch(Math.max(1, best.sites().size() / GREEDY_EXCESS), this::offer)
         .raiseSites(radius * (1 + Slack.CHECKABLE), rounds, scheduler, loop);
   }
 
   private void requireBound(CoverCells on) {
-    if (bound.sites() == 0 && !best.isEmpty()) {
+    if (best.leastSites() == 0 && !best.sites().isEmpty()) {
       Scheduler untimed = context.untimedScheduler();
       untimed.runAbortably(loop -> raiseBound(on, QUICK_BOUND_ROUNDS, untimed, loop));
     }
   }
 
-  private static int leastSites(BoxWeights weights) {
-    return (int) Math.ceil(weights.sites());
+  private void offer(Points sites) {
+    best.offer(new Solution(sites, radius));
   }
 
-  private synchronized void offer(Points sites) {
-    if (sites.size() < best.size()) {
-      best = sites;
-      report();
-    }
-  }
-
-  private synchronized void offer(BoxWeights weights) {
-    if (weights.sites() > bound.sites()) {
-      bound = weights;
-      report();
-    }
-  }
-
-  private void report() {
-    context
-        .progress()
-        .accept(
-            new PlanProgress(
-                context.deadline().secondsElapsed(), radius, 0, best.size(), leastSites(bound)));
+  private void offer(BoxWeights weights) {
+    best.offer(weights, weights.sites());
   }
 }

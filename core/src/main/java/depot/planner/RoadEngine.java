@@ -3,12 +3,8 @@ package depot.planner;
 import static depot.geometry.RoadGraph.UNREACHABLE;
 
 import depot.cut.Cut;
-import depot.geometry.Points;
-import depot.geometry.Space;
 import depot.plan.ByRoad;
 import depot.plan.Certificate;
-import depot.plan.Plan;
-import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.roads.SnappedPlaces;
 import depot.roads.StopDemand;
@@ -16,18 +12,21 @@ import depot.roadsearch.RoadGoal;
 import depot.roadsearch.RoadProblem;
 import depot.roadsearch.RoadSearch;
 import depot.roadsearch.RoadSolution;
+import depot.search.Bound;
+import depot.search.Solution;
 import depot.search.schedule.Scheduler;
 import depot.spatial.Rounding;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// Every kind of question [ByRoad]. It asks a cut only for the [SnappedDrops], which say exactly
 /// how any sites serve it.
-final class RoadStrategy implements PlanStrategy {
+final class RoadEngine implements Engine {
   /// The final tally takes about this long for each stop with drops, on one thread.
   private static final double TALLY_SECONDS_PER_CLIENT = 1e-8;
 
@@ -47,25 +46,130 @@ final class RoadStrategy implements PlanStrategy {
     }
   }
 
-  private final StrategyContext context;
+  private final SearchContext context;
   private final Question question;
   private final ByRoad rule;
-  private @Nullable Draft draft;
 
-  RoadStrategy(StrategyContext context, ByRoad rule) {
+  /// A search that is ready to run.
+  private record Run(Draft start, RoadSolution first, RoadProblem problem, RoadGoal goal) {}
+
+  /// A search's packing, whose certificate is made only if it is wanted.
+  private record PackingBound(StopDemand demand, RoadSolution.Packing packing, boolean hasK)
+      implements Bound {
+    @Override
+    public double radius() {
+      return hasK ? packing.bound() / 1000.0 : 0;
+    }
+
+    @Override
+    public double sitesAllowing(long uncovered) {
+      return uncovered == 0 ? packing.sites() : 0;
+    }
+
+    @Override
+    public Certificate certificate() {
+      return new Certificate(
+          demand.farthest().select(packing.clients()), packing.weights(), radius());
+    }
+  }
+
+  private @Nullable Draft draft;
+  private @Nullable Run run;
+
+  RoadEngine(SearchContext context, ByRoad rule) {
     this.context = context;
     this.question = context.question();
     this.rule = rule;
   }
 
   @Override
-  public void search(Cut cut, double pinSeconds) {
-    var _ = draftOn(cut);
+  public SearchTerms start(SearchStart start) {
+    Draft last = draft;
+    run = null;
+    SnappedSites places = last == null ? new SnappedSites(question, rule) : last.places;
+    SnappedDrops drops;
+    if (last != null && isOn(last, start.cut())) {
+      drops = last.drops.merged(expectedSites(places), untimed());
+    } else {
+      drops =
+          SnappedDrops.of(
+              start.cut(), context.planner().cache(), rule, expectedSites(places), untimed());
+      context.timer().charge("summarise");
+    }
+    Draft first = last == null ? first(drops, places) : last.with(drops, last.sites);
+    if (question.kind() == Question.Kind.SCORE) {
+      keep(first);
+      return SearchTerms.NO_SEARCH;
+    }
+    var solution = new RoadSolution(first.sites, millis(first.radius), packingOf(first));
+    RoadProblem problem = problem(drops.searched(), places, places.fixed());
+    run = new Run(first, solution, problem, goalWithinReach(problem, drops.searched()));
+    context.best().forgetSites(drops.coverage());
+    context.best().forgetBound();
+    var terms =
+        SearchTerms.reserving(
+            TALLY_SECONDS_PER_CLIENT
+                * drops.searched().demand().size()
+                * (1 + 2.0 / question.effectiveThreads()));
+    return question.kind() == Question.Kind.PLAN ? terms.handingOver(0) : terms;
   }
 
   @Override
-  public SiteEvaluation evaluate(Cut cut) {
-    Draft last = draftOn(cut);
+  public void improve(Scheduler scheduler) {
+    Run ready = run;
+    if (ready == null) {
+      return;
+    }
+    run = null;
+    RoadSolution solution;
+    try {
+      solution =
+          RoadSearch.run(
+              ready.problem,
+              ready.goal,
+              ready.first,
+              scheduler,
+              untimed(),
+              better -> report(ready.start, better));
+    } finally {
+      // The drops may yet prove unanswerable, and a later cut then starts again.
+      context.best().forgetSites(ready.start.drops.coverage());
+    }
+    context.timer().charge("search");
+    requireGuarantee(solution);
+    PackingBound bound = boundOf(ready.start, solution);
+    keep(
+        new Draft(
+            ready.start.drops,
+            ready.start.places,
+            solution.sites(),
+            solution.radius() / 1000.0,
+            bound.certificate(),
+            bound.hasK ? 0 : solution.packing().sites()));
+  }
+
+  @Override
+  public Fit absorb(Cut cut, boolean inHaste) {
+    Draft last = Objects.requireNonNull(draft);
+    if (isOn(last, cut)) {
+      return Fit.GOOD;
+    }
+    SnappedDrops raised =
+        last.drops.raisedTo(cut, expectedSites(last.places), untimed()).orElse(null);
+    if (raised == null) {
+      return Fit.NONE;
+    }
+    Draft later = last.with(raised, last.sites);
+    Optional<Draft> fitted = withArrivals(later);
+    draft = later;
+    context.best().forgetSites(raised.coverage());
+    fitted.ifPresent(this::keep);
+    return fitted.isPresent() ? Fit.GOOD : Fit.NONE;
+  }
+
+  @Override
+  public SiteEvaluation audit(Cut cut, boolean inHaste) {
+    Draft last = Objects.requireNonNull(draft);
     return last.drops
         .evaluate(
             context.fixed().concat(last.places.places(last.sites)),
@@ -75,31 +179,26 @@ final class RoadStrategy implements PlanStrategy {
         .withLeastSites(last.leastSites);
   }
 
-  private Draft draftOn(Cut cut) {
-    Draft last = draft;
-    if (last != null && last.drops.coverage().entries().equals(cut.coverage().entries())) {
-      return last;
-    }
-    SnappedSites places = last == null ? new SnappedSites(question, rule) : last.places;
-    int expectedSites = question.k() + places.fixed().size();
-    SnappedDrops raised =
-        last == null ? null : last.drops.raisedTo(cut, expectedSites, untimed()).orElse(null);
-    if (last != null && raised != null) {
-      draft = withArrivals(last.with(raised, last.sites), expectedSites);
-      return draft;
-    }
-    SnappedDrops drops =
-        SnappedDrops.of(cut, context.planner().cache(), rule, expectedSites, untimed());
-    context.timer().charge("summarise");
-    Draft start = last == null ? first(drops, places) : last.with(drops, last.sites);
-    draft = question.kind() == Question.Kind.SCORE ? start : solve(start);
-    return draft;
+  private void keep(Draft found) {
+    draft = found;
+    context
+        .best()
+        .replace(
+            new Solution(found.places.places(found.sites), found.radius), found.drops.coverage());
   }
 
-  /// New drops spoil no proof. The sites change only if they would break the guarantee.
-  private Draft withArrivals(Draft last, int expectedSites) {
+  private static boolean isOn(Draft found, Cut cut) {
+    return found.drops.coverage().entries().equals(cut.coverage().entries());
+  }
+
+  private int expectedSites(SnappedSites places) {
+    return question.k() + places.fixed().size();
+  }
+
+  /// New drops spoil no proof. Empty if it takes a search to keep the guarantee.
+  private Optional<Draft> withArrivals(Draft last) {
     if (question.kind() == Question.Kind.SCORE) {
-      return last;
+      return Optional.of(last);
     }
     SnappedDrops.Part arrived = last.drops.arrived();
     SnappedPlaces standing =
@@ -110,7 +209,7 @@ final class RoadStrategy implements PlanStrategy {
     int radius = arrived.radius(standing, untimed());
     if (question.kind() == Question.Kind.FEWEST) {
       if (radius <= radiusMillis()) {
-        return last;
+        return Optional.of(last);
       }
       RoadProblem late = problem(arrived, last.places, standing);
       RoadSolution more =
@@ -125,29 +224,20 @@ final class RoadStrategy implements PlanStrategy {
       int[] sites =
           IntStream.concat(Arrays.stream(last.sites), Arrays.stream(more.sites())).toArray();
       if (sites.length <= Question.MAX_SITES) {
-        return last.with(last.drops, sites);
+        return Optional.of(last.with(last.drops, sites));
       }
     } else if (radius < UNREACHABLE
         && Rounding.factorUp(radius / 1000.0, last.certificate.lowerBound())
             <= question.guaranteedFactor()) {
-      return last;
+      return Optional.of(last);
     }
-    return solve(last.with(last.drops.merged(expectedSites, untimed()), last.sites));
+    return Optional.empty();
   }
 
   private Draft first(SnappedDrops drops, SnappedSites places) {
-    Plan earlier = context.earlier();
-    if (earlier != null) {
-      return new Draft(
-          drops,
-          places,
-          places.near(earlier.newSites()),
-          earlier.radius(),
-          earlier.certificate(),
-          0);
-    }
-    Points from = Objects.requireNonNullElse(question.from(), Points.of(Space.GEO));
-    return new Draft(drops, places, places.near(from), 0, Certificate.none(Space.GEO), 0);
+    Origin origin = context.origin();
+    return new Draft(
+        drops, places, places.near(origin.sites()), origin.radius(), origin.certificate(), 0);
   }
 
   /// The rows of an earlier certificate, as clients. It still holds if each row's stop has a drop
@@ -188,38 +278,6 @@ final class RoadStrategy implements PlanStrategy {
                 places.allowsEveryStop(),
                 standing,
                 loop));
-  }
-
-  /// Searches for whatever time is left.
-  ///
-  /// @param earlier its sites and its certificate may be of other drops
-  private Draft solve(Draft earlier) {
-    SnappedDrops drops = earlier.drops;
-    SnappedSites places = earlier.places;
-    var start = new RoadSolution(earlier.sites, millis(earlier.radius), packingOf(earlier));
-    RoadProblem problem = problem(drops.searched(), places, places.fixed());
-    RoadGoal goal = goalWithinReach(problem, drops.searched());
-    StopDemand demand = drops.searched().demand();
-    double reserve =
-        TALLY_SECONDS_PER_CLIENT * demand.size() * (1 + 2.0 / question.effectiveThreads());
-    Scheduler time = context.scheduler(Math.max(0, context.deadline().secondsLeft() - reserve));
-    RoadSolution solution = RoadSearch.run(problem, goal, start, time, untimed(), this::report);
-    context.timer().charge("search");
-    requireGuarantee(solution);
-    RoadSolution.Packing packing = solution.packing();
-    boolean hasK = question.kind() == Question.Kind.PLAN;
-    var certificate =
-        new Certificate(
-            demand.farthest().select(packing.clients()),
-            packing.weights(),
-            hasK ? packing.bound() / 1000.0 : 0);
-    return new Draft(
-        drops,
-        places,
-        solution.sites(),
-        solution.radius() / 1000.0,
-        certificate,
-        hasK ? 0 : packing.sites());
   }
 
   private RoadGoal goalWithinReach(RoadProblem problem, SnappedDrops.Part drops) {
@@ -271,16 +329,21 @@ final class RoadStrategy implements PlanStrategy {
     }
   }
 
-  private void report(RoadSolution solution) {
-    double seconds = context.deadline().secondsElapsed();
-    RoadSolution.Packing packing = solution.packing();
-    context
-        .progress()
-        .accept(
-            question.kind() == Question.Kind.PLAN
-                ? new PlanProgress(seconds, solution.radius() / 1000.0, packing.bound() / 1000.0)
-                : new PlanProgress(
-                    seconds, question.radius(), 0, solution.sites().length, packing.sites()));
+  private void report(Draft start, RoadSolution solution) {
+    if (solution.radius() < UNREACHABLE) {
+      context
+          .best()
+          .replace(
+              new Solution(start.places.places(solution.sites()), solution.radius() / 1000.0),
+              boundOf(start, solution),
+              start.drops.coverage());
+      context.best().report();
+    }
+  }
+
+  private PackingBound boundOf(Draft start, RoadSolution solution) {
+    return new PackingBound(
+        start.drops.searched().demand(), solution.packing(), question.kind() == Question.Kind.PLAN);
   }
 
   /// Its time is over only if the question is withdrawn.

@@ -2,7 +2,6 @@ package depot.planner;
 
 import depot.cut.Cut;
 import depot.plan.Certificate;
-import depot.plan.Plan;
 import depot.plan.Question;
 import depot.search.Deadline;
 import java.util.ArrayList;
@@ -14,34 +13,29 @@ import java.util.function.IntPredicate;
 ///
 /// Sites also serve every greater k, and a certificate holds for every smaller k. Each plan takes
 /// the best of those, so neither the radius nor the bound rises with k.
-final class CurveStrategy implements PlanStrategy {
+final class CurveSearch implements PlanSearch {
   private final List<Question> questions;
   private final double equalShareSeconds;
   private final Deadline deadline;
   private final IntPredicate isInherited;
-  private final BiFunction<Question, Deadline, PlanStrategy> strategyFor;
-  private final List<PlanStrategy> begun = new ArrayList<>();
+  private final BiFunction<Question, Deadline, SearchLoop> loopFor;
+  private final List<SearchLoop> begun = new ArrayList<>();
 
   /// Once this is longer than a cut stays fresh, only audits that the nodes remember can be in
   /// time.
   private double secondsEvaluating;
 
   /// @param isInherited whether a lost planner has left a draft for a value of k
-  CurveStrategy(
+  CurveSearch(
       Question question,
       Deadline deadline,
       IntPredicate isInherited,
-      BiFunction<Question, Deadline, PlanStrategy> strategyFor) {
+      BiFunction<Question, Deadline, SearchLoop> loopFor) {
     this.questions = question.forEachK();
     this.equalShareSeconds = question.seconds() / questions.size();
     this.deadline = deadline;
     this.isInherited = isInherited;
-    this.strategyFor = strategyFor;
-  }
-
-  @Override
-  public void search(Cut cut, double pinSeconds) {
-    search(cut, pinSeconds, SearchListener.NONE);
+    this.loopFor = loopFor;
   }
 
   /// Each search ends early by the time of its final audit, so the shares are equal and fixed.
@@ -71,17 +65,15 @@ final class CurveStrategy implements PlanStrategy {
   }
 
   @Override
-  public SiteEvaluation evaluate(Cut cut) {
+  public SiteEvaluation evaluate(Cut cut, boolean inHaste) {
     while (begun.size() < questions.size()) {
       begin(0, 0);
     }
     var curve = new ArrayList<SiteEvaluation>();
-    for (PlanStrategy strategy : begun) {
+    for (SearchLoop loop : begun) {
       double start = deadline.secondsElapsed();
       SiteEvaluation own =
-          secondsEvaluating > PlanExecution.MAX_CUT_AGE_SECONDS
-              ? strategy.evaluateInHaste(cut)
-              : strategy.evaluate(cut);
+          loop.evaluate(cut, inHaste || secondsEvaluating > PlanExecution.MAX_CUT_AGE_SECONDS);
       secondsEvaluating += deadline.secondsElapsed() - start;
       boolean beaten = !curve.isEmpty() && curve.getLast().radius() < own.radius();
       curve.add(beaten ? curve.getLast().withCertificate(own.certificate()) : own);
@@ -96,17 +88,10 @@ final class CurveStrategy implements PlanStrategy {
     return greatest.withSmaller(curve);
   }
 
-  @Override
-  public boolean meetsGuarantees(Plan plan) {
-    return begun
-        .get(questions.stream().map(Question::k).toList().indexOf(plan.k()))
-        .meetsGuarantees(plan);
-  }
-
   /// @param seconds all of its time, of which a lost planner may have used some
-  private PlanStrategy begin(double seconds, double secondsLeft) {
+  private SearchLoop begin(double seconds, double secondsLeft) {
     Question next = questions.get(begun.size()).withSeconds(seconds);
-    begun.add(strategyFor.apply(next, deadline.fromNow(secondsLeft)));
+    begun.add(loopFor.apply(next, deadline.fromNow(secondsLeft)));
     return begun.getLast();
   }
 }

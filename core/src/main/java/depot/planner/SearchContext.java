@@ -4,41 +4,40 @@ import depot.cut.Cut;
 import depot.cut.NetFetcher;
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.plan.Plan;
-import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.search.Deadline;
 import depot.search.schedule.Scheduler;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/// What every [PlanStrategy] is given.
+/// What a [SearchLoop] and its [Engine] work with.
 ///
-/// @param earlier the plan to start from, if there is one
-/// @param deadline the end of the question's seconds
+/// @param question for one value of k. Its rules are read only from the model
+/// @param deadline the end of its seconds
 /// @param valuesOfK how many are evaluated on the final cut. They share its time for repairs and
 ///   proofs
-record StrategyContext(
+record SearchContext(
     Planner planner,
     Question question,
-    @Nullable Plan earlier,
+    Model model,
+    Origin origin,
+    BestSoFar best,
+    SearchReports reports,
     Deadline deadline,
     StepTimer timer,
-    Consumer<PlanProgress> progress,
-    DraftHandover handover,
     int valuesOfK) {
-  /// For one of the question's values of k, and its share of the time.
-  StrategyContext forOneK(Question one, Deadline share) {
-    return new StrategyContext(
-        planner, one, earlier, share, timer, progress, handover.forK(one.k()), valuesOfK);
-  }
+  private static final double MAX_FINAL_PIN_SECONDS = 0.1;
 
   Space space() {
-    return planner.drops().space();
+    return model.space();
   }
 
   Points fixed() {
-    return question.fixedIn(space());
+    return model.fixed();
+  }
+
+  /// The final pin, and a share of the question's seconds, which counts no more than the default.
+  double secondsToPublish(SearchStart start, double share) {
+    return Math.min(start.pinSeconds(), MAX_FINAL_PIN_SECONDS)
+        + share * Math.min(question.seconds(), Question.DEFAULT_SECONDS);
   }
 
   /// Nets that are brought up to the cut.

@@ -7,7 +7,6 @@ import depot.cut.NetFetcher;
 import depot.cut.RefusalDeadline;
 import depot.geometry.Points;
 import depot.plan.Certificate;
-import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.plan.Siting;
 import depot.search.Auditor.AuditFindings;
@@ -20,17 +19,17 @@ import depot.search.schedule.HullSchedule;
 import depot.search.schedule.Scheduler;
 import depot.search.workingset.NetSizes;
 import depot.solver.RadiusSearch;
-import depot.spatial.Rounding;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /// Finds the smallest radius for k sites, each drop being served by the nearest.
 ///
-/// It runs the [Searches] on an early cut, and ends them in time for the final audit. A
-/// [DraftSource] keeps the draft, which a [LateDropRepair] and a [MoveLimitRepair] fit to the final
-/// cut.
-final class MinRadiusStrategy implements PlanStrategy {
+/// It runs the [Searches] on nets and hulls. A [DraftSource] keeps the draft, which a
+/// [LateDropRepair] and a [MoveLimitRepair] fit to the final cut.
+final class NearestRadiusEngine implements Engine {
   /// A site that is moved may take all the drops of another.
   private static final int MAX_IDLE_ROUNDS = 2;
 
@@ -74,7 +73,7 @@ final class MinRadiusStrategy implements PlanStrategy {
   private static final double CERTIFICATE_SHARE = 0.01;
   private static final double MAX_CERTIFICATE_SECONDS = 0.5;
 
-  private final StrategyContext context;
+  private final SearchContext context;
   private final Question question;
   private final Problem problem;
   private final Deadline deadline;
@@ -84,12 +83,36 @@ final class MinRadiusStrategy implements PlanStrategy {
   private final MoveLimit limit;
   private final LateDropRepair lateDrops;
   private final TripShortening trips;
-  private SearchListener listener = SearchListener.NONE;
 
-  MinRadiusStrategy(StrategyContext context) {
+  /// A search that is ready to run.
+  ///
+  /// @param audit of the draft's sites, or an estimate of one
+  /// @param auditSeconds how long that took
+  /// @param tallySeconds how long the final audit should take
+  private record Run(
+      DraftPlan start,
+      Cut cut,
+      NetFetcher nets,
+      AuditFindings audit,
+      boolean hurried,
+      double auditSeconds,
+      double tallySeconds,
+      double reserveSeconds) {}
+
+  private @Nullable Run run;
+
+  /// The searches of that run, once they have ended.
+  private @Nullable Searches ended;
+
+  /// How many sites it places, with none of those that are kept for late drops.
+  private int siteCount;
+
+  private @Nullable AuditedDraft absorbed;
+
+  NearestRadiusEngine(SearchContext context) {
     this.context = context;
     this.question = context.question();
-    this.problem = Problem.of(question, context.space(), question.k());
+    this.problem = context.model().problem(question.k());
     this.deadline = context.deadline();
     this.timer = context.timer();
     this.drafts = new DraftSource(context, problem);
@@ -100,19 +123,24 @@ final class MinRadiusStrategy implements PlanStrategy {
   }
 
   @Override
-  public void search(Cut cut, double pinSeconds, SearchListener listener) {
-    this.listener = listener;
-    search(cut, pinSeconds);
+  public SearchTerms start(SearchStart start) {
+    run = null;
+    ended = null;
+    context.best().forgetSites(start.cut().coverage());
+    context.best().forgetBound();
+    return switch (start.reason()) {
+      case SEARCH -> begin(start.cut(), start.pinSeconds());
+      case TAKEOVER ->
+          resume(context.origin().inherited().orElseThrow(), start.cut(), start.pinSeconds());
+      case RESTART, LATE_DROPS -> {
+        drafts.keep(drafts.on(start.cut()));
+        yield SearchTerms.NO_SEARCH;
+      }
+    };
   }
 
-  /// Summarises, solves and audits on an early cut, for as long as the question allows.
-  @Override
-  public void search(Cut cut, double pinSeconds) {
-    Optional<SearchDraft> inherited = drafts.takeOver(cut);
-    if (inherited.isPresent()) {
-      resume(inherited.get(), cut, pinSeconds);
-      return;
-    }
+  /// Summarises, solves and audits on an early cut.
+  private SearchTerms begin(Cut cut, double pinSeconds) {
     boolean hurried = isHurried(cut);
     if (hurried) {
       drafts.hurry();
@@ -127,18 +155,17 @@ final class MinRadiusStrategy implements PlanStrategy {
           greedy,
           cached.hulls(),
           context.scheduler(SITES_WORK_SHARE * deadline.secondsLeft()))) {
-        searchFrom(
+        return prepare(
             lateDrops.withoutLastPicks(start, cut), cut, cached, pinSeconds, Optional.of(estimate));
-        return;
       }
     }
     if (deadline.secondsLeft()
         <= Math.min(MIN_PINS_LEFT_TO_SEARCH * pinSeconds, MAX_SKIPPED_SECONDS)) {
-      return;
+      return SearchTerms.NO_SEARCH;
     }
     boolean brief = start.searched() && deadline.secondsLeft() < MIN_SECONDS_TO_UPDATE_NETS;
     NetFetcher nets = brief ? context.coarselyUpdatedNets(cut) : context.nets(cut);
-    searchFrom(
+    return prepare(
         withFirstSites(lateDrops.withRoomForNewPlaces(start, cut, nets), nets),
         cut,
         nets,
@@ -177,24 +204,21 @@ final class MinRadiusStrategy implements PlanStrategy {
     return limit.binds() ? first : first.unsearched();
   }
 
-  /// Goes on where a lost planner stopped, and on its cut, so that the drops which have arrived
-  /// since are absorbed at the end as usual.
-  private void resume(SearchDraft taken, Cut newest, double pinSeconds) {
-    timer.charge("take over");
-    Cut cut = newest.at(taken.cut());
+  private SearchTerms resume(SearchDraft taken, Cut cut, double pinSeconds) {
     DraftPlan start = drafts.on(cut);
     lateDrops.setSpareSites(taken.spareSites().size());
     if (deadline.secondsLeft() >= Math.min(MIN_SECONDS_TO_RESUME_SEARCH, question.seconds() / 2)) {
       NetFetcher nets = isShort() ? context.cachedNets(cut) : context.nets(cut);
       Points far = taken.spareSites().concat(sampleOf(DraftPlan.coarseNet(problem, nets)));
-      searchFrom(start, cut, nets, pinSeconds, Optional.of(new AuditFindings(taken.radius(), far)));
-    } else {
-      lateDrops.endSearch(start, taken.radius(), taken.spareSites(), cut);
+      return prepare(
+          start, cut, nets, pinSeconds, Optional.of(new AuditFindings(taken.radius(), far)));
     }
+    lateDrops.endSearch(start, taken.radius(), taken.spareSites(), cut);
+    return SearchTerms.NO_SEARCH;
   }
 
   /// @param estimate for a search that has no time to audit its start
-  private void searchFrom(
+  private SearchTerms prepare(
       DraftPlan start,
       Cut cut,
       NetFetcher nets,
@@ -211,47 +235,70 @@ final class MinRadiusStrategy implements PlanStrategy {
         Math.max(auditSeconds, timed.orElse(estimate.isPresent() ? pinSeconds : 0));
     double reserve =
         tallySeconds + secondsBesideAudit(pinSeconds, start) + lateDrops.slackSeconds(cut);
-    Points farthest = audit.violators();
     double leastSeconds =
         Math.min(MIN_HURRIED_SECONDS, MIN_HURRIED_SHARE * question.seconds()) / context.valuesOfK();
-    double seconds = Math.max(deadline.secondsLeft() - reserve, hurried ? leastSeconds : 0);
-    if (seconds <= 0) {
-      lateDrops.endSearch(start, audit.radius(), farthest, cut);
+    SearchTerms terms =
+        SearchTerms.reserving(reserve).punctual(hurried ? leastSeconds : 0).handingOver(0);
+    if (terms.searchSeconds(deadline) <= 0) {
+      lateDrops.endSearch(start, audit.radius(), audit.violators(), cut);
+      return SearchTerms.NO_SEARCH;
+    }
+    run = new Run(start, cut, nets, audit, hurried, auditSeconds, tallySeconds, reserve);
+    return terms;
+  }
+
+  @Override
+  public void improve(Scheduler scheduler) {
+    if (run == null) {
       return;
     }
-    Points filled = exchange.extended(start.sites(), farthest, lateDrops.spareSites(), 0);
-    Points spare = filled.select(IntStream.range(start.sites().size(), filled.size()).toArray());
+    Cut cut = run.cut;
+    Points first = run.start.sites();
+    Points filled = exchange.extended(first, run.audit.violators(), lateDrops.spareSites(), 0);
+    context
+        .reports()
+        .setSpareSites(filled.select(IntStream.range(first.size(), filled.size()).toArray()));
     var holes = new HoleFetcher(cut, context.planner().cache(), context.planner().heapBytes());
-    var searches = searches(start, audit.radius(), cut, nets, hurried ? holes.hurried() : holes);
-    searches.startWasAuditedIn(hurried ? tallySeconds : auditSeconds);
+    var searches =
+        searches(
+            run.start, run.audit.radius(), cut, run.nets, run.hurried ? holes.hurried() : holes);
+    searches.startWasAuditedIn(run.hurried ? run.tallySeconds : run.auditSeconds);
     if (!trips.wasAskedFor()) {
-      searches.leaveLastAuditToCaller(hurried);
+      searches.leaveLastAuditToCaller(run.hurried);
     }
     searches.startSitesFrom(lateDrops.unchangedSites());
-    searches.reportDraftsTo((best, radius) ->
-        context
-            .handover()
-            .offer(
-                new SearchDraft(cut.coverage(), best.sites(), radius, spare, best.certificate())));
-    int siteCount = problem.k() - lateDrops.spareSites();
-    listener.endsIn(seconds);
+    siteCount = problem.k() - lateDrops.spareSites();
     try {
-      searches.run(
-          siteCount,
-          context.scheduler(seconds - trips.reservedSeconds(seconds, tallySeconds, nets)));
+      searches.run(siteCount, scheduler);
+      ended = searches;
     } finally {
-      lateDrops.endSearch(searches.best(), searches.radius(), farthest, cut);
+      lateDrops.endSearch(searches.best(), searches.radius(), run.audit.violators(), cut);
       drafts.keepForAnyCentre(searches.forAnyCentre(), cut.coverage());
       timer.charge("search");
       searches.siteMethod().ifPresent(timer::name);
       searches.boundMethod().ifPresent(method -> timer.name(method.stepName()));
     }
-    // Unused sites go to the farthest drops first, in case they lower the radius there.
-    DraftPlan found = searches.best();
-    listener.proved(found.certificate());
-    if (!searches.isRadiusAudited()) {
+  }
+
+  @Override
+  public double polishSeconds(double searchSeconds) {
+    return run == null ? 0 : trips.reservedSeconds(searchSeconds, run.tallySeconds, run.nets);
+  }
+
+  /// Shortens the trips.
+  @Override
+  public void polish() {
+    Searches searches = ended;
+    Run searched = run;
+    ended = null;
+    run = null;
+    if (searches == null || searched == null || !context.best().isRadiusAudited()) {
       return;
     }
+    Cut cut = searched.cut;
+    Points farthest = searched.audit.violators();
+    // Unused sites go to the farthest drops first, in case they lower the radius there.
+    DraftPlan found = searches.best();
     found =
         found.withSites(
             DraftPlan.firstOf(
@@ -264,9 +311,9 @@ final class MinRadiusStrategy implements PlanStrategy {
             siteCount,
             lateDrops.unchangedSites(),
             cut,
-            nets,
-            tallySeconds,
-            deadline.secondsLeft() - reserve);
+            searched.nets,
+            searched.tallySeconds,
+            deadline.secondsLeft() - searched.reserveSeconds);
     if (shorter.isPresent()) {
       lateDrops.endSearch(found.with(shorter.get()), shorter.get().radius(), farthest, cut);
       drafts.keepForAnyCentre(searches.forAnyCentre(), cut.coverage());
@@ -312,19 +359,17 @@ final class MinRadiusStrategy implements PlanStrategy {
     return Math.min(pinSeconds, LATE_DROPS_QUERY_SECONDS) + Math.max(earlier, grown);
   }
 
+  /// A [LateDropRepair] has a short search of its own, so the fit is always good.
   @Override
-  public SiteEvaluation evaluate(Cut cut) {
-    return evaluate(cut, false);
+  public Fit absorb(Cut cut, boolean inHaste) {
+    absorbed = lateDrops.auditedOn(cut, inHaste);
+    return Fit.GOOD;
   }
 
+  /// Repairs until the guaranteed factor and the limit on moves hold.
   @Override
-  public SiteEvaluation evaluateInHaste(Cut cut) {
-    return evaluate(cut, true);
-  }
-
-  /// Audits and repairs on the final cut until the guaranteed factor holds.
-  private SiteEvaluation evaluate(Cut cut, boolean inHaste) {
-    AuditedDraft last = withinFactor(lateDrops.auditedOn(cut, inHaste), cut);
+  public SiteEvaluation audit(Cut cut, boolean inHaste) {
+    AuditedDraft last = withinFactor(Objects.requireNonNull(absorbed), cut);
     last = new MoveLimitRepair(context, drafts).withinLimit(last, cut);
     for (int round = 0; !inHaste && round < MAX_IDLE_ROUNDS && hasIdleSitesToMove(last); round++) {
       DraftPlan serving =
@@ -332,15 +377,14 @@ final class MinRadiusStrategy implements PlanStrategy {
       last = AuditedDraft.of(lateDrops.filled(serving, last.tally().drops(problem.space())), cut);
     }
     Certificate certificate = last.draft().certificate();
+    BestSoFar best = context.best();
+    best.replace(
+        new Solution(last.draft().sites(), last.radius()),
+        new PlainBound(certificate, problem.k() + 1),
+        cut.coverage());
     if (question.seconds() > 0) {
       // A search that had no time has reported nothing, and late drops outdate any other's report.
-      context
-          .progress()
-          .accept(
-              new PlanProgress(
-                  deadline.secondsElapsed(),
-                  Rounding.radiusUp(last.radius()),
-                  certificate.lowerBound()));
+      best.report();
     }
     Points given =
         question.from() != null || limit.binds() ? limit.origin() : Points.of(problem.space());
@@ -379,7 +423,7 @@ final class MinRadiusStrategy implements PlanStrategy {
     var repair = searches(start, radius, cut, context.nets(cut), HoleSource.NONE);
     Scheduler span = context.scheduler(seconds);
     if (lateDrops.hasDisplacedOver(MIN_DISPLACED_SHARE_TO_RAISE_BOUND)) {
-      repair.run(problem.k(), span);
+      repair.run(problem.k(), span.until(context.best()::isGoodEnough));
     } else {
       repair.shrinkRadius(problem.k(), span.until(() -> repair.radius() <= targetRadius));
     }
@@ -393,7 +437,7 @@ final class MinRadiusStrategy implements PlanStrategy {
       Cut cut,
       NetSource nets,
       double seconds) {
-    var fewer = new Searches(start, radius, cut, nets, HoleSource.NONE, 1, _ -> {});
+    var fewer = new Searches(start, radius, cut, nets);
     try {
       fewer.shrinkRadius(
           start.sites().size(),
@@ -406,8 +450,7 @@ final class MinRadiusStrategy implements PlanStrategy {
 
   private Searches searches(
       DraftPlan start, double radius, Cut cut, NetSource nets, HoleSource holes) {
-    var searches =
-        new Searches(start, radius, cut, nets, holes, question.factor(), context.progress());
+    var searches = new Searches(start, radius, cut, nets, holes, context.best());
     searches.keepWithin(limit);
     if (lateDrops.hasDisplacedOver(MIN_DISPLACED_SHARE_TO_RESTART_BOUND)
         || start.certificate().centres() == Certificate.Centres.DROPS) {

@@ -3,9 +3,6 @@ package depot.planner;
 import depot.cut.Cut;
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.plan.Plan;
-import depot.plan.PlanProgress;
-import depot.plan.Question;
 import depot.search.Solution;
 import depot.search.cells.Allowance;
 import depot.search.cells.CellBalls;
@@ -16,8 +13,6 @@ import depot.solver.capacity.CapacitySearch;
 import depot.solver.capacity.CellAssignment;
 import depot.solver.capacity.SwapSearch;
 import depot.solver.partial.PartialCoverSearch;
-import depot.spatial.Rounding;
-import depot.spatial.Slack;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -25,7 +20,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// Finds the smallest radius at which k sites serve enough within their capacities.
-final class CapacityRadiusStrategy implements PlanStrategy {
+final class CapacityRadiusEngine implements Engine {
   private static final int FIRST_SITE_ROUNDS = CapacitySearch.MIN_ROUNDS;
   private static final double BOUND_THREAD_SHARE = 0.5;
 
@@ -50,12 +45,6 @@ final class CapacityRadiusStrategy implements PlanStrategy {
   /// That cover has all the sites, less this share of those that the weight would fill.
   private static final double STACKED_SHARE = 0.6;
 
-  /// Neither search is more exact than this.
-  private static final double OPTIMAL_FACTOR = 1.002;
-
-  /// Sites that users have seen stay unless the radius falls to this share.
-  private static final double WARM_GAIN = 0.99;
-
   /// Late drops that raise the radius by this factor are worth a short search on the final cut.
   private static final double GROWTH_TO_REPAIR = 1.05;
 
@@ -65,18 +54,21 @@ final class CapacityRadiusStrategy implements PlanStrategy {
   /// Sites that ignore the capacities are assigned only within this factor of their own radius.
   private static final double MAX_CHANGE_OF_PLAIN_RADIUS = 1.25;
 
-  private static final double REPAIR_SECONDS = 0.7;
-  private static final int MAX_REPAIRS = 2;
+  /// The flow that takes in late drops grows less exact after this.
+  private static final double LATE_FLOW_SECONDS = 0.7;
 
   /// The final cut's queries take about this share of the time of the first cells.
   private static final double FINAL_SHARE_OF_SUMMARY = 0.7;
 
   private static final double PUBLISHING_SHARE = 0.03;
 
-  private final StrategyContext context;
+  private final SearchContext context;
   private final int k;
-  private final BoxDrafts drafts;
-  private volatile @Nullable AssignedCut best;
+  private final BestSoFar best;
+
+  /// That of the best sites.
+  private volatile @Nullable AssignedCut assignment;
+
   private final CapacityRadiusBound bound;
 
   /// The cells that the bound is about.
@@ -85,95 +77,83 @@ final class CapacityRadiusStrategy implements PlanStrategy {
   /// About the radius that a search will reach, as a chord.
   private double guess;
 
-  /// The sites that users have seen, while those are the best.
-  private boolean unchanged;
+  /// Where the search on those cells begins.
+  private Points firstSites;
 
   /// Whether the next run begins afresh, since the best sites so far are no good start.
   private boolean restarts;
-
-  /// That of the search, before any late drops lengthened it; 0 if there was none.
-  private double searchedRadius;
 
   /// Whether annealing has had time for all its rounds.
   private boolean hadFullRun;
 
   private boolean warm;
   private Scheduler overtime;
-  private int repairs;
 
-  CapacityRadiusStrategy(StrategyContext context) {
+  CapacityRadiusEngine(SearchContext context) {
     this.context = context;
-    this.drafts = new BoxDrafts(context);
+    this.best = context.best();
     this.overtime = context.untimedScheduler();
     this.k = context.question().k();
-    this.bound = new CapacityRadiusBound(context, this::radius, drafts, this::report);
+    this.bound = new CapacityRadiusBound(context);
+    this.firstSites = Points.of(context.space());
   }
 
   @Override
-  public void search(Cut cut, double pinSeconds) {
-    CapacityCells on = cellsOf(drafts.takeOver(cut));
-    double reserve =
-        FINAL_SHARE_OF_SUMMARY * context.timer().charge("summarise")
-            + Math.min(pinSeconds, 0.1)
-            + PUBLISHING_SHARE * Math.min(context.question().seconds(), Question.DEFAULT_SECONDS);
-    overtime = CapacityOvertime.forSites(context);
-    try {
-      Points start = startOn(on);
-      context.timer().charge("solve");
-      if (on.limits().areOf(on.allowance().total())) {
-        drafts
-            .beginSearch(on.cut(), on.uncoveredLater())
-            .ifPresent(proved -> bound.offer(proved, on));
-        drafts.offer(bound.best());
-        Optional.ofNullable(best).ifPresent(this::offer);
-      }
-      improve(on, start, context.deadline().secondsLeft() - reserve);
-    } finally {
-      drafts.endSearch();
-      context.timer().charge("search");
-    }
-  }
-
-  @Override
-  public SiteEvaluation evaluate(Cut cut) {
-    AssignedCut searched = best;
-    searchedRadius = searched == null ? 0 : radius();
-    if (searched == null
-        || !cut.descendsFrom(searched.on().cut().coverage())
-        || !carryOver(searched, cut)) {
-      CapacityCells on = cellsOf(cut);
-      boolean hasTime = context.question().seconds() > 0 && repairs++ < MAX_REPAIRS;
+  public SearchTerms start(SearchStart start) {
+    CapacityCells on = cellsOf(start.cut());
+    if (start.isFinal()) {
       overtime = CapacityOvertime.onFinalCut(context);
-      improve(on, startOn(on), hasTime ? REPAIR_SECONDS : 0);
+      firstSites = startOn(on, start);
+      return SearchTerms.NO_SEARCH;
     }
-    AssignedCut found = Objects.requireNonNull(best);
-    SiteEvaluation evaluation = new CapacityAudit(found.on(), found.assigned()).run();
-    if (evaluation.radius() == 0) {
-      return evaluation;
-    }
-    requireBound(found.on());
-    return evaluation.withCertificate(bound.best().certificate());
+    var terms =
+        SearchTerms.reserving(
+            FINAL_SHARE_OF_SUMMARY * context.timer().charge("summarise")
+                + context.secondsToPublish(start, PUBLISHING_SHARE));
+    overtime = CapacityOvertime.forSites(context);
+    firstSites = startOn(on, start);
+    context.timer().charge("solve");
+    return on.limits().areOf(on.allowance().total())
+        ? terms.handingOver(on.laterAllowance().uncovered())
+        : terms;
   }
 
+  /// Keeps as much of the best assignment as still fits.
   @Override
-  public boolean meetsGuarantees(Plan plan) {
-    return plan.newSites().size() <= k
-        && plan.lowerBound() <= plan.radius()
-        && Double.isFinite(plan.factor());
-  }
-
-  /// Fits the best assignment to a cut that has all of its drops. Says whether that will do.
-  private boolean carryOver(AssignedCut searched, Cut cut) {
+  public Fit absorb(Cut cut, boolean inHaste) {
+    AssignedCut searched = Objects.requireNonNull(assignment);
     AssignedCut moved =
         searched
-            .movedTo(cut, flow -> flow.dueBy(context.scheduler(REPAIR_SECONDS)).byLengthening(k))
+            .movedTo(cut, flow -> flow.dueBy(context.scheduler(LATE_FLOW_SECONDS)).byLengthening(k))
             .orElse(null);
     if (moved == null || !moved.on().limits().equals(searched.on().limits())) {
-      return false;
+      return Fit.NONE;
     }
-    best = moved;
-    return repairs >= MAX_REPAIRS
-        || moved.assigned().chord() <= GROWTH_TO_REPAIR * searched.assigned().chord();
+    keep(moved, moved.on(), false);
+    return moved.assigned().chord() <= GROWTH_TO_REPAIR * searched.assigned().chord()
+        ? Fit.GOOD
+        : Fit.POOR;
+  }
+
+  @Override
+  public SiteEvaluation audit(Cut cut, boolean inHaste) {
+    AssignedCut found = Objects.requireNonNull(assignment);
+    SiteEvaluation evaluation = new CapacityAudit(found.on(), found.assigned()).run();
+    if (evaluation.radius() > 0) {
+      requireBound(found.on());
+    }
+    return best.proving(evaluation, found.on().allowance().uncovered());
+  }
+
+  /// Replaces the best assignment, with another or with none.
+  private void keep(@Nullable AssignedCut other, CapacityCells on, boolean isSeen) {
+    assignment = other;
+    if (other == null) {
+      best.forgetSites(on.cut().coverage());
+    } else {
+      best.replace(other.solution(), on.cut().coverage());
+    }
+    best.setSeen(isSeen);
   }
 
   private CapacityCells cellsOf(Cut cut) {
@@ -182,8 +162,8 @@ final class CapacityRadiusStrategy implements PlanStrategy {
   }
 
   /// Keeps the bound only if it holds for a cut, and returns the sites from which to search there.
-  private Points startOn(CapacityCells on) {
-    Points given = startingSites(on.cut());
+  private Points startOn(CapacityCells on, SearchStart start) {
+    Points given = start.sites().get();
     if (provedOn != null
         && !(on.limits().equals(provedOn.limits())
             && on.cut().descendsFrom(provedOn.cut().coverage())
@@ -192,8 +172,10 @@ final class CapacityRadiusStrategy implements PlanStrategy {
     }
     boolean first = provedOn == null;
     provedOn = on;
-    double known = first ? CoverCells.radiusOfGiven(context) : searchedRadius;
-    return context.untimedScheduler().compute(loop -> startFrom(given, known, first, on, loop));
+
+    return context
+        .untimedScheduler()
+        .compute(loop -> startFrom(given, start.radius(), first, on, loop));
   }
 
   /// @param known the radius that the sites had on their own drops, or 0
@@ -217,15 +199,13 @@ final class CapacityRadiusStrategy implements PlanStrategy {
       guess = assigned.orElseThrow().chord() * (warm ? 1 : GREEDY_SHARE);
     }
     AssignedCut own = assigned.map(it -> new AssignedCut(on, it)).orElse(null);
-    best = own;
-    unchanged = first && warm && cover.sites().equals(given);
+    keep(own, on, first && warm && cover.sites().equals(given));
     if (fitted.keepsGiven() && !(warm && isFarWorseThanFresh(on, known, loop))) {
       return start;
     }
     Points fresh = startFrom(Points.of(space), 0, first, on, loop);
-    if (own != null && space.toDistance(own.assigned().chord()) <= radius()) {
-      best = own;
-      unchanged = first && cover.sites().equals(given);
+    if (own != null && space.toDistance(own.assigned().chord()) <= best.radius()) {
+      keep(own, on, first && cover.sites().equals(given));
       restarts = true;
     }
     return fresh;
@@ -233,8 +213,8 @@ final class CapacityRadiusStrategy implements PlanStrategy {
 
   /// A new town may have a site near, and still lack the depots that its weight takes.
   private boolean isFarWorseThanFresh(CapacityCells on, double known, ParallelLoop loop) {
-    return radius() > MAX_GROWTH_OF_WARM_START * known
-        && radius()
+    return best.radius() > MAX_GROWTH_OF_WARM_START * known
+        && best.radius()
             > MAX_GROWTH_OF_WARM_START
                 * on.coverSearch()
                     .resized(Points.of(context.space()), coveringSites(on, 0), loop)
@@ -260,35 +240,23 @@ final class CapacityRadiusStrategy implements PlanStrategy {
         : on.assignment(cells, Points.of(context.space()), 0, loop).byOpening(k);
   }
 
-  private Points startingSites(Cut cut) {
-    AssignedCut own = best;
-    return own == null
-        ? CoverCells.givenSites(context, cut)
-        : CoverCells.surviving(own.newSites(), own.on().cut().coverage(), cut);
-  }
-
-  /// Ends with an assignment, however little time there is.
-  private void improve(CapacityCells on, Points start, double seconds) {
-    double target = Math.max(OPTIMAL_FACTOR, context.question().factor() * (1 - Slack.CHECKABLE));
-    Scheduler scheduler =
-        context.scheduler(seconds).until(() -> radius() <= target * bound.best().radius());
-    var later = new Allowance(on.uncoveredLater(), on.allowance().total());
+  @Override
+  public void improve(Scheduler scheduler) {
+    CapacityCells on = Objects.requireNonNull(provedOn);
+    Points start = firstSites;
+    Allowance later = on.laterAllowance();
     hadFullRun = false;
     if (!scheduler.isOver()) {
-      Optional<PlainSearches> plain = PlainSearches.start(context, on.cut(), later, scheduler);
-      Points seen = warm ? Objects.requireNonNull(best).newSites() : Points.of(context.space());
-      scheduler.runSideBySide(
+      PlainSearches.runBefore(
+          context,
+          on.cut(),
+          later,
+          warm ? best.sites() : Points.of(context.space()),
+          (found, sites) -> offerPlain(found, on, sites),
+          scheduler,
           BOUND_THREAD_SHARE,
-          sites -> {
-            plain.ifPresent(
-                it -> it.shrinkRadius(seen, sites, found -> offerPlain(found, on, sites)));
-            shrinkRadius(on, start, sites.share(1));
-          },
-          proof -> {
-            plain.ifPresent(it -> it.raiseBound(proof, proved -> bound.offer(proved, on)));
-            bound.search(on, this::likelyRadius, proof.share(1));
-          });
-      plain.ifPresent(PlainSearches::close);
+          sites -> shrinkRadius(on, start, sites),
+          proof -> bound.search(on, this::likelyRadius, proof));
     }
     boolean untimed = context.question().seconds() == 0;
     boolean unproved = !bound.holdsOn(on);
@@ -309,12 +277,12 @@ final class CapacityRadiusStrategy implements PlanStrategy {
           overtime.share(CapacitySearch.ANNEALING_SHARE));
     }
     // Sites that were bisected, or opened late in a flow, may do with a shorter chord.
-    if (best != null
-        && radius() > 0
+    if (assignment != null
+        && best.radius() > 0
         && (on.areFew() || (k <= MAX_SITES_TO_SHORTEN && !hadFullRun))) {
-      offer(Objects.requireNonNull(best).shortened(overtime));
+      offer(Objects.requireNonNull(assignment).shortened(overtime));
     }
-    if (radius() > 0) {
+    if (best.radius() > 0) {
       if (!bound.holdsOn(on)) {
         requireBound(on);
       } else if ((unproved && untimed) || (!bound.hasSearched() && isFarFromBound())) {
@@ -325,7 +293,7 @@ final class CapacityRadiusStrategy implements PlanStrategy {
 
   /// Whether the plan lacks the factor that it would be guaranteed without the capacity.
   private boolean isFarFromBound() {
-    return radius() > context.question().guaranteedFactor() * bound.best().radius();
+    return best.radius() > context.question().guaranteedFactor() * best.bound().radius();
   }
 
   /// Returns the sites' radius within the capacities; infinity if that is much above their own.
@@ -346,11 +314,7 @@ final class CapacityRadiusStrategy implements PlanStrategy {
 
   private void shrinkRadius(CapacityCells on, Points start, Scheduler scheduler) {
     CapacitySearch search = on.siteSearch();
-    search.reportEstimatesTo(estimate -> {
-      if (estimate.radius() < radius()) {
-        drafts.offer(estimate);
-      }
-    });
+    search.reportEstimatesTo(best::preview);
     var random = new SplittableRandom(context.planner().seed());
     GrowingRuns.run(
         k > MAX_SITES_FOR_SEVERAL_RUNS && context.question().factor() == 1
@@ -358,7 +322,7 @@ final class CapacityRadiusStrategy implements PlanStrategy {
             : FIRST_SITE_ROUNDS,
         scheduler.share(CapacitySearch.ANNEALING_SHARE * CapacitySearch.ANNEALING_SHARE),
         rounds -> {
-          AssignedCut last = best;
+          AssignedCut last = assignment;
           Points from =
               last == null || restarts
                   ? start
@@ -386,12 +350,13 @@ final class CapacityRadiusStrategy implements PlanStrategy {
       Scheduler scheduler) {
     SwapSearch swaps = on.swapSearch(random);
     scheduler.runAbortably(loop -> {
-      for (double before = Double.POSITIVE_INFINITY; radius() > 0 && radius() < before; ) {
-        before = radius();
-        AssignedCut last = Objects.requireNonNull(best);
+      for (double before = Double.POSITIVE_INFINITY;
+          best.radius() > 0 && best.radius() < before; ) {
+        before = best.radius();
+        AssignedCut last = Objects.requireNonNull(assignment);
         swaps
             .within(
-                (unchanged ? WARM_GAIN : 1) * last.assigned().chord() / OPTIMAL_FACTOR,
+                best.gainNeeded() * last.assigned().chord() / Model.OPTIMAL_FACTOR_ON_CELLS,
                 search.filledUp(last.newSites(), k, random),
                 moves,
                 scheduler,
@@ -403,12 +368,16 @@ final class CapacityRadiusStrategy implements PlanStrategy {
 
   private void anneal(
       CapacityCells on, CapacitySearch search, Points start, int rounds, Scheduler scheduler) {
-    if (radius() == 0 || scheduler.isOver()) {
+    if (best.radius() == 0 || scheduler.isOver()) {
       return;
     }
     CapacitySearch.Result found =
         search.anneal(
-            start, Math.min(guess, context.space().toChord(radius())), warm, rounds, scheduler);
+            start,
+            Math.min(guess, context.space().toChord(best.radius())),
+            warm,
+            rounds,
+            scheduler);
     hadFullRun |= found.isFull();
     double least = k > MAX_SITES_FOR_SEVERAL_RUNS ? found.chord() : 0;
     offer(assign(on, found.cells(), found.sites(), least, scheduler));
@@ -437,36 +406,13 @@ final class CapacityRadiusStrategy implements PlanStrategy {
     }
   }
 
-  /// No less than that of the best assignment.
-  private double radius() {
-    AssignedCut found = best;
-    return found == null
-        ? Double.POSITIVE_INFINITY
-        : context.space().toDistance(found.assigned().chord());
-  }
-
   private double likelyRadius() {
-    return Math.min(radius(), context.space().toDistance(guess));
+    return Math.min(best.radius(), context.space().toDistance(guess));
   }
 
   private synchronized void offer(AssignedCut found) {
-    if (found.solution().radius() < (unchanged ? WARM_GAIN : 1) * radius()) {
-      best = found;
-      unchanged = false;
-      report();
-    }
-    drafts.offer(Objects.requireNonNull(best).solution());
-  }
-
-  private synchronized void report() {
-    if (best != null) {
-      context
-          .progress()
-          .accept(
-              new PlanProgress(
-                  context.deadline().secondsElapsed(),
-                  Rounding.radiusUp(radius()),
-                  bound.best().radius()));
+    if (best.offer(found.solution())) {
+      assignment = found;
     }
   }
 }

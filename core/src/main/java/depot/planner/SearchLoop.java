@@ -1,0 +1,137 @@
+package depot.planner;
+
+import depot.bound.boxes.ProvedBoxes;
+import depot.cut.Cut;
+import depot.geometry.Points;
+import depot.plan.Coverage;
+import depot.plan.Goal;
+import java.util.Optional;
+
+/// Searches for one value of k, or for one radius, whatever the rules. It decides what the [Engine]
+/// starts from, on which cut, and for how long; and when a final cut calls for another search.
+final class SearchLoop implements PlanSearch {
+  /// A removal that raises the factor by this much is worth a short search on the final cut: the
+  /// sites may suit drops that are gone.
+  private static final double FACTOR_GROWTH_TO_REPAIR = 1.1;
+
+  private static final double REPAIR_SECONDS = 0.7;
+  private static final int MAX_REPAIRS = 2;
+
+  private final SearchContext context;
+  private final BestSoFar best;
+  private final Engine engine;
+
+  private boolean mayTakeOver = true;
+  private int repairs;
+
+  SearchLoop(SearchContext context) {
+    this.context = context;
+    this.best = context.best();
+    this.engine = Engines.of(context);
+  }
+
+  @Override
+  public void search(Cut newest, double pinSeconds, SearchListener listener) {
+    SearchStart start = firstStart(newest, pinSeconds);
+    SearchTerms terms = engine.start(start);
+    if (terms.equals(SearchTerms.NO_SEARCH)) {
+      return;
+    }
+    double seconds = terms.searchSeconds(context.deadline());
+    boolean isPunctual = terms.isPunctual() && seconds > 0;
+    try {
+      terms.handedOver().ifPresent(uncovered -> beginDrafts(start.cut(), uncovered));
+      best.report();
+      if (isPunctual) {
+        listener.endsIn(seconds);
+      }
+      improve(seconds > 0 ? seconds - engine.polishSeconds(seconds) : 0);
+    } finally {
+      context.reports().endDrafts();
+      context.timer().charge("search");
+    }
+    if (isPunctual) {
+      listener.proved(best.bound().certificate());
+    }
+    engine.polish();
+  }
+
+  @Override
+  public SiteEvaluation evaluate(Cut cut, boolean inHaste) {
+    if (!holdsOn(cut)) {
+      double before = best.factor();
+      SearchTerms terms = engine.start(start(cut, SearchStart.Reason.RESTART, best.radius(), 0));
+      improveOnFinalCut(
+          terms, best.factor() > FACTOR_GROWTH_TO_REPAIR * before && mayRepair(inHaste));
+    }
+    double searched = best.radius();
+    Engine.Fit fit = engine.absorb(cut, inHaste);
+    if (fit == Engine.Fit.NONE || (fit == Engine.Fit.POOR && mayRepair(inHaste))) {
+      improveOnFinalCut(
+          engine.start(start(cut, SearchStart.Reason.LATE_DROPS, searched, 0)), mayRepair(inHaste));
+    }
+    return engine.audit(cut, inHaste);
+  }
+
+  /// The first attempt goes on where a lost planner stopped, and on its cut, so that the drops
+  /// which have arrived since are absorbed at the end as usual. If batches were lost meanwhile, or
+  /// other partitions are missing, that draft is only a start like any other.
+  private SearchStart firstStart(Cut newest, double pinSeconds) {
+    Optional<SearchDraft> lost = mayTakeOver ? context.origin().inherited() : Optional.empty();
+    mayTakeOver = false;
+    if (lost.isEmpty() || !lost.get().canResumeOn(newest)) {
+      return start(newest, SearchStart.Reason.SEARCH, best.radius(), pinSeconds);
+    }
+    context.timer().charge("take over");
+    return start(
+        newest.at(lost.get().cut()), SearchStart.Reason.TAKEOVER, best.radius(), pinSeconds);
+  }
+
+  /// @param radius that of the best sites, before any late drops lengthened it
+  private SearchStart start(Cut cut, SearchStart.Reason reason, double radius, double pinSeconds) {
+    Origin origin = context.origin();
+    if (!best.hasSites()) {
+      return new SearchStart(
+          cut, reason, () -> origin.sitesOn(cut), origin.radius(), false, pinSeconds);
+    }
+    Points sites = best.sites();
+    Coverage source = best.source();
+    return new SearchStart(
+        cut, reason, () -> Origin.surviving(sites, source, cut), radius, holdsOn(cut), pinSeconds);
+  }
+
+  /// Whether there are sites, and no drop has gone since they were found.
+  private boolean holdsOn(Cut cut) {
+    return best.hasSites() && cut.descendsFrom(best.source());
+  }
+
+  /// A lost planner's certificate of boxes holds on its own cut, and is not proved again.
+  private void beginDrafts(Cut cut, long uncovered) {
+    context.reports().beginDrafts(cut.coverage(), uncovered);
+    context
+        .origin()
+        .inherited()
+        .filter(lost ->
+            lost.certificate().boxes() != null
+                && lost.cut().entries().equals(cut.coverage().entries()))
+        .ifPresent(lost ->
+            best.offer(new ProvedBoxes(lost.certificate(), context.question().k(), uncovered)));
+  }
+
+  /// Sites for a radius are only completed there.
+  private boolean mayRepair(boolean inHaste) {
+    return !inHaste && repairs < MAX_REPAIRS && context.model().goal() instanceof Goal.MinRadius;
+  }
+
+  private void improveOnFinalCut(SearchTerms terms, boolean isRepair) {
+    repairs += isRepair ? 1 : 0;
+    improve(
+        Math.max(
+            terms.searchSeconds(context.deadline()),
+            isRepair ? REPAIR_SECONDS / context.valuesOfK() : 0));
+  }
+
+  private void improve(double seconds) {
+    engine.improve(context.scheduler(seconds).until(best::isGoodEnough));
+  }
+}
