@@ -30,9 +30,6 @@ import tools.jackson.databind.node.ObjectNode;
 public final class LoadClient {
   private static final String JSON = "application/json";
 
-  /// The partition reads all its receipts before a restore ends.
-  private static final Duration FINISH_TIMEOUT = Duration.ofMinutes(2);
-
   /// See [Load#records].
   private static final int MIN_RECORDS_OF_A_FULL_PAGE = 500;
 
@@ -102,24 +99,6 @@ public final class LoadClient {
   public Load close(int partition, String id) throws IOException {
     return load(
         ApiRequest.of("POST", path(partition, id) + "/close", JSON, new byte[0]).conditional());
-  }
-
-  /// Announces a restore, or goes on with one. Plans treat each of these partitions as missing
-  /// until its restore is [finished][#finishRestore].
-  ///
-  /// @throws ClusterException with status 409 if a restore of one of them was abandoned
-  public void beginRestore(List<Integer> restored) throws IOException {
-    byte[] body = JsonMapper.shared().writeValueAsBytes(Map.of("partitions", restored));
-    ClusterConnection.json(
-        connection.send(ApiRequest.of("POST", "/v1/admin/restore/begin", JSON, body)),
-        "partitions");
-  }
-
-  /// Ends a restore whose drops, receipts and loads have all been sent.
-  public Load finishRestore(int partition, String id) throws IOException {
-    return load(
-        ApiRequest.of("POST", path(partition, id) + "/close?restored=true", JSON, new byte[0])
-            .withTimeout(FINISH_TIMEOUT));
   }
 
   public Optional<Load> find(int partition, String id) throws IOException {
@@ -194,7 +173,7 @@ public final class LoadClient {
     return page("/v1/partitions/%s/receipts?version=%s".formatted(partition, version), after);
   }
 
-  /// A page of what a backup keeps of a partition's erasures. It is read and restored as a page of
+  /// A page of what a backup keeps of a partition's erasures. It is read as a page of
   /// [#receipts] is.
   public byte[] erasures(int partition, long version, String after) throws IOException {
     return page(
@@ -208,24 +187,6 @@ public final class LoadClient {
       throw ClusterConnection.notFromNode(page);
     }
     return page.body();
-  }
-
-  /// Gives a partition a page of a backup's [#receipts], once the load `restoreId` has saved all of
-  /// the backup's drops.
-  public void restoreReceipts(int partition, String restoreId, byte[] page) throws IOException {
-    String path = path(partition, restoreId) + "/receipts";
-    requireConfirmed(ApiRequest.of("POST", path, "application/octet-stream", page));
-  }
-
-  /// Gives a partition up to 500 of a backup's loads, after all of its receipts.
-  public void restoreLoads(int partition, String restoreId, List<Load> loads) throws IOException {
-    byte[] body =
-        JsonMapper.shared().writeValueAsBytes(loads.stream().map(LoadJson::write).toList());
-    requireConfirmed(ApiRequest.of("POST", path(partition, restoreId) + "/manifests", JSON, body));
-  }
-
-  private void requireConfirmed(ApiRequest request) throws IOException {
-    ClusterConnection.json(connection.send(request), "partition");
   }
 
   private List<Load> list(OptionalInt partition, String filter) throws IOException {

@@ -12,6 +12,9 @@ public final class Timing {
   /// leader as a delay and not as an error.
   public static final Duration CLIENT_COMMIT = Duration.ofSeconds(8);
 
+  /// For a leader to read a whole restored partition before it installs it.
+  public static final Duration IMAGE_CHECK = Duration.ofMinutes(10);
+
   /// How long a read waits for the catalog, a partition or a plan's holders. With the reply that is
   /// under two seconds. A read is cheap to repeat, and another node may be better placed.
   public static final Duration CLIENT_READ = Duration.ofMillis(1_850);

@@ -1,5 +1,6 @@
 package depot.server;
 
+import depot.server.api.RestoreRoutes;
 import depot.cluster.archive.PlanChain;
 import depot.cluster.archive.RecordAdministration;
 import depot.cluster.backup.Backups;
@@ -79,6 +80,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   private final ClusterRoads roads;
   private final PlanningServices planning;
   private final RecordRoutes recordRoutes;
+  private final RestoreRoutes restoreRoutes;
   private final GrowthRoutes growthRoutes;
   private final PeriodicTask opening;
   private final Backups backups;
@@ -112,8 +114,8 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             roads,
             directory.resolve("plans"),
             ARCHIVE_LIMIT_BYTES);
-    recordRoutes =
-        new RecordRoutes(topology, new RecordAdministration(planning.records(), partitions));
+    var administration = new RecordAdministration(planning.records(), partitions);
+    recordRoutes = new RecordRoutes(topology, administration);
     var exporter = new DropExporter(topology, peers, partitions);
     partitionRoutes =
         new PartitionRoutes(
@@ -130,6 +132,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             partitionRoutes,
             exporter,
             planning.records()::objectionTo);
+    restoreRoutes = new RestoreRoutes(topology, partitions, partitionRoutes, administration);
     allowedAreaDigest = policy.allowedAreaDigest();
     loadRoutes =
         new LoadRoutes(
@@ -137,7 +140,6 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             partitions.leaders(),
             partitionRoutes,
             exportRoutes,
-            recordRoutes,
             new LoadSampleCheck(planning::drops));
 
     policy.planRetention().ifPresent(retention -> planning.expireNamedPlans(topology, retention));
@@ -190,6 +192,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     exportRoutes.addTo(router);
     loadRoutes.addTo(router);
     recordRoutes.addTo(router);
+    restoreRoutes.addTo(router);
     growthRoutes.addTo(router);
     removalRoutes.addTo(router);
     expiryRoutes.addTo(router);

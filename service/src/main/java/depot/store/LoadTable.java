@@ -1,5 +1,6 @@
 package depot.store;
 
+import java.util.Map;
 import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.load.Load;
@@ -275,6 +276,15 @@ final class LoadTable {
     if (!all.containsKey(load.id())) {
       put(new Load(partition, load.manifest(), state, savedRows, new LinkedHashMap<>()));
     }
+  }
+
+  /// Forgets the loads that a restore has brought.
+  void keepOnly(Load restore) {
+    List.of(all, open, withPeriod).forEach(Map::clear);
+    retracted = 0;
+    records = 0;
+    recordsOnceComplete = 0;
+    put(restore);
   }
 
   /// Until a restore has brought the old batch ids back, a batch that is sent again would count

@@ -316,12 +316,18 @@ final class PartitionContents {
   }
 
   /// Replaces the live runs with one that has no drop, as the merge would that applies a removal of
-  /// them all.
-  void keepOnlyReceipts() throws IOException {
+  /// them all, and no restored receipt either.
+  void keepOnlyVersions() throws IOException {
+    flush();
+    expiredBefore = Days.NONE;
     var range = new VersionRange(0, runs.lastVersion());
     try (RunWriter writer = writer(range + ".merged")) {
       Segment.merge(space, List.of(), writer);
-      ReceiptTable.merge(runs.live().stream().map(SortedRun::receipts).toList(), writer::add);
+      ReceiptTable.merge(runs.live().stream().map(SortedRun::receipts).toList(), receipt -> {
+        if (!receipt.restored()) {
+          writer.add(receipt);
+        }
+      });
       runs.add(writer.finish(range));
     }
     deleteUnneededRuns();

@@ -1,5 +1,7 @@
 package depot.store;
 
+import java.lang.foreign.ValueLayout;
+import java.io.IOException;
 import depot.index.DamagedSegmentException;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
@@ -87,6 +89,24 @@ public final class PartitionImage implements AutoCloseable {
   ///   here took no drop from before the run that holds it
   public byte[] manifest(List<String> runs) {
     return state.withOnly(runs, state.loads()).encode();
+  }
+
+  /// Sends all its files, for a restore.
+  public void sendTo(ImageChunk.Receiver receiver) throws IOException, InterruptedException {
+    for (SortedRun run : held) {
+      send(run.fileName(), run.bytes(), receiver);
+    }
+    byte[] manifest = manifest(held.stream().map(SortedRun::fileName).toList());
+    send(MANIFEST, MemorySegment.ofArray(manifest), receiver);
+  }
+
+  private static void send(String name, MemorySegment file, ImageChunk.Receiver receiver)
+      throws IOException, InterruptedException {
+    ImageChunk.send(
+        name,
+        file.byteSize(),
+        (at, length) -> file.asSlice(at, length).toArray(ValueLayout.JAVA_BYTE),
+        receiver);
   }
 
   @Override

@@ -2,6 +2,7 @@ package depot.store;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.io.UncheckedIOException;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
@@ -62,6 +63,7 @@ public final class PartitionStore implements AutoCloseable {
   private static final long MAX_ERASURE_EDGE_TESTS = 200_000_000;
 
   private final int partition;
+  private final Space space;
   private final Path directory;
   private final InstantSource clock;
   private final PartitionContents contents;
@@ -88,6 +90,7 @@ public final class PartitionStore implements AutoCloseable {
       throws IOException {
     StoreManifest manifest = StoreManifest.read(partition, checkpoint);
     this.partition = partition;
+    this.space = space;
     this.clock = clock;
     this.directory = Files.createTempDirectory(Files.createDirectories(scratch), partition + "-");
     try {
@@ -420,8 +423,8 @@ public final class PartitionStore implements AutoCloseable {
         : Optional.of(new ErasureHistory(contents).page(version, after));
   }
 
-  /// Restores receipts and then loads from a backup. Those with known ids are skipped, and so are
-  /// all once the restore has ended, since every step of it may be repeated.
+  /// Restores receipts and then loads from a backup, for an [ImageBuilder] or a log from before
+  /// format level 7. Those with known ids are skipped, and so are all once the restore has ended.
   ///
   /// @throws RefusedException unless the load `restoreId` has saved all of the backup's drops
   public synchronized void restore(
@@ -440,43 +443,21 @@ public final class PartitionStore implements AutoCloseable {
     restore(restoreId, receipts, loads, EntryRules.STRICT);
   }
 
-  /// Checks that a version has exactly the drops and the receipts that an open restore has declared
-  /// in its [RestoreId]. It reads every receipt, so it comes before [#finishRestore] is logged.
-  ///
-  /// @throws RefusedException if it has not
-  public void requireRestored(String restoreId, long version) {
-    Load load;
-    synchronized (this) {
-      if (version != contents.version()) {
-        throw restoreHasMoved();
-      }
-      load = contents.loads.require(restoreId);
-      // One with another id was opened before format level 3, and has declared no receipts.
-      if (!load.isOpen() || !RestoreId.matches(restoreId)) {
-        return;
-      }
-      var _ = contents.loads.requireDropsRestored(restoreId);
-    }
-    RestoreId.requireReceipts(
-        load, after -> receipts(version, after).orElseThrow(this::restoreHasMoved));
-  }
-
   /// Ends a restore. This makes no new version.
   ///
-  /// @param version the one that passed [#requireRestored]
+  /// @param version the one that was found complete
   /// @throws RefusedException if it is no restore, or the partition has changed since
   public synchronized Load finishRestore(String restoreId, long version) {
     Load load = contents.loads.require(restoreId);
     if (!load.manifest().restore()) {
       throw new RefusedException("load '%s' is not a restore".formatted(restoreId));
     } else if (load.isOpen() && version != contents.version()) {
-      throw restoreHasMoved();
+      throw new RefusedException("it changed while its restore was being checked", true);
     }
     return contents.loads.close(restoreId, EntryRules.ORIGINAL);
   }
 
-  /// Ends an unfinished restore and retracts its drops, so that no batch of its backup counts
-  /// twice.
+  /// Ends an unfinished restore and retracts its drops. Only logs of format level 6 have it.
   ///
   /// @throws RefusedException if it is no restore, or has brought batch ids, which would then stand
   ///   for absent drops
@@ -494,6 +475,30 @@ public final class PartitionStore implements AutoCloseable {
       notifyAll();
     }
     return finishRestore(restoreId, contents.version());
+  }
+
+  /// Takes back all that an open restore has brought: staged files, and from before format level 7
+  /// also drops, receipts and loads. It stays open. One that has ended is left as it is.
+  ///
+  /// @param savedDrops how many drops the caller has a copy of
+  /// @throws RefusedException if there is no such restore, or it has more drops
+  public synchronized void clearRestore(String restoreId, long savedDrops) throws IOException {
+    requireOpen();
+    Load load = contents.loads.require(restoreId);
+    if (!load.manifest().restore() || !load.isOpen()) {
+      return;
+    } else if (contents.drops() > savedDrops) {
+      throw new RefusedException(
+          "partition %s has %s restored drops, of which only %s were saved; see 'depot admin --help'"
+              .formatted(partition, contents.drops(), savedDrops));
+    }
+    staged.clear();
+    if (contents.version() > 0) {
+      remover.retractRestore(restoreId);
+      contents.loads.keepOnly(load);
+      compaction.noteRemoval();
+      notifyAll();
+    }
   }
 
   /// The current version, for a backup. No purge ends until it is closed.
@@ -548,17 +553,37 @@ public final class PartitionStore implements AutoCloseable {
                 partition, restore, Load.State.COMPLETE, restore.rows(), new LinkedHashMap<>())));
   }
 
-  private boolean awaitsImage(String restoreId) {
-    Load load = contents.loads.require(restoreId);
-    if (!load.manifest().restore() || (load.isOpen() && contents.version() > 0)) {
+  /// Reads the whole staged image, without holding anything up. See [ImageCheck].
+  ///
+  /// @throws RefusedException as [#assembleImage] does, and if the image is not sound
+  public void checkImage(String restoreId) throws IOException {
+    try {
+      Optional<Path> image = assembleImage(restoreId);
+      if (image.isPresent()) {
+        Load restore = loads(new LoadQuery("", restoreId, "", "")).getFirst();
+        ImageCheck.requireSound(image.get(), space, restore, directory);
+        DurableFiles.deleteTree(image.get());
+      }
+    } catch (RefusedException | UncheckedIOException other) {
+      throw other;
+    } catch (RuntimeException | InternalError fault) {
+      // Whatever these files cause is no damage of this replica.
       throw new RefusedException(
-          "partition %s has other drops or loads; restore into a new cluster".formatted(partition));
+          "what partition %s was sent is not a sound image, so none of it was installed: %s. Run the restore again"
+              .formatted(partition, fault.getMessage()));
     }
-    return load.isOpen();
   }
 
-  private RefusedException restoreHasMoved() {
-    return new RefusedException("it changed while its restore was being checked", true);
+  private boolean awaitsImage(String restoreId) {
+    Load load = contents.loads.require(restoreId);
+    if (!load.manifest().restore()) {
+      throw new RefusedException("load '%s' is not a restore".formatted(restoreId));
+    } else if (load.isOpen() && contents.version() > 0) {
+      throw new RefusedException(
+          "an earlier release left the restore of partition %s half done, and it cannot go on; restore into a new cluster, or see 'depot admin abandon-restore'"
+              .formatted(partition));
+    }
+    return load.isOpen();
   }
 
   public synchronized long version() {

@@ -195,20 +195,27 @@ final class Remover {
     return new Digest(EXEMPTION_ID_PREFIX, erasure);
   }
 
-  /// Retracts every drop of a partition that has had nothing but the batches of a restore. That is
-  /// applied at once, so it needs no room on the disk.
+  /// Retracts every drop of a partition that has had nothing but a restore, and forgets the receipts
+  /// that came with them. That is applied at once, so it needs no room on the disk. The restored
+  /// receipts have no share in any digest, so the history stays as it was.
   void retractRestore(String restoreId) throws IOException {
+    Digest id = retractionId(LoadBatch.batchId(restoreId, -1));
+    if (contents.find(id).isPresent()) {
+      return;
+    }
     beginRecording();
     contents.flush();
-    Digest id = retractionId(LoadBatch.batchId(restoreId, -1));
+    long drops = contents.drops();
     var _ =
         append(
             new BatchKey(id, id),
             NOMINAL_DROPS,
-            Optional.of(new Removal(contents.version() + 1, 0, contents.drops(), List.of())),
+            drops == 0
+                ? Optional.empty()
+                : Optional.of(new Removal(contents.version() + 1, 0, drops, List.of())),
             List.of(),
             EntryRules.ORDERED);
-    contents.keepOnlyReceipts();
+    contents.keepOnlyVersions();
   }
 
   Optional<ErasureScope.Found> scopeOfErasure(BatchKey key) {

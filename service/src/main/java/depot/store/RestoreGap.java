@@ -3,7 +3,7 @@ package depot.store;
 /// What an abandoned restore has left a partition without, though it has drops of the backup.
 ///
 /// Each is noted as an [exemption][PartitionStore#exemptFrom] from an erasure that no client can
-/// name, so every later backup has it. From format level 6.
+/// name, so every later backup has it. Only format level 6 left the first two.
 public enum RestoreGap {
   /// The loads that its batches belong to.
   LOADS(1),

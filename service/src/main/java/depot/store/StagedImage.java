@@ -157,7 +157,7 @@ final class StagedImage {
     StoreManifest manifest = StoreManifest.read(restore.partition(), directory);
     requireWhole(manifest.runs());
     Path assembled = Files.createTempDirectory(directory, "assembled");
-    for (String run : manifest.runs()) {
+    for (String run : new TreeSet<>(manifest.runs())) {
       Files.createLink(assembled.resolve(run), directory.resolve(run));
     }
     List<Load> loads = Stream.concat(manifest.loads().stream(), Stream.of(restore)).toList();

@@ -1,5 +1,9 @@
 package depot.cli.drops;
 
+import java.util.concurrent.ConcurrentSkipListMap;
+import depot.store.DurableFiles;
+import depot.cli.common.ShutdownCleanup;
+import java.io.InterruptedIOException;
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.ExitCode;
 import depot.cli.common.ParallelTasks;
@@ -45,6 +49,7 @@ import tools.jackson.databind.json.JsonMapper;
     name = "restore",
     description = {
       "Brings a backup's drops, loads and batch ids into a new cluster. It needs an administrator's token.",
+      "It builds each partition in the temporary directory, and the cluster installs it whole.",
       "Until it has finished a partition, plans treat that one as missing, and the schedule waits.",
       "Whatever is sent again afterwards counts once. Versions and plans are not carried over, and the ids of new plans and sites repeat none of the old ones."
     },
@@ -72,11 +77,14 @@ public final class RestoreCommand implements Callable<Integer> {
       var client = new LoadClient(connection);
       PartitionClient.Shape shape = new PartitionClient(connection).shape();
       requireCompatible(shape, backup);
-      var layouts = new ConcurrentHashMap<BackupManifest.Part, BackupRows>();
+      var files = new ConcurrentHashMap<Integer, BackupPartition>();
       ParallelTasks.forEach(
           backup.partitions(),
           PARTITIONS_AT_ONCE,
-          part -> layouts.put(part, backup.requireIntact(directory, part)));
+          part ->
+              files.put(
+                  part.partition(),
+                  new BackupPartition(directory, part, backup.requireIntact(directory, part))));
       RoadMapBackup roads = RoadMapBackup.in(directory);
       List<RoadMapBackup.Entry> maps = roads.readIntact(backup.roadsSha256());
       if (!backup.partitions().stream().allMatch(BackupManifest.Part::hasIds)) {
@@ -89,33 +97,32 @@ public final class RestoreCommand implements Callable<Integer> {
           group -> requireNoOtherDrops(client, group, backup));
       List<BackupManifest.Part> parts =
           backup.partitions().stream().filter(BackupManifest.Part::hasHistory).toList();
-      client.beginRestore(parts.stream().map(BackupManifest.Part::partition).toList());
+      var restores = new RestoreClient(connection);
+      restores.begin(parts.stream().map(BackupManifest.Part::partition).toList());
       // All are opened first: from then on a partition holds other batches back until it is
       // restored.
-      var loads = new ConcurrentHashMap<BackupManifest.Part, Load>();
+      var loads = new ConcurrentSkipListMap<Integer, Load>();
       ParallelTasks.forEach(
           parts,
           PARTITIONS_AT_ONCE,
-          part -> loads.put(part, client.open(part.partition(), part.load())));
-      LongConsumer meter = terminal.meter("Restoring", backup.drops(), "drops");
-      ParallelTasks.forEach(
-          parts,
-          PARTITIONS_AT_ONCE,
-          part -> {
-            Load load = Objects.requireNonNull(loads.get(part));
-            restore(client, Objects.requireNonNull(layouts.get(part)), part, load, meter);
-            if (!part.equals(parts.getFirst())) {
-              client.finishRestore(part.partition(), load.id());
-            }
-          });
-      // One partition ends last, so the restore counts as unfinished until every step is done.
+          part -> loads.put(part.partition(), restores.open(part.partition(), part.load())));
+      // The partitions come last, so the restore counts as unfinished until every step is done.
       expireOtherPartitions(connection, backup);
       // A finished restore must not bring back a map that has been removed since.
       if (parts.isEmpty() || loads.values().stream().anyMatch(Load::isOpen)) {
         roads.restore(maps, connection, terminal);
       }
-      if (!parts.isEmpty()) {
-        client.finishRestore(parts.getFirst().partition(), parts.getFirst().load().id());
+      LongConsumer meter = terminal.meter("Restoring", backup.drops(), "drops");
+      Path scratch = Files.createTempDirectory("depot-restore");
+      try (var _ = new ShutdownCleanup(() -> DurableFiles.deleteTree(scratch))) {
+        ParallelTasks.forEach(
+            List.copyOf(loads.values()),
+            PARTITIONS_AT_ONCE,
+            load ->
+                restore(
+                    restores, Objects.requireNonNull(files.get(load.partition())), load, scratch, meter));
+      } finally {
+        DurableFiles.deleteTree(scratch);
       }
       backup.warnings().forEach(terminal::warn);
       terminal.result("Restored %,d drops from %s".formatted(backup.drops(), directory));
@@ -200,76 +207,34 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  /// Every step is safe to repeat.
-  private void restore(
-      LoadClient client, BackupRows layout, BackupManifest.Part part, Load load, LongConsumer meter)
+  private static void restore(
+      RestoreClient client, BackupPartition files, Load restore, Path scratch, LongConsumer meter)
       throws IOException {
-    if (load.hasAllRows()) {
-      meter.accept(load.savedRows());
+    if (restore.isOpen()) {
+      try {
+        files.sendImage(scratch, meter, chunk -> client.stage(restore, chunk));
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("the restore was interrupted; run it with --resume");
+      }
     } else {
-      sendDrops(client, layout, load, meter);
+      meter.accept(files.part().drops());
     }
-    if (part.hasIds()) {
-      sendReceipts(client, load, BackupManifest.receiptsOf(directory, load.partition()));
-      sendLoads(client, load);
-    }
-    if (part.erasuresSha256() != null) {
-      sendReceipts(client, load, BackupManifest.erasuresOf(directory, load.partition()));
-    }
+    client.install(restore);
+    requireLoads(new LoadClient(client.connection()), files);
   }
 
-  private static void sendReceipts(LoadClient client, Load load, Path file) throws IOException {
-    try (InputStream in = Files.newInputStream(file)) {
-      int pageBytes = BackupReceipt.MAX_PER_PAGE * BackupReceipt.BYTES;
-      for (byte[] page = in.readNBytes(pageBytes);
-          page.length > 0;
-          page = in.readNBytes(pageBytes)) {
-        client.restoreReceipts(load.partition(), load.id(), page);
-      }
-    }
-  }
-
-  private void sendDrops(LoadClient client, BackupRows layout, Load load, LongConsumer meter)
-      throws IOException {
-    try (BufferedReader rows =
-        Files.newBufferedReader(BackupManifest.fileOf(directory, load.partition()))) {
-      var _ = rows.readLine();
-      for (int index = 0; index < load.manifest().batches(); index++) {
-        Drops batch = layout.read(rows, load.manifest().rowsOfBatch(index));
-        meter.accept(client.save(load.partition(), load.id(), index, batch).drops());
-      }
-    }
-  }
-
-  private void sendLoads(LoadClient client, Load restore) throws IOException {
-    var page = new ArrayList<Load>();
-    var ids = new TreeSet<String>();
-    int batches = 0;
-    int parts = 0;
-    for (String line : Files.readAllLines(BackupManifest.loadsOf(directory, restore.partition()))) {
-      Load load = LoadJson.read(JsonMapper.shared().readTree(line));
-      batches += load.manifest().batches();
-      parts += load.manifest().parts().size();
-      if (page.size() == LoadQuery.MAX_LOADS_PER_PAGE
-          || parts > LoadManifest.MAX_PARTS
-          || batches > LoadManifest.MAX_BATCHES) {
-        client.restoreLoads(restore.partition(), restore.id(), page);
-        page.clear();
-        batches = load.manifest().batches();
-        parts = load.manifest().parts().size();
-      }
-      page.add(load);
-      ids.add(load.id());
-    }
-    client.restoreLoads(restore.partition(), restore.id(), page);
+  /// A restore's id does not cover the loads, so it may have been another backup's.
+  private static void requireLoads(LoadClient client, BackupPartition files) throws IOException {
+    int partition = files.part().partition();
+    var ids = new TreeSet<>(files.loads().stream().map(Load::id).toList());
     if (!ids.isEmpty()) {
-      client.listAll(OptionalInt.of(restore.partition())).forEach(load -> ids.remove(load.id()));
+      client.listAll(OptionalInt.of(partition)).forEach(load -> ids.remove(load.id()));
     }
-    // The restore's id does not cover the loads, and a restore that has ended takes no more.
     if (!ids.isEmpty()) {
       throw new IOException(
-          "partition %s lacks the backup's load '%s': its restore was ended by hand, or was of another backup. Restore into a new cluster"
-              .formatted(restore.partition(), ids.first()));
+          "partition %s lacks the backup's load '%s': its restore was of another backup. Restore into a new cluster"
+              .formatted(partition, ids.first()));
     }
   }
 }

@@ -1,5 +1,8 @@
 package depot.cli.nodes;
 
+import depot.cli.drops.RestoredDrops;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.ExitCode;
 import depot.cli.common.PartitionRanges;
@@ -87,11 +90,11 @@ public final class AdminCommand implements Callable<Integer> {
   private boolean acceptRisk;
 
   @Option(
-      names = "--restored-drops",
-      paramLabel = "keep|discard",
+      names = "--save-to",
+      paramLabel = "DIR",
       description =
-          "For abandon-restore: what becomes of the drops of half-restored partitions. Discard them if their batches will be sent again.")
-  private String restoredDrops = "";
+          "For abandon-restore: a new directory for the drops of any partition that release 0.3.0 left half restored.")
+  private @Nullable Path saveTo;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -217,19 +220,18 @@ public final class AdminCommand implements Callable<Integer> {
       return nothingToDo("no unfinished restore", status);
     } else if (!acceptRisk) {
       return onlyWarn(
-          ("A restore has not finished partitions %s. They will take batches, and stay"
-                  + " missing until you accept their loss. If some have drops already, give --restored-drops too."
-                  + " No restore can go on in this cluster. If you have the"
-                  + " backup, run 'depot restore --resume' instead.")
+          ("A restore has not finished partitions %s. They will be left empty, take batches, and"
+                  + " stay missing until you accept their loss. No restore can go on in this cluster."
+                  + " If you have the backup, run 'depot restore --resume' instead.")
               .formatted(unfinished));
     }
+    long saved = 0;
+    if (saveTo != null) {
+      saved = RestoredDrops.save(connection, saveTo);
+      note("Saved %,d drops of those partitions to %s".formatted(saved, saveTo));
+    }
     postForPartitions(
-        connection,
-        "restore/abandon?acceptRisk=true"
-            + (restoredDrops.isEmpty()
-                ? ""
-                : "&restoredDrops=" + URLEncoder.encode(restoredDrops, StandardCharsets.UTF_8)),
-        new byte[0]);
+        connection, "restore/abandon?acceptRisk=true&savedDrops=" + saved, new byte[0]);
     return done(
         "Abandoned the restore of partitions %s. Send what they lack, and then run 'depot admin accept-loss'"
             .formatted(unfinished));

@@ -27,14 +27,6 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
   public static final String ABANDONED =
       "a restore into this cluster was abandoned, so none can go on; restore into a new cluster";
 
-  /// What becomes of the drops that an abandoned restore has brought without their batch ids. Only
-  /// the operator knows whether they are the last copy, or will be sent again.
-  public enum RestoredDrops {
-    UNDECIDED,
-    KEEP,
-    DISCARD
-  }
-
   /// A restore cannot be abandoned in the way that was asked for.
   public static final class AbandonRefusedException extends RuntimeException {
     AbandonRefusedException(String reason) {
@@ -127,7 +119,7 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
   }
 
   /// From now on these partitions are missing, each until its restore [ends][#finishRestore]. It
-  /// also [skips ids][#skipIds].
+  /// also skips ids.
   ///
   /// @return false, and nothing is done, if a restore of one of them was abandoned
   public boolean beginRestore(List<Integer> restored) throws ArchiveUnavailableException {
@@ -151,8 +143,13 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
   }
 
   /// From now on, plans and sites get no id that a backup's cluster has issued.
-  public void skipIds() throws ArchiveUnavailableException {
+  private void skipIds() throws ArchiveUnavailableException {
     records.chain().skipIdsOfLostClusters(0);
+  }
+
+  /// Whether a restore of a partition has [begun][#beginRestore], and not ended.
+  public boolean awaitsRestore(int partition) throws ArchiveUnavailableException {
+    return records.submit(new RecordCommand.Read(partition), Timing.CLIENT_COMMIT).restoring().contains(partition);
   }
 
   /// Call it once the partition has closed its restore.
@@ -171,8 +168,10 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
   /// lost changes, so they stay missing until that is [accepted][#acceptLosses].
   ///
   /// The catalog hears first, so that the closed loads are never taken for finished ones. It needs
-  /// format level 6.
-  public SortedSet<Integer> abandonRestore(ExpectedRevision expected, RestoredDrops drops)
+  /// format level 7.
+  ///
+  /// @param savedDrops how many of their drops the operator has copied, since those are deleted
+  public SortedSet<Integer> abandonRestore(ExpectedRevision expected, long savedDrops)
       throws ArchiveUnavailableException, InterruptedException {
     Comparison found = records.survey(records.partitions(_ -> true), Timing.CLIENT_COMMIT);
     SortedSet<Integer> unfinished = found.restoring();
@@ -181,15 +180,11 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
       return unfinished;
     }
     expected.require(1 + found.records().serial());
-    List<Integer> begun =
-        found.openRestores().stream()
-            .filter(load -> load.savedRows() > 0)
-            .map(OpenLoad::partition)
-            .toList();
-    if (drops == RestoredDrops.UNDECIDED && !begun.isEmpty()) {
+    var abandonment = new RestoreAbandonment(records, partitions, found);
+    if (abandonment.restoredDrops() > savedDrops) {
       throw new AbandonRefusedException(
-          "partitions %s have drops of the backup, but may lack their batch ids, so a batch that is sent again would count twice; nothing was changed. If all will be sent again, add --restored-drops discard; if none will, --restored-drops keep (over HTTP, restoredDrops)"
-              .formatted(begun));
+          "the unfinished partitions have %s drops without their batch ids, which may be the last copy; nothing was changed. Add --save-to DIR, with the cluster's secret as the token (over HTTP, export them and give their number as savedDrops)"
+              .formatted(abandonment.restoredDrops()));
     }
     skipIds();
     var losses = new Marks(unfinished.stream().map(Mark::ofAbandonedRestore).toList());
@@ -197,7 +192,7 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
     var _ =
         records.submit(
             new RecordCommand.AbandonRestore(List.copyOf(unfinished)), Timing.CLIENT_COMMIT);
-    new RestoreAbandonment(records, partitions, drops).close(found.openRestores());
+    abandonment.close();
     log.warn("An operator has abandoned the restore of partitions {}", unfinished);
     return unfinished;
   }

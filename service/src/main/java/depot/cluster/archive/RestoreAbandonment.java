@@ -1,131 +1,71 @@
 package depot.cluster.archive;
 
-import depot.cluster.archive.RecordAdministration.AbandonRefusedException;
-import depot.cluster.archive.RecordAdministration.RestoredDrops;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PartitionReply;
-import depot.cluster.partition.PartitionReply.Kind;
 import depot.plan.Coverage;
 import depot.plan.OpenLoad;
 import depot.runtime.Timing;
-import depot.store.LoadQuery;
 import depot.store.RestoreGap;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedSet;
-import java.util.TreeSet;
 
-/// Closes the loads of a restore that is given up, and notes the [RestoreGap]s that this leaves.
+/// Leaves each partition of a restore that is given up either whole or empty, so that whatever is
+/// sent again counts once. A load is closed last, so after a failure its restore is still
+/// unfinished.
 ///
-/// A gap in ids is noted before the load that it comes from is closed. So after a failure the
-/// restore is still unfinished, and the operator's next attempt notes it.
-record RestoreAbandonment(RecordCheck records, PartitionHost partitions, RestoredDrops drops) {
+/// @param found every partition, before any is changed
+record RestoreAbandonment(RecordCheck records, PartitionHost partitions, Comparison found) {
+  /// Those in unfinished partitions. Only a restore that was begun before format level 7 has any.
+  long restoredDrops() {
+    return found.openRestores().stream().mapToLong(this::dropsBeside).sum();
+  }
+
   /// Partition 0 is closed last, when no other can gain drops of the backup any more.
-  void close(List<OpenLoad> restores) throws ArchiveUnavailableException, InterruptedException {
-    var withSomeIds = new TreeSet<Integer>();
+  void close() throws ArchiveUnavailableException, InterruptedException {
     for (OpenLoad load :
-        restores.stream()
+        found.openRestores().stream()
             .sorted(Comparator.comparingInt(OpenLoad::partition).reversed())
             .toList()) {
-      if (drops == RestoredDrops.KEEP && closeIfWhole(load)) {
-        continue;
-      } else if (drops != RestoredDrops.KEEP && hasBatchIds(load)) {
-        withSomeIds.add(load.partition());
-        continue;
-      } else if (load.partition() == 0) {
+      int partition = load.partition();
+      if (partition == 0) {
         noteLostErasures();
       }
-      // Drops that have come since the operator was asked are discarded too: their backup was there
-      // a moment ago.
-      if (drops == RestoredDrops.KEEP) {
-        keep(load);
-      } else if (!isDone(
-          load.partition(),
-          partitions.images().discard(load.partition(), load.id(), Timing.CLIENT_COMMIT))) {
-        withSomeIds.add(load.partition());
-      }
-    }
-    if (!withSomeIds.isEmpty()) {
-      throw new AbandonRefusedException(
-          "partitions %s have every drop of the backup and some of its batch ids, so theirs cannot be discarded; the others are done. Run it again with --restored-drops keep, and send those no batch from before the backup"
-              .formatted(withSomeIds));
+      requireDone(
+          partition,
+          partitions.images().clear(partition, load.id(), dropsBeside(load), Timing.CLIENT_COMMIT));
+      requireDone(
+          partition, partitions.leaders().abandonRestore(partition, load.id(), Timing.CLIENT_COMMIT));
     }
   }
 
-  /// Those come in versions of their own, after all the batches of drops.
-  private boolean hasBatchIds(OpenLoad load)
-      throws ArchiveUnavailableException, InterruptedException {
-    int partition = load.partition();
-    if (load.savedRows() == 0 || load.savedRows() < load.rows()) {
-      return false;
-    }
-    PartitionReply listed =
-        partitions
-            .leaders()
-            .listLoads(partition, new LoadQuery("", load.id(), "", ""), Timing.CLIENT_COMMIT);
-    Coverage pinned =
-        partitions
-            .pin(partition, Timing.CLIENT_COMMIT)
-            .orElseThrow(() -> RecordAdministration.unavailable("partition " + partition));
-    return isDone(partition, listed)
-        && listed.loads().stream()
-            .anyMatch(it -> it.isOpen() && pinned.versionOf(partition) > it.manifest().batches());
-  }
-
-  /// A partition with all of the backup's drops and batch ids can lack only its loads.
-  private boolean closeIfWhole(OpenLoad load)
-      throws ArchiveUnavailableException, InterruptedException {
-    int partition = load.partition();
-    if (load.savedRows() == 0
-        || load.savedRows() < load.rows()
-        || !isDone(
-            partition,
-            partitions.leaders().finishRestore(partition, load.id(), Timing.CLIENT_COMMIT))) {
-      return false;
-    }
-    note(partition, List.of(RestoreGap.LOADS));
-    return true;
-  }
-
-  private void keep(OpenLoad load) throws ArchiveUnavailableException, InterruptedException {
-    int partition = load.partition();
-    if (load.savedRows() > 0) {
-      note(partition, List.of(RestoreGap.values()));
-    }
-    PartitionReply closed =
-        partitions.leaders().abandonRestore(partition, load.id(), Timing.CLIENT_COMMIT);
-    if (isDone(partition, closed)
-        && load.savedRows() == 0
-        && closed.loads().getFirst().savedRows() > 0) {
-      note(partition, List.of(RestoreGap.values()));
-    }
+  private long dropsBeside(OpenLoad restore) {
+    return found.compared().restrictedTo(Set.of(restore.partition())).drops();
   }
 
   /// Only partition 0 knew which erasures came before the others were added.
   private void noteLostErasures() throws ArchiveUnavailableException, InterruptedException {
     SortedSet<Integer> others = records.partitions(it -> it > 0);
-    Comparison found = records.survey(others, Timing.CLIENT_COMMIT);
-    RecordAdministration.requireAnswers(found, others);
-    for (Coverage.Entry other : found.compared().entries()) {
+    Comparison now = records.survey(others, Timing.CLIENT_COMMIT);
+    RecordAdministration.requireAnswers(now, others);
+    for (Coverage.Entry other : now.compared().entries()) {
       if (other.drops() > 0) {
-        note(other.partition(), List.of(RestoreGap.ERASURE_IDS));
+        requireDone(
+            other.partition(),
+            partitions
+                .images()
+                .note(other.partition(), List.of(RestoreGap.ERASURE_IDS), Timing.CLIENT_COMMIT));
       }
     }
   }
 
-  private void note(int partition, List<RestoreGap> gaps)
-      throws ArchiveUnavailableException, InterruptedException {
-    if (!isDone(partition, partitions.images().note(partition, gaps, Timing.CLIENT_COMMIT))) {
-      throw RecordAdministration.unavailable("partition " + partition);
-    }
-  }
-
-  /// False if the partition has refused for good.
-  private static boolean isDone(int partition, PartitionReply reply)
+  private static void requireDone(int partition, PartitionReply reply)
       throws ArchiveUnavailableException {
-    if (reply.kind() != Kind.DONE && reply.kind() != Kind.REJECTED) {
+    if (reply.kind() == PartitionReply.Kind.REJECTED) {
+      throw new RecordAdministration.AbandonRefusedException(reply.text());
+    } else if (reply.kind() != PartitionReply.Kind.DONE) {
       throw RecordAdministration.unavailable("partition " + partition);
     }
-    return reply.kind() == Kind.DONE;
   }
 }

@@ -225,23 +225,19 @@ final class PartitionTransfers {
         request.image().restoredFiles(store, topology.map().space());
     // A file that has been read holds its last block.
     for (var named = files.pollFirstEntry(); named != null; named = files.pollFirstEntry()) {
-      StoredPartition.RestoredFile file = named.getValue();
-      // Each reply says how much has arrived, so an interrupted restore goes on from there.
-      for (long staged = 0; staged < file.bytes(); ) {
-        task.requireCaller();
-        byte[] bytes =
-            file.content()
-                .read(staged, (int) Math.min(ImageChunk.MAX_BYTES, file.bytes() - staged));
-        var chunk = new ImageChunk(named.getKey(), file.bytes(), staged, ByteBuffer.wrap(bytes));
-        staged =
-            requireDone(
+      ImageChunk.send(
+          named.getKey(),
+          named.getValue().bytes(),
+          named.getValue().content(),
+          chunk -> {
+            task.requireCaller();
+            return requireDone(
                     images.stage(
                         request.partition(), request.restoreId(), chunk, Timing.CLIENT_COMMIT))
                 .drops();
-      }
+          });
     }
-    var _ =
-        requireDone(images.install(request.partition(), request.restoreId(), Timing.CLIENT_COMMIT));
+    var _ = requireDone(images.install(request.partition(), request.restoreId()));
     return TaskState.DONE;
   }
 

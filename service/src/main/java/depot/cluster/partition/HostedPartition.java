@@ -102,8 +102,19 @@ record HostedPartition(
       PartitionReply pinned = commit(new PartitionCommand.Pin(entry.partition()).encode(), timeout);
       return pinned.kind() == Kind.DONE ? machine.rehearse(command) : pinned;
     }
-    if (entry instanceof PartitionCommand.Erase
-        || entry instanceof PartitionCommand.FinishRestore) {
+    if (entry instanceof PartitionCommand.FinishRestore) {
+      // From a node of release 0.3.0, which counts on the leader to check the receipts.
+      return PartitionReply.of(
+          Kind.REJECTED, "no restore ends during an upgrade; restore into a new cluster");
+    }
+    if (entry instanceof PartitionCommand.InstallImage) {
+      // A new leader may not have applied every chunk yet.
+      PartitionReply pinned = commit(new PartitionCommand.Pin(entry.partition()).encode(), timeout);
+      if (pinned.kind() != Kind.DONE) {
+        return pinned;
+      }
+    }
+    if (entry instanceof PartitionCommand.Erase || entry instanceof PartitionCommand.InstallImage) {
       PartitionReply rehearsal = machine.rehearse(command);
       if (rehearsal.kind() != Kind.DONE) {
         return rehearsal;

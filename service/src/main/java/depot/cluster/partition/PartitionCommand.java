@@ -52,6 +52,7 @@ import java.util.stream.Stream;
 /// expire  = 'M' dryRun:1 month:4
 /// stage   = 'I' load:text file:text fileBytes:8 offset:8 byte*
 /// install = 'J' load:text
+/// clear   = 'a' load:text savedDrops:8
 /// salted  = 's' salt:8 (save | strict | record)
 /// purged  = 'g' version:8
 /// ```
@@ -363,7 +364,8 @@ sealed interface PartitionCommand {
     }
   }
 
-  /// Adds the loads and receipts of the backup whose drops the load `restoreId` has saved.
+  /// Adds the loads and receipts of the backup whose drops the load `restoreId` has saved. Only
+  /// logs from before format level 7 have it, or a [FinishRestore] or a [DiscardRestore].
   record Restore(int partition, String restoreId, List<Load> loads, List<BackupReceipt> receipts)
       implements PartitionCommand {
     @Override
@@ -548,6 +550,23 @@ sealed interface PartitionCommand {
     @Override
     public int formatLevel() {
       return FormatLevels.RELEASE_0_3;
+    }
+  }
+
+  /// See [PartitionStore#clearRestore].
+  record ClearRestore(int partition, String restoreId, long savedDrops) implements PartitionCommand {
+    @Override
+    public byte[] encode() {
+      return command(
+          partition,
+          'a',
+          LoadFormat.encode(restoreId),
+          ByteBuffer.allocate(Long.BYTES).putLong(savedDrops).array());
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_4;
     }
   }
 
@@ -738,6 +757,7 @@ sealed interface PartitionCommand {
       case 'g' -> new EndPurge(partition, bytes.getLong());
       case 'H' -> Exempt.read(partition, bytes);
       case 'W' -> new DiscardRestore(partition, LoadFormat.readText(bytes));
+      case 'a' -> new ClearRestore(partition, LoadFormat.readText(bytes), bytes.getLong());
       case 'Z' -> new SealPlaces(partition);
       case 'I' -> StageImage.read(partition, bytes);
       case 'J' -> new InstallImage(partition, LoadFormat.readText(bytes));

@@ -1,5 +1,6 @@
 package depot.cluster.partition;
 
+import depot.runtime.Timing;
 import depot.cluster.rpc.Timeouts;
 import depot.raft.RaftReply;
 import depot.raft.Replica;
@@ -124,11 +125,11 @@ public final class PartitionImages {
         new PartitionCommand.StageImage(partition, restoreId, chunk), Timeouts.after(timeout));
   }
 
-  /// See [PartitionCommand.DiscardRestore]. From any node.
-  public PartitionReply discard(int partition, String restoreId, Duration timeout)
+  /// See [PartitionCommand.ClearRestore]. From any node.
+  public PartitionReply clear(int partition, String restoreId, long savedDrops, Duration timeout)
       throws InterruptedException {
     return leaders.submitDespiteBusy(
-        new PartitionCommand.DiscardRestore(partition, restoreId), Timeouts.after(timeout));
+        new PartitionCommand.ClearRestore(partition, restoreId, savedDrops), Timeouts.after(timeout));
   }
 
   /// Notes what an abandoned restore has left a partition without. From any node.
@@ -139,10 +140,17 @@ public final class PartitionImages {
         Timeouts.after(timeout));
   }
 
-  /// See [PartitionCommand.InstallImage]. From any node.
-  public PartitionReply install(int partition, String restoreId, Duration timeout)
-      throws InterruptedException {
-    return leaders.submitDespiteBusy(
-        new PartitionCommand.InstallImage(partition, restoreId), Timeouts.after(timeout));
+  /// See [PartitionCommand.InstallImage]. From any node. Files that the leader rejects are deleted,
+  /// so that they can be sent again.
+  public PartitionReply install(int partition, String restoreId) throws InterruptedException {
+    PartitionReply reply =
+        leaders.submitDespiteBusy(
+            new PartitionCommand.InstallImage(partition, restoreId),
+            Timeouts.after(Timing.IMAGE_CHECK));
+    if (reply.kind() == PartitionReply.Kind.REJECTED) {
+      // If this fails, the next attempt is rejected too, and tries again.
+      var _ = clear(partition, restoreId, 0, Timing.CLIENT_COMMIT);
+    }
+    return reply;
   }
 }

@@ -281,32 +281,6 @@ public final class PartitionLeaders {
         new PartitionCommand.ListLoads(partition, query), Timeouts.after(timeout));
   }
 
-  /// See [PartitionStore#restore].
-  public PartitionReply restore(
-      int partition,
-      String restoreId,
-      List<BackupReceipt> receipts,
-      List<Load> loads,
-      Duration timeout)
-      throws InterruptedException {
-    return forwarder.submit(
-        new PartitionCommand.Strict(
-            new PartitionCommand.Restore(partition, restoreId, loads, receipts)),
-        Timeouts.after(timeout));
-  }
-
-  /// Ends a restore, if exactly its backup's drops and receipts are in. The answer holds the load.
-  public PartitionReply finishRestore(int partition, String restoreId, Duration timeout)
-      throws InterruptedException {
-    PartitionReply pinned =
-        forwarder.submit(new PartitionCommand.Pin(partition), Timeouts.after(timeout));
-    return pinned.kind() == Kind.DONE
-        ? forwarder.submit(
-            new PartitionCommand.FinishRestore(partition, restoreId, pinned.version()),
-            Timeouts.after(timeout))
-        : pinned;
-  }
-
   /// Ends a restore as it stands, which the strict rules would refuse. The answer holds the load.
   public PartitionReply abandonRestore(int partition, String restoreId, Duration timeout)
       throws InterruptedException {

@@ -126,7 +126,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   }
 
   /// Does outside the log what is too slow for it, or need not be in it: counts a dry run, and
-  /// checks an erasure or the end of a restore. Changes nothing. Unless the answer is [Kind#DONE],
+  /// checks an erasure or a staged image. Changes nothing. Unless the answer is [Kind#DONE],
   /// the command must not be logged.
   PartitionReply rehearse(PartitionCommand command) {
     try {
@@ -147,8 +147,8 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       return retract(current, batch, dropsOf(batch), true, command.rules());
     } else if (entry instanceof PartitionCommand.Expire expiry) {
       return answer(current.expire(expiry.before(), true));
-    } else if (entry instanceof PartitionCommand.FinishRestore(int _, String id, long version)) {
-      current.requireRestored(id, version);
+    } else if (entry instanceof PartitionCommand.InstallImage(int _, String id)) {
+      current.checkImage(id);
     }
     return PartitionReply.of(List.of());
   }
@@ -274,6 +274,11 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
           current -> Optional.of(PartitionReply.of(List.of(current.finishRestore(id, version))));
       case PartitionCommand.DiscardRestore(int _, String id) ->
           current -> Optional.of(PartitionReply.of(List.of(current.discardRestore(id))));
+      case PartitionCommand.ClearRestore(int _, String id, long savedDrops) ->
+          current -> {
+            current.clearRestore(id, savedDrops);
+            return Optional.of(PartitionReply.of(List.of()));
+          };
       case PartitionCommand.Exempt(int _, var erasures) ->
           current -> {
             current.exemptFrom(erasures);

@@ -38,11 +38,10 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/// `/v1/loads`, and the loads of one partition: opening, filling, closing and restoring them.
+/// `/v1/loads`, and the loads of one partition: opening, filling and closing them.
 public final class LoadRoutes {
 
   private static final int MAX_MANIFEST_BYTES = 512 << 10;
-  private static final int MAX_RESTORE_BYTES = 1 << 20;
   private static final int PARTITIONS_AT_ONCE = 32;
 
   /// A page of the list ends with the partition that takes it to this many loads.
@@ -60,7 +59,6 @@ public final class LoadRoutes {
   private final PartitionLeaders leaders;
   private final PartitionRoutes batches;
   private final ExportRoutes exports;
-  private final RecordRoutes records;
   private final LoadSampleCheck samples;
 
   public LoadRoutes(
@@ -68,10 +66,8 @@ public final class LoadRoutes {
       PartitionLeaders leaders,
       PartitionRoutes batches,
       ExportRoutes exports,
-      RecordRoutes records,
       LoadSampleCheck samples) {
     this.samples = samples;
-    this.records = records;
     this.topology = topology;
     this.leaders = leaders;
     this.batches = batches;
@@ -84,9 +80,7 @@ public final class LoadRoutes {
         .put("/v1/partitions/{p}/loads/{id}", orStale(this::open))
         .put("/v1/admin/partitions/{p}/loads/{id}", orStale(this::open))
         .put("/v1/partitions/{p}/loads/{id}/batches/{n}", this::save)
-        .post("/v1/partitions/{p}/loads/{id}/close", orStale(this::close))
-        .post("/v1/partitions/{p}/loads/{id}/receipts", this::restoreReceipts)
-        .post("/v1/partitions/{p}/loads/{id}/manifests", this::restoreLoads);
+        .post("/v1/partitions/{p}/loads/{id}/close", orStale(this::close));
   }
 
   private HttpReply open(HttpCall call) throws InterruptedException {
@@ -100,16 +94,7 @@ public final class LoadRoutes {
         .filter(_ -> call.aliases().isEmpty())
         .ifPresent(sample -> requireNoRepeat(call, partition, manifest, sample));
     if (manifest.restore()) {
-      requireAdministrator(call);
-    }
-    if (manifest.restore() != RestoreId.matches(manifest.id())) {
-      throw new ProblemException(
-          400,
-          "ids such as 'restore-' with 32 hexadecimal digits are for restores, and a restore has no other; see 'depot restore'");
-    }
-    if (manifest.restore()
-        && page(call, partition, new LoadQuery("", manifest.id(), "", "")).isEmpty()) {
-      records.skipIds();
+      throw new ProblemException(400, "a restore is no load to open; run 'depot restore'");
     }
     PartitionReply answer =
         leaders.openLoad(partition, manifest, Revisions.expectedBy(call), Timing.CLIENT_COMMIT);
@@ -175,7 +160,7 @@ public final class LoadRoutes {
             call,
             partition,
             id,
-            !RestoreId.matches(id),
+            true,
             batch -> position(call, batch).batchId(),
             batch -> leaders.save(partition, batch, position(call, batch), Timing.CLIENT_COMMIT),
             "sender");
@@ -191,76 +176,15 @@ public final class LoadRoutes {
 
   private HttpReply close(HttpCall call) throws InterruptedException {
     int partition = batches.partition(call);
-    call.requireOnlyParameters("restored");
-    if (page(call, partition, new LoadQuery(Load.State.OPEN.toString(), id(call), "", "")).stream()
-        .anyMatch(load -> load.manifest().restore())) {
-      return finishRestore(call, partition);
-    }
+    call.requireOnlyParameters();
     PartitionReply answer =
         leaders.closeLoad(
             partition, idOrAliased(call), Revisions.expectedBy(call), Timing.CLIENT_COMMIT);
     if (answer.kind() == PartitionReply.Kind.REJECTED) {
       throw new ProblemException(404, LoadPrivacy.of(call).shownRefusal(answer.text(), id(call)));
     }
-    return closed(LoadPrivacy.of(call).shown(loads(partition, answer).getFirst(), id(call), false));
-  }
-
-  /// The catalog may not have heard when a restore was first closed, so each repeat tells it.
-  private HttpReply closed(Load load) {
-    if (load.manifest().restore()) {
-      records.finishRestore(load.partition());
-    }
-    return HttpReply.json(200, LoadJson.write(load));
-  }
-
-  private HttpReply finishRestore(HttpCall call, int partition) throws InterruptedException {
-    if (!call.query("restored").equals(Optional.of("true"))) {
-      throw new ProblemException(
-          409,
-          "this load is a restore, and until it is finished a batch that is sent again would count twice. Run 'depot restore --resume'");
-    }
-    requireAdministrator(call);
-
-    PartitionReply answer = leaders.finishRestore(partition, id(call), Timing.CLIENT_COMMIT);
-    return closed(loads(partition, answer).getFirst());
-  }
-
-  private static void requireAdministrator(HttpCall call) {
-    if (!call.isAdministrator()) {
-      throw new ProblemException(403, "a restore needs the admin token");
-    }
-  }
-
-  private HttpReply restoreReceipts(HttpCall call) throws InterruptedException {
-    call.requireOnlyParameters();
-    byte[] body = call.body(MAX_RESTORE_BYTES);
-    return restore(call, parse(() -> BackupReceipt.decode(ByteBuffer.wrap(body))), List.of());
-  }
-
-  private HttpReply restoreLoads(HttpCall call) throws InterruptedException {
-    call.requireOnlyParameters();
-    List<Load> loads =
-        parse(() -> json(call, MAX_RESTORE_BYTES).valueStream().map(LoadJson::read).toList());
-    long batchCount = loads.stream().mapToLong(load -> load.manifest().batches()).sum();
-    if (loads.size() > LoadQuery.MAX_LOADS_PER_PAGE
-        || batchCount > LoadManifest.MAX_BATCHES
-        || loads.stream()
-            .anyMatch(load -> load.manifest().restore() || !load.rowsBySender().isEmpty())) {
-      throw new ProblemException(
-          400,
-          "send at most %s loads of %s batches in all, with no senders, and none that is a restore"
-              .formatted(LoadQuery.MAX_LOADS_PER_PAGE, LoadManifest.MAX_BATCHES));
-    }
-    return restore(call, List.of(), loads);
-  }
-
-  private HttpReply restore(HttpCall call, List<BackupReceipt> receipts, List<Load> loads)
-      throws InterruptedException {
-    int partition = batches.partition(call);
-    var _ =
-        loads(
-            partition, leaders.restore(partition, id(call), receipts, loads, Timing.CLIENT_COMMIT));
-    return HttpReply.json(200, Map.of("partition", partition));
+    Load closed = loads(partition, answer).getFirst();
+    return HttpReply.json(200, LoadJson.write(LoadPrivacy.of(call).shown(closed, id(call), false)));
   }
 
   /// The cursor `after` is `PARTITION:ID`.
@@ -365,7 +289,7 @@ public final class LoadRoutes {
                 last.partition() + ":" + LoadPrivacy.of(call).cursorAfter(last), UTF_8));
   }
 
-  private static List<Load> loads(int partition, PartitionReply answer) {
+  static List<Load> loads(int partition, PartitionReply answer) {
     return switch (answer.kind()) {
       case DONE -> answer.loads();
       case REJECTED, CONFLICT -> throw new ProblemException(409, answer.text());
@@ -382,6 +306,11 @@ public final class LoadRoutes {
   }
 
   private static String id(HttpCall call) {
+    if (RestoreId.matches(call.path("id"))) {
+      throw new ProblemException(
+          409,
+          "this id is a restore's, which only that restore can fill or end. If it was interrupted, run 'depot restore --resume'");
+    }
     return parse(() -> LoadManifest.requireValidId(call.path("id")));
   }
 
@@ -389,7 +318,7 @@ public final class LoadRoutes {
     return JsonMapper.shared().readTree(call.body(limitBytes));
   }
 
-  private static <T> T parse(Supplier<T> parser) {
+  static <T> T parse(Supplier<T> parser) {
     try {
       return parser.get();
     } catch (JacksonException notJson) {

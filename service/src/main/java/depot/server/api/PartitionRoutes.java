@@ -143,7 +143,7 @@ public final class PartitionRoutes {
   /// refused, or conflicts, and its id has a receipt, its earlier readings are tried in its place.
   /// That can save nothing new: the partition compares it with the receipt.
   ///
-  /// @param checkArea false for drops that were saved before, here or in a backup's cluster
+  /// @param checkArea false for drops that were saved before
   /// @param receiptId the id under which the partition knows the batch
   /// @param otherParameters those that the query of a new batch may have, besides its columns
   /// @throws ProblemException 429, before the body is read, if the node has no room for the batch;

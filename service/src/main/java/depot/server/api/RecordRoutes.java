@@ -42,41 +42,17 @@ public record RecordRoutes(Topology topology, RecordAdministration administratio
     return listing(partitions);
   }
 
-  /// For a restore that only opens its loads.
-  void skipIds() {
-    requireLevel7();
-    try {
-      administration.skipIds();
-    } catch (ArchiveUnavailableException e) {
-      throw new ProblemException(503, String.valueOf(e.getMessage()));
-    }
-  }
-
-  /// Tells the catalog that a partition has closed its restore.
-  void finishRestore(int partition) {
-    try {
-      if (!administration.finishRestore(partition)) {
-        throw new ProblemException(409, RecordAdministration.ABANDONED);
-      }
-    } catch (ArchiveUnavailableException e) {
-      throw new ProblemException(503, String.valueOf(e.getMessage()));
-    }
-  }
-
   private HttpReply abandonRestore(HttpCall call)
       throws ArchiveUnavailableException, InterruptedException {
-    call.requireOnlyParameters("acceptRisk", "restoredDrops");
+    call.requireOnlyParameters("acceptRisk", "savedDrops");
     requireAcceptedRisk(call, "what the restore has not brought back would count as lost");
-    RestoredDrops drops =
-        switch (call.query("restoredDrops").orElse("")) {
-          case "" -> RestoredDrops.UNDECIDED;
-          case "keep" -> RestoredDrops.KEEP;
-          case "discard" -> RestoredDrops.DISCARD;
-          default -> throw new ProblemException(400, "restoredDrops is keep or discard");
-        };
+    String saved = call.query("savedDrops").orElse("0");
+    if (!saved.matches("\\d{1,18}")) {
+      throw new ProblemException(400, "savedDrops must be a number of drops");
+    }
     requireLevel7();
     try {
-      return listing(administration.abandonRestore(Revisions.expectedBy(call), drops));
+      return listing(administration.abandonRestore(Revisions.expectedBy(call), Long.parseLong(saved)));
     } catch (RecordAdministration.AbandonRefusedException refusal) {
       throw new ProblemException(409, String.valueOf(refusal.getMessage()));
     }

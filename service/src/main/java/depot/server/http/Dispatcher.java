@@ -323,7 +323,7 @@ final class Dispatcher extends Handler.Abstract {
     if (!PROBES.contains(match.pattern())) {
       hosts.check(request.getHeaders());
     }
-    credentials.authorize(caller, request.getMethod(), Permission.patternOf(match));
+    credentials.authorize(caller, request.getMethod(), match.pattern());
     String expected = request.getHeaders().get(RequestIntegrity.IDENTITY_HEADER);
     if (expected != null
         && !expected.equals(RequestIntegrity.ANY_IDENTITY)

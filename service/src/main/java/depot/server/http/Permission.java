@@ -21,9 +21,6 @@ public enum Permission {
 
   static final String DROPS_PATTERN = "/v1/partitions/{p}/drops";
 
-  /// Stands for the routes of a load whose id is a [RestoreId].
-  private static final String RESTORE_PATTERN = "/v1/partitions/{p}/loads/{restore}";
-
   /// These describe the cluster, and show neither a drop nor a site.
   private static final Set<String> COMMON =
       Set.of(
@@ -41,7 +38,7 @@ public enum Permission {
     if (pattern.startsWith("/wire/")) {
       return List.of();
     }
-    if (pattern.startsWith("/v1/admin/") || removesDrops(pattern) || restores(pattern)) {
+    if (pattern.startsWith("/v1/admin/") || removesDrops(pattern)) {
       return List.of(ADMIN);
     }
     if (pattern.equals(Router.NO_PATTERN) || (reads && COMMON.contains(pattern))) {
@@ -59,20 +56,6 @@ public enum Permission {
     }
     boolean asks = pattern.equals("/v1/plans") || pattern.startsWith("/v1/requests/");
     return asks ? List.of(PLAN, ADMIN) : List.of(ADMIN);
-  }
-
-  /// The pattern by which a request is authorized.
-  static String patternOf(Router.Match match) {
-    boolean ofRestore =
-        match.pattern().startsWith("/v1/partitions/{p}/loads/{id}")
-            && RestoreId.matches(match.values().getOrDefault("id", ""));
-    return ofRestore ? RESTORE_PATTERN : match.pattern();
-  }
-
-  private static boolean restores(String pattern) {
-    return pattern.equals(RESTORE_PATTERN)
-        || pattern.equals("/v1/partitions/{p}/loads/{id}/receipts")
-        || pattern.equals("/v1/partitions/{p}/loads/{id}/manifests");
   }
 
   static boolean removesDrops(String pattern) {

@@ -1,0 +1,63 @@
+package depot.store;
+
+import java.util.Set;
+import depot.geometry.Space;
+import depot.load.Load;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.Iterator;
+
+/// Reads an assembled image to its last byte before its installation is logged. One that failed to
+/// open inside the log would stop every replica.
+final class ImageCheck {
+  private ImageCheck() {}
+
+  /// @param restore the open load that it is to complete
+  /// @throws IllegalArgumentException or [DamagedSegmentException] if it is not sound
+  static void requireSound(Path image, Space space, Load restore, Path scratch) throws IOException {
+    int partition = restore.partition();
+    StoreManifest manifest = StoreManifest.read(partition, image);
+    require(Set.copyOf(manifest.runs()).size() == manifest.runs().size(), "it lists a run twice");
+    for (String name : manifest.runs()) {
+      requireSoundRun(image.resolve(name));
+    }
+    // The restore of a stored backup declares no count.
+    long declared = restore.manifest().rows();
+    require(
+        declared == 0 || declared == manifest.drops(),
+        "it has %s drops, not %s".formatted(manifest.drops(), declared));
+    require(
+        manifest.loads().stream().allMatch(load -> load.partition() == partition),
+        "it has a load of another partition");
+    try (var store =
+        new PartitionStore(
+            partition, space, image, scratch, StoreSettings.DEFAULT, InstantSource.system())) {
+      require(
+          store.openLoads().stream().noneMatch(load -> load.manifest().restore()),
+          "it has an unfinished restore");
+    }
+  }
+
+  private static void requireSoundRun(Path file) throws IOException {
+    SortedRun run = SortedRun.open(file);
+    try {
+      run.check(_ -> {});
+      run.segment().check();
+      Iterator<Digest> ids = run.receipts().stream().map(BatchReceipt::id).iterator();
+      for (Digest last = null; ids.hasNext(); ) {
+        Digest id = ids.next();
+        require(last == null || last.compareTo(id) <= 0, "its receipts are out of order");
+        last = id;
+      }
+    } finally {
+      run.release();
+    }
+  }
+
+  private static void require(boolean holds, String fault) {
+    if (!holds) {
+      throw new IllegalArgumentException(fault);
+    }
+  }
+}
