@@ -52,8 +52,14 @@ public final class ImageBuilder implements AutoCloseable {
   }
 
   /// Adds a page of receipts, or of the records of an [ErasureHistory].
-  public void addReceipts(List<BackupReceipt> page) throws IOException {
-    store.restore(restore.id(), page, List.of());
+  public void addReceipts(List<BackupReceipt> page) throws IOException, InterruptedException {
+    var _ =
+        store.withSalt(
+            nextContent().high(),
+            () -> {
+              store.restore(restore.id(), page, List.of());
+              return page;
+            });
     merge();
   }
 

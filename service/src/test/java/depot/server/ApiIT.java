@@ -102,8 +102,15 @@ class ApiIT {
     get(400, "/v1/loads?state=ajar");
     assertThat(json(get(200, "/v1/status")).get("openLoads")).hasSize(1);
     assertThat(json(ask(201, "{\"k\": 1, \"seconds\": 0}")).get("openLoads")).hasSize(1);
-    call(409, "POST", load + "/receipts", "");
-    call(409, "POST", load + "/manifests", "[]");
+    String restore = "/v1/admin/partitions/1/restores/restore-" + "0".repeat(32);
+    String opening = "{\"rows\": 1, \"sha256\": \"%s\", \"restore\": true}".formatted("0".repeat(64));
+    call(409, "PUT", restore, opening);
+    call(400, "PUT", restore, "{}");
+    call(409, "PUT", restore + "/files/manifest?bytes=1&offset=0", "x");
+    call(400, "PUT", restore + "/files/manifest?bytes=1&offset=1", "x");
+    call(400, "PUT", restore + "/files/other?bytes=1&offset=0", "x");
+    call(409, "POST", restore + "/install", "");
+    call(400, "PUT", "/v1/partitions/1/loads/tuesday", opening);
     call(200, "POST", load + "/close", "");
     call(404, "POST", "/v1/partitions/0/loads/monday/close", "");
     assertThat(json(get(200, "/v1/loads")).findValuesAsString("state")).containsExactly("complete");

@@ -37,11 +37,9 @@ class TokensIT {
       PUT /v1/partitions/0/loads/l ingest
       PUT /v1/partitions/0/loads/l/batches/0 ingest
       POST /v1/partitions/0/loads/l/close ingest
-      POST /v1/partitions/0/loads/l/receipts admin
-      POST /v1/partitions/0/loads/l/manifests admin
-      PUT /v1/partitions/0/loads/restore-00000000000000000000000000000000 admin
-      PUT /v1/partitions/0/loads/%72estore-00000000000000000000000000000000/batches/0 admin
-      POST /v1/partitions/0/loads/restore-00000000000000000000000000000000/close admin
+      PUT /v1/admin/partitions/0/restores/r admin
+      PUT /v1/admin/partitions/0/restores/r/files/manifest admin
+      POST /v1/admin/partitions/0/restores/r/install admin
       GET /v1/partitions/0/receipts export
       GET /v1/loads ingest,read,plan,export,admin
       GET /v1/partitions/0/drops export

@@ -260,7 +260,6 @@ class ErasureHistoryTest {
         rig.store.restore(id, page, List.of());
       }
     }
-    rig.store.requireRestored(id, rig.store.version());
     rig.store.finishRestore(id, rig.store.version());
   }
 

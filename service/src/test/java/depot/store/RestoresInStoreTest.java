@@ -45,29 +45,18 @@ class RestoresInStoreTest {
   }
 
   @Test
-  void aRestoreEndsOnlyWithExactlyItsDropsAndReceipts() throws IOException {
-    old.offer("kept", KEPT);
-    old.offer("batch", ROW);
-    old.store.retract(whole("batch", ROW), Optional.empty(), ROW, false);
-    List<BackupReceipt> receipts = receiptsOf(old);
-    LoadManifest restore = restoreOf(receipts);
+  void aRestoreIsNotClosedAsALoadNorFinishedAtAnotherVersion() throws IOException {
+    LoadManifest restore = restoreOf(List.of());
     String id = restore.id();
-
     fresh.store.openLoad(restore);
-    assertThatThrownBy(() -> finish(id)).hasMessageContaining("all of its drops");
     save(fresh, restore, 0, KEPT);
-    fresh.store.restore(id, receipts.subList(0, 2), List.of());
-    assertThatThrownBy(() -> finish(id)).hasMessageContaining("exactly the batch ids");
     assertThatThrownBy(() -> fresh.store.closeLoad(id, EntryRules.STRICT))
         .hasMessageContaining("is a restore");
-    fresh.store.restore(id, receipts, List.of());
     long complete = fresh.store.version();
-    fresh.store.requireRestored(id, complete);
 
     fresh.store.restore(id, List.of(receipt("another", ROW)), List.of());
     assertThatThrownBy(() -> fresh.store.finishRestore(id, complete))
         .hasMessageContaining("changed");
-    assertThatThrownBy(() -> finish(id)).hasMessageContaining("exactly the batch ids");
   }
 
   @Test
@@ -232,7 +221,6 @@ class RestoresInStoreTest {
   }
 
   private void finish(String id) {
-    fresh.store.requireRestored(id, fresh.store.version());
     fresh.store.finishRestore(id, fresh.store.version());
   }
 

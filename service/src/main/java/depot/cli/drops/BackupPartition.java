@@ -69,7 +69,7 @@ record BackupPartition(Path directory, BackupManifest.Part part, BackupRows layo
     }
   }
 
-  private static void addReceipts(ImageBuilder builder, Path file) throws IOException {
+  private static void addReceipts(ImageBuilder builder, Path file) throws IOException, InterruptedException {
     try (InputStream in = Files.newInputStream(file)) {
       int pageBytes = BackupReceipt.MAX_PER_PAGE * BackupReceipt.BYTES;
       for (byte[] page = in.readNBytes(pageBytes);

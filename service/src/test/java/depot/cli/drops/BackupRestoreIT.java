@@ -3,6 +3,7 @@ package depot.cli.drops;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import depot.load.Load;
 import depot.cli.CommandRun;
 import depot.client.ClusterConnection;
 import depot.client.LoadClient;
@@ -111,8 +112,9 @@ class BackupRestoreIT {
       assertThat(other.status().drops()).isEqualTo(REPEATED.size());
 
       // A restore that has begun holds nothing back in partition 1, and must be able to end.
-      new LoadClient(connection)
-          .open(0, BackupManifest.read(backup).partitions().getFirst().load());
+      var restores = new RestoreClient(connection);
+      restores.begin(List.of(0));
+      restores.open(0, BackupManifest.read(backup).partitions().getFirst().load());
       CommandRun.depot("restore", backup, "--url", other.url(), "--resume").exits(0);
     }
   }
@@ -186,12 +188,15 @@ class BackupRestoreIT {
       assertThat(loads.listAll(OptionalInt.of(0))).isEmpty();
 
       String interrupted = RestoreId.of(sha256, sha256);
-      loads.open(0, new LoadManifest(interrupted, 2, 2, sha256, true));
-      loads.save(0, interrupted, 0, REPEATED);
+      var restores = new RestoreClient(connection);
+      restores.begin(List.of(0));
+      Load restore = restores.open(0, new LoadManifest(interrupted, 2, 2, sha256, true));
+      assertThatThrownBy(() -> loads.save(0, interrupted, 0, REPEATED))
+          .hasMessageContaining("--resume");
       CommandRun.depot("loads", "--close", interrupted, "--url", fresh.url()).complains("--resume");
       assertThatThrownBy(() -> loads.close(0, interrupted)).hasMessageContaining("--resume");
-      assertThatThrownBy(() -> loads.finishRestore(0, interrupted))
-          .hasMessageContainingAll("409", "exactly the batch ids");
+      assertThatThrownBy(() -> restores.install(restore))
+          .hasMessageContainingAll("409", "have not arrived");
       assertThat(loads.listOpen(OptionalInt.of(0))).hasSize(1);
 
       new PartitionClient(connection).save(1, "later", REPEATED);
@@ -204,7 +209,7 @@ class BackupRestoreIT {
 
   @Test
   void anInterruptedRestoreLeavesItsPartitionsMissingUntilItIsResumedOrAbandoned()
-      throws IOException {
+      throws Exception {
     Path backup = directory.resolve("backup");
     try (var old = TestCluster.up(directory.resolve("old"), 1, 3, "--single-copy");
         ClusterConnection connection = old.connect()) {
@@ -215,11 +220,13 @@ class BackupRestoreIT {
     for (boolean resumed : List.of(true, false)) {
       try (var fresh = TestCluster.up(directory.resolve("new-" + resumed), 1, 3, "--single-copy");
           ClusterConnection connection = fresh.connect()) {
-        var loads = new LoadClient(connection);
-        loads.beginRestore(List.of(0, 1));
-        LoadManifest first = BackupManifest.read(backup).partitions().getFirst().load();
-        loads.open(0, first);
-        loads.save(0, first.id(), 0, REPEATED);
+        var restores = new RestoreClient(connection);
+        restores.begin(List.of(0, 1));
+        BackupManifest manifest = BackupManifest.read(backup);
+        BackupManifest.Part part = manifest.partitions().getFirst();
+        Load first = restores.open(0, part.load());
+        new BackupPartition(backup, part, manifest.requireIntact(backup, part))
+            .sendImage(directory, _ -> {}, chunk -> restores.stage(first, chunk));
         new PartitionClient(connection).save(2, "later", REPEATED);
         assertThat(fresh.status().state()).isEqualTo("degraded");
         assertThat(
@@ -233,20 +240,10 @@ class BackupRestoreIT {
           CommandRun.depot("restore", backup, "--url", fresh.url(), "--resume").exits(0);
         } else {
           CommandRun.depot("admin", "abandon-restore", "--url", fresh.url()).exits(1);
-          assertThat(
-                  CommandRun.depot(
-                          "admin", "abandon-restore", "--accept-risk", "--url", fresh.url())
-                      .exits(1)
-                      .err())
-              .contains("would count twice");
-          CommandRun.depot(
-                  "admin",
-                  "abandon-restore",
-                  "--accept-risk",
-                  "--restored-drops=keep",
-                  "--url",
-                  fresh.url())
+          CommandRun.depot("admin", "abandon-restore", "--accept-risk", "--url", fresh.url())
               .exits(0);
+          assertThatThrownBy(() -> restores.install(first)).hasMessageContaining("was abandoned");
+          new PartitionClient(connection).save(0, "batch", REPEATED);
           assertThat(
                   CommandRun.depot("restore", backup, "--url", fresh.url(), "--resume")
                       .exits(1)
@@ -261,6 +258,42 @@ class BackupRestoreIT {
         fresh.awaitHealthy();
         assertThat(plan(fresh).drops()).isEqualTo((resumed ? 3L : 2L) * REPEATED.size());
       }
+    }
+  }
+
+  @Test
+  void anImageThatWasDamagedOnItsWayIsRefusedAndCanBeSentAgain() throws Exception {
+    Path backup = directory.resolve("backup");
+    try (var old = TestCluster.up(directory.resolve("old"), 1, 1, "--single-copy");
+        ClusterConnection connection = old.connect()) {
+      new PartitionClient(connection).save(0, "many", MANY);
+      CommandRun.depot("backup", "--url", old.url(), "--out", backup).exits(0);
+    }
+    try (var fresh = TestCluster.up(directory.resolve("new"), 3, 1);
+        ClusterConnection connection = fresh.connect()) {
+      var restores = new RestoreClient(connection);
+      BackupManifest manifest = BackupManifest.read(backup);
+      BackupManifest.Part part = manifest.partitions().getFirst();
+      restores.begin(List.of(0));
+      Load restore = restores.open(0, part.load());
+      new BackupPartition(backup, part, manifest.requireIntact(backup, part))
+          .sendImage(
+              directory,
+              _ -> {},
+              chunk -> {
+                if (chunk.fileBytes() > 100_000) {
+                  chunk.bytes().put(0, (byte) ~chunk.bytes().get(0));
+                }
+                return restores.stage(restore, chunk);
+              });
+
+      assertThat(CommandRun.depot("restore", backup, "--url", fresh.url(), "--resume").exits(1).err())
+          .contains("not a sound image");
+      assertThat(fresh.status().drops()).isZero();
+      CommandRun.depot("restore", backup, "--url", fresh.url(), "--resume").exits(0);
+
+      fresh.awaitHealthy();
+      assertThat(plan(fresh).drops()).isEqualTo(MANY.size());
     }
   }
 

@@ -3,6 +3,16 @@ package depot.cli.drops;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.store.StoreSettings;
+import depot.store.PartitionStore;
+import depot.store.Digest;
+import depot.store.BatchKey;
+import depot.geometry.Space;
+import java.time.InstantSource;
+import java.util.stream.IntStream;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Optional;
+import java.util.Map;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import depot.cli.CommandRun;
@@ -26,18 +36,17 @@ import org.junit.jupiter.api.io.TempDir;
 
 /// Restores a backup with one receipt and two records of erasures, to a stand-in for a node.
 class RestoreCommandTest {
-  private final AtomicInteger recordsSent = new AtomicInteger();
+  private final Map<String, byte[]> filesSent = new ConcurrentHashMap<>();
   @TempDir private Path directory;
   private BackupManifest.Part part;
 
   @BeforeEach
   void writeBackup() throws IOException {
     Path drops = Files.writeString(BackupManifest.fileOf(directory, 0), "x,y\n");
-    Path receipts =
-        Files.write(BackupManifest.receiptsOf(directory, 0), new byte[BackupReceipt.BYTES]);
+    Path receipts = Files.write(BackupManifest.receiptsOf(directory, 0), records(1));
     Path loads = Files.createFile(BackupManifest.loadsOf(directory, 0));
     Path erasures =
-        Files.write(BackupManifest.erasuresOf(directory, 0), new byte[2 * BackupReceipt.BYTES]);
+        Files.write(BackupManifest.erasuresOf(directory, 0), records(2, 3));
     part =
         new BackupManifest.Part(
             0,
@@ -53,7 +62,7 @@ class RestoreCommandTest {
   @Test
   void aClusterOfThisReleaseGetsTheErasedPolygons() throws IOException {
     assertThat(run(FormatLevels.RELEASE_0_2).exits(0).err()).doesNotContain("retracted");
-    assertThat(recordsSent).hasValue(3);
+    assertThat(recordsSent()).isEqualTo(3);
   }
 
   @Test
@@ -62,13 +71,13 @@ class RestoreCommandTest {
         .write(directory);
 
     assertThat(run(FormatLevels.RELEASE_0_2).exits(1).err()).contains("it was unchecked");
-    assertThat(recordsSent).hasValue(3);
+    assertThat(recordsSent()).isEqualTo(3);
   }
 
   @Test
   void aClusterOfAnEarlierReleaseGetsNothing() throws IOException {
     assertThat(run(FormatLevels.FULLER_RECORDS).exits(1).err()).contains("404");
-    assertThat(recordsSent).hasValue(0);
+    assertThat(filesSent).isEmpty();
   }
 
   /// The stand-in takes the loads and lists none, as a node does once the restore has ended.
@@ -92,6 +101,25 @@ class RestoreCommandTest {
     assertThat(run(FormatLevels.RELEASE_0_2).exits(1).err()).contains("lacks", "'monday'");
   }
 
+  private static byte[] records(int... ids) {
+    return BackupReceipt.encode(
+        IntStream.of(ids)
+            .mapToObj(id -> new BackupReceipt(new BatchKey(new Digest(id, id), new Digest(0, 0)), 1))
+            .toList());
+  }
+
+  private int recordsSent() throws IOException {
+    Path image = Files.createDirectory(directory.resolve("image"));
+    for (Map.Entry<String, byte[]> file : filesSent.entrySet()) {
+      Files.write(image.resolve(file.getKey()), file.getValue());
+    }
+    try (var store =
+        new PartitionStore(
+            0, Space.EUCLIDEAN_2, image, directory, StoreSettings.DEFAULT, InstantSource.system())) {
+      return store.receipts(store.version(), Optional.empty()).orElseThrow().size();
+    }
+  }
+
   private CommandRun run(int formatLevel) throws IOException {
     var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     node.createContext("/", exchange -> answer(exchange, formatLevel));
@@ -108,12 +136,12 @@ class RestoreCommandTest {
     try (exchange) {
       exchange.getResponseHeaders().set("Depot-Identity", new UUID(1, 1).toString());
       String path = exchange.getRequestURI().getPath();
-      int bytes = exchange.getRequestBody().readAllBytes().length;
-      if (path.endsWith("/receipts")) {
-        recordsSent.addAndGet(bytes / BackupReceipt.BYTES);
-      }
+      byte[] body = exchange.getRequestBody().readAllBytes();
       String json;
-      if (path.contains("/loads/")) {
+      if (path.contains("/files/")) {
+        filesSent.put(path.substring(path.lastIndexOf('/') + 1), body);
+        json = "{\"staged\": %s}".formatted(body.length);
+      } else if (path.contains("/restores/")) {
         json =
             LoadJson.write(new Load(0, part.load(), Load.State.OPEN, 0, new TreeMap<>()))
                 .toString();

@@ -7,12 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
+import depot.store.RestoreGap;
 import depot.KnownBug;
 import depot.cluster.FakeNetwork;
 import depot.cluster.archive.FakeCatalog;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.RecordAdministration;
-import depot.cluster.archive.RecordAdministration.RestoredDrops;
 import depot.cluster.archive.RecordCheck;
 import depot.cluster.archive.Requester;
 import depot.cluster.catalog.ExpectedRevision;
@@ -620,7 +620,7 @@ class RecordedCutsTest {
         .singleElement()
         .returns(MissingPartitions.Cause.RESTORE, MissingPartitions::cause);
 
-    assertThat(administration().abandonRestore(ExpectedRevision.ANY, RestoredDrops.UNDECIDED))
+    assertThat(administration().abandonRestore(ExpectedRevision.ANY, 0))
         .containsExactly(0);
     save(0, 1);
     records().recordAll();
@@ -634,14 +634,20 @@ class RecordedCutsTest {
   }
 
   @Test
-  void dropsThatArriveAsTheirRestoreIsAbandonedCountOnceIfTheyAreSentAgain() throws Exception {
+  void dropsThatArriveAsTheirRestoreIsAbandonedAreNotDeletedUnsaved() throws Exception {
     leaders().openLoad(0, RESTORE, TIMEOUT);
     restoreFirstBatchAsItIsAbandoned();
 
-    administration().abandonRestore(ExpectedRevision.ANY, RestoredDrops.UNDECIDED);
+    assertThatThrownBy(() -> abandon(0)).hasMessageContaining("only 0 were saved");
+    assertThat(pin(0).drops()).isEqualTo(5);
+    abandon(5);
     save(0, 5);
 
     assertThat(pin(0).drops()).isEqualTo(5);
+  }
+
+  private void abandon(long savedDrops) throws Exception {
+    administration().abandonRestore(ExpectedRevision.ANY, savedDrops);
   }
 
   private void restoreFirstBatchAsItIsAbandoned() {
@@ -658,7 +664,7 @@ class RecordedCutsTest {
     assertThat(eraseAll(1, "known").drops()).isZero();
     save(1, 2);
     leaders().openLoad(0, RESTORE, TIMEOUT);
-    administration().abandonRestore(ExpectedRevision.ANY, RestoredDrops.UNDECIDED);
+    administration().abandonRestore(ExpectedRevision.ANY, 0);
     save(0, 1);
 
     assertThat(eraseAll(0, "old").drops()).isOne();
@@ -686,23 +692,47 @@ class RecordedCutsTest {
   }
 
   @Test
-  void aBatchWhoseDropsWereKeptWithoutItsIdCountsOnce() throws Exception {
-    keepFirstBatch();
+  void aBatchOfAnAbandonedRestoreCountsOnceWhenItIsSentAgain() throws Exception {
+    leaders().openLoad(0, RESTORE, TIMEOUT);
+    saveInLoad(RESTORE, 0, 5);
 
+    assertThatThrownBy(() -> abandon(4)).hasMessageContaining("may be the last copy");
+    assertThat(administration().beginRestore(List.of(0))).as("nothing was changed").isTrue();
+    abandon(5);
+    assertThat(pin(0).drops()).isZero();
     save(0, 5);
 
-    KnownBug.expectFailure("K17", "but was: 10L", () -> assertThat(pin(0).drops()).isEqualTo(5));
+    assertThat(pin(0).drops()).isEqualTo(5);
+  }
+
+  @Test
+  void aNodeOfAnEarlierReleaseEndsNoRestoreUnchecked() throws Exception {
+    leaders().openLoad(0, RESTORE, TIMEOUT);
+
+    assertThat(submit(new PartitionCommand.FinishRestore(0, RESTORE.id(), 0)).kind())
+        .isEqualTo(PartitionReply.Kind.REJECTED);
+    assertThat(pin(0).openLoads()).hasSize(1);
+  }
+
+  private PartitionReply submit(PartitionCommand command) throws InterruptedException {
+    return leaders().submitDespiteBusy(command, Timeouts.after(TIMEOUT));
+  }
+
+  /// As release 0.3.0 could abandon a restore.
+  private void keep(String id, RestoreGap... gaps) throws InterruptedException {
+    hosts.getFirst().images().note(0, List.of(gaps), TIMEOUT);
+    leaders().abandonRestore(0, id, TIMEOUT);
   }
 
   private void keepFirstBatch() throws Exception {
     leaders().openLoad(0, RESTORE, TIMEOUT);
     saveInLoad(RESTORE, 0, 5);
-    administration().abandonRestore(ExpectedRevision.ANY, RestoredDrops.KEEP);
+    keep(RESTORE.id(), RestoreGap.values());
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"KEEP", "DISCARD"})
-  void aFileWhoseBatchIdsWereRestoredWithoutItsLoadFinishesWhenItIsSentAgain(RestoredDrops drops)
+  @ValueSource(booleans = {true, false})
+  void aFileWhoseBatchIdsWereRestoredWithoutItsLoadFinishesWhenItIsSentAgain(boolean kept)
       throws Exception {
     var file = new LoadManifest("file", 9, 5, HASH, false);
     List<BackupReceipt> receipts =
@@ -717,14 +747,14 @@ class RecordedCutsTest {
     leaders().openLoad(0, restore, TIMEOUT);
     saveInLoad(restore, 0, 5);
     saveInLoad(restore, 1, 4);
-    leaders().restore(0, id, receipts, List.of(), TIMEOUT);
+    submit(new PartitionCommand.Strict(new PartitionCommand.Restore(0, id, List.of(), receipts)));
     save(1, 2);
 
-    if (drops == RestoredDrops.DISCARD) {
-      assertThatThrownBy(() -> administration().abandonRestore(ExpectedRevision.ANY, drops))
-          .hasMessageContaining("cannot be discarded");
+    if (kept) {
+      keep(id, RestoreGap.LOADS);
+    } else {
+      abandon(9);
     }
-    administration().abandonRestore(ExpectedRevision.ANY, RestoredDrops.KEEP);
     leaders().openLoad(0, file, TIMEOUT);
     saveInLoad(file, 0, 5);
     saveInLoad(file, 0, 5);
@@ -733,7 +763,8 @@ class RecordedCutsTest {
 
     assertThat(pin(0).openLoads()).isEmpty();
     assertThat(pin(0).drops()).isEqualTo(9);
-    assertThat(eraseAll(0, "any").drops() + eraseAll(1, "any").drops()).isEqualTo(11);
+    String erasure = kept ? "any" : ErasureScope.newIdPrefix(network.identity()) + "1";
+    assertThat(eraseAll(0, erasure).drops() + eraseAll(1, erasure).drops()).isEqualTo(11);
   }
 
   private void saveInLoad(LoadManifest load, int index, int drops) throws InterruptedException {
@@ -759,7 +790,7 @@ class RecordedCutsTest {
                 ExpectedRevision.StaleException.class,
                 () ->
                     administration()
-                        .abandonRestore(new ExpectedRevision(0), RestoredDrops.UNDECIDED))
+                        .abandonRestore(new ExpectedRevision(0), 0))
             .current();
     administration().beginRestore(List.of(0, 1));
 
@@ -768,10 +799,10 @@ class RecordedCutsTest {
                 ExpectedRevision.StaleException.class,
                 () ->
                     administration()
-                        .abandonRestore(new ExpectedRevision(told), RestoredDrops.UNDECIDED))
+                        .abandonRestore(new ExpectedRevision(told), 0))
             .current();
 
-    assertThat(administration().abandonRestore(new ExpectedRevision(next), RestoredDrops.UNDECIDED))
+    assertThat(administration().abandonRestore(new ExpectedRevision(next), 0))
         .containsExactly(0, 1);
   }
 
