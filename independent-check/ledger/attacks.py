@@ -134,8 +134,9 @@ def forge_receipt():
     row = np.array([[21.5, -157.5, 0, 0][:judge.axes_of(ARGS.space)]], float)
     content = b"DRP\1" + bytes([row.shape[1], 4]) + struct.pack("<I", 1) + np.round(row * 1e7).astype("<i4").tobytes()
     for name in restores:
-        reply = insist(None, "POST", f"/v1/partitions/0/loads/{name}/receipts", digest(b"forged") + digest(content) + struct.pack(">i", 1),
-                       headers={"Content-Type": "application/octet-stream"}, seconds=20)[0]
+        path, receipt = f"/v1/admin/partitions/0/restores/{name}", digest(b"forged") + digest(content) + struct.pack(">i", 1)
+        insist(None, "PUT", f"{path}/files/0-1.merged?bytes={len(receipt)}&offset=0", receipt, headers={"Content-Type": "application/octet-stream"}, seconds=20)
+        reply = insist(None, "POST", f"{path}/install", seconds=20)[0]
         note("forged receipt", status=reply["status"])
     before = export(0, how=insist, kind="probe export")
     saved = insist(None, "PUT", "/v1/partitions/0/batches/forged", row, seconds=20)[0]

@@ -60,20 +60,25 @@ def open_load_after_a_power_cut():
     return f"the open loads are {until(node.status).get('openLoads')}"
 
 
-@mended("K17", r"a complete plan has 10 of 10 drops")
+@mended("K17", r"unsaved, it exited with 1; 10 rows were saved; a complete plan has 10 of 10 drops")
 def abandoned_restore():
-    """A restore stops after 10 of a partition's 20 drops, and the operator abandons it. Those ten are sent again."""
-    node, load = formed(alike(3, 1))[0], "/v1/partitions/0/loads/restore-" + "ab" * 16
-    node.insist("POST", "/v1/admin/restore/begin", {"partitions": [0]})
-    node.insist("PUT", load, {"rows": 20, "batchRows": 10, "sha256": "ab" * 32, "restore": True})
+    """Under 0.2.0 a restore stops after 10 of a partition's 20 drops. It is abandoned after the upgrade, and those ten are sent again."""
+    old, load = formed(alike(3, 1, launcher=os.environ["OLD"])), "/v1/partitions/0/loads/restore-" + "ab" * 16
+    old[0].insist("POST", "/v1/admin/restore/begin", {"partitions": [0]})
+    old[0].insist("PUT", load, {"rows": 20, "batchRows": 10, "sha256": "ab" * 32, "restore": True})
     drops = places(10)
-    node.insist("PUT", f"{load}/batches/0", batch(drops))
+    old[0].insist("PUT", f"{load}/batches/0", batch(drops))
+    kill(old)
+    start(nodes := alike(3, 1))
+    node = nodes[0]
+    assert until(lambda: node.status().get("formatLevel", 0) > 6 and node.status().get("missing"))
     abandon = "admin", "abandon-restore", "--accept-risk", "--url", node.url
-    if spawn(*abandon).wait() != 0:
-        depot(*abandon, "--restored-drops", "discard")
+    unsaved = spawn(*abandon).wait()
+    depot(*abandon, "--save-to", WORK / "saved")
+    rows = len((WORK / "saved/0.csv").read_text().splitlines()) - 1
     node.save(0, "first", drops)
     depot("admin", "accept-loss", "--accept-risk", "--url", node.url)
-    return f"{planned(node)} of 10 drops"
+    return f"unsaved, it exited with {unsaved}; {rows} rows were saved; {planned(node)} of 10 drops"
 
 
 @mended("OR2", r"the restore exited with 0, and its map gets 404")

@@ -41,7 +41,8 @@ def add_partition_with_a_drop(node: Node, launcher: str = DEPOT) -> None:
 @mended("VO2", r"it took 1 from the added partition")
 def erasure_that_was_first_refused() -> str:
     node = alone(1)
-    node.insist("PUT", "/v1/partitions/0/loads/restore-" + "ab" * 16, {"rows": 1, "sha256": "ab" * 32, "restore": True})
+    node.insist("POST", "/v1/admin/restore/begin", {"partitions": [0]})
+    node.insist("PUT", "/v1/admin/partitions/0/restores/restore-" + "ab" * 16, {"rows": 1, "sha256": "ab" * 32, "restore": True})
     assert node.call("PUT", "/v1/partitions/0/erasures/ticket", square(*HOME[0]))[0] == 503
     depot("admin", "abandon-restore", "--accept-risk", "--url", node.url)
     add_partition_with_a_drop(node)

@@ -12,11 +12,9 @@ import depot.load.LoadSample;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
-import java.time.Duration;
 import java.time.YearMonth;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.UUID;
@@ -173,8 +171,8 @@ public final class LoadClient {
     return page("/v1/partitions/%s/receipts?version=%s".formatted(partition, version), after);
   }
 
-  /// A page of what a backup keeps of a partition's erasures. It is read as a page of
-  /// [#receipts] is.
+  /// A page of what a backup keeps of a partition's erasures. It is read as a page of [#receipts]
+  /// is.
   public byte[] erasures(int partition, long version, String after) throws IOException {
     return page(
         "/v1/partitions/%s/receipts?erasures=true&version=%s".formatted(partition, version), after);

@@ -1,6 +1,5 @@
 package depot.server;
 
-import depot.server.api.RestoreRoutes;
 import depot.cluster.archive.PlanChain;
 import depot.cluster.archive.RecordAdministration;
 import depot.cluster.backup.Backups;
@@ -42,6 +41,7 @@ import depot.server.api.PartitionRoutes;
 import depot.server.api.ProbeRoutes;
 import depot.server.api.RecordRoutes;
 import depot.server.api.RemovalRoutes;
+import depot.server.api.RestoreRoutes;
 import depot.server.api.RoadRoutes;
 import depot.server.http.Router;
 import java.io.IOException;

@@ -11,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 
 /// File operations that survive a power cut. A new name is safe only once its directory is synced.
@@ -43,6 +44,20 @@ public final class DurableFiles {
       Files.createDirectories(directory);
       sync(parent(directory));
     }
+  }
+
+  /// Makes the directory, if there is none, for its owner alone and so that it survives a power
+  /// cut.
+  public static void createPrivately(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent == null || Files.isDirectory(directory)) {
+      return;
+    }
+    createDirectories(parent);
+    Files.createDirectories(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    sync(parent);
   }
 
   /// Leaves either the old content or the new. The caller syncs the directory.

@@ -1,12 +1,12 @@
 package depot.store;
 
-import java.util.Set;
 import depot.geometry.Space;
 import depot.load.Load;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.Iterator;
+import java.util.Set;
 
 /// Reads an assembled image to its last byte before its installation is logged. One that failed to
 /// open inside the log would stop every replica.

@@ -1,6 +1,5 @@
 package depot.store;
 
-import java.util.Map;
 import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.load.Load;
@@ -10,6 +9,7 @@ import depot.load.LoadPeriod;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;

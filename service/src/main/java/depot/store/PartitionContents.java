@@ -323,11 +323,13 @@ final class PartitionContents {
     var range = new VersionRange(0, runs.lastVersion());
     try (RunWriter writer = writer(range + ".merged")) {
       Segment.merge(space, List.of(), writer);
-      ReceiptTable.merge(runs.live().stream().map(SortedRun::receipts).toList(), receipt -> {
-        if (!receipt.restored()) {
-          writer.add(receipt);
-        }
-      });
+      ReceiptTable.merge(
+          runs.live().stream().map(SortedRun::receipts).toList(),
+          receipt -> {
+            if (!receipt.restored()) {
+              writer.add(receipt);
+            }
+          });
       runs.add(writer.finish(range));
     }
     deleteUnneededRuns();

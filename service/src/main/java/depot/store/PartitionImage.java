@@ -1,9 +1,9 @@
 package depot.store;
 
-import java.lang.foreign.ValueLayout;
-import java.io.IOException;
 import depot.index.DamagedSegmentException;
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.List;
 import java.util.Set;
 

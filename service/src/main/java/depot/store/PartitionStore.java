@@ -2,7 +2,6 @@ package depot.store;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import java.io.UncheckedIOException;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
@@ -16,6 +15,7 @@ import depot.query.PartitionSnapshot;
 import depot.spatial.Area;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

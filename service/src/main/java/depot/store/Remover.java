@@ -195,9 +195,9 @@ final class Remover {
     return new Digest(EXEMPTION_ID_PREFIX, erasure);
   }
 
-  /// Retracts every drop of a partition that has had nothing but a restore, and forgets the receipts
-  /// that came with them. That is applied at once, so it needs no room on the disk. The restored
-  /// receipts have no share in any digest, so the history stays as it was.
+  /// Retracts every drop of a partition that has had nothing but a restore, and forgets the
+  /// receipts that came with them. That is applied at once, so it needs no room on the disk. The
+  /// restored receipts have no share in any digest, so the history stays as it was.
   void retractRestore(String restoreId) throws IOException {
     Digest id = retractionId(LoadBatch.batchId(restoreId, -1));
     if (contents.find(id).isPresent()) {

@@ -2,16 +2,8 @@ package depot.store;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import depot.load.Load;
-import java.security.MessageDigest;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
-import java.util.function.Function;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /// The id of the load that restores a partition. It is a hash of the backup's files of drops and of
 /// receipts, so only the same backup can resume it.

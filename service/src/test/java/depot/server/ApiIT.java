@@ -103,7 +103,8 @@ class ApiIT {
     assertThat(json(get(200, "/v1/status")).get("openLoads")).hasSize(1);
     assertThat(json(ask(201, "{\"k\": 1, \"seconds\": 0}")).get("openLoads")).hasSize(1);
     String restore = "/v1/admin/partitions/1/restores/restore-" + "0".repeat(32);
-    String opening = "{\"rows\": 1, \"sha256\": \"%s\", \"restore\": true}".formatted("0".repeat(64));
+    String opening =
+        "{\"rows\": 1, \"sha256\": \"%s\", \"restore\": true}".formatted("0".repeat(64));
     call(409, "PUT", restore, opening);
     call(400, "PUT", restore, "{}");
     call(409, "PUT", restore + "/files/manifest?bytes=1&offset=0", "x");

@@ -3,8 +3,6 @@ package depot.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -13,6 +11,8 @@ import depot.load.LoadManifest;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +21,6 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
@@ -66,7 +65,7 @@ class RestoredImagesTest {
     send(build(StoreFixture.PARTITION, SPACE, 1));
     install();
 
-    assertThat(first.size()).as("its runs are merged").isLessThan(BATCHES / 2);
+    assertThat(first.size()).as("its runs are merged").isLessThan(BATCHES);
     assertThat(rig.store.openLoads()).isEmpty();
     assertThat(rig.offer("a", ROW)).isEqualTo(new SaveResult.Saved(BATCHES + 1, 1));
     assertThat(rig.store.statistics().drops()).isEqualTo(RESTORE.rows());

@@ -3,6 +3,7 @@ package depot.cli.drops;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import depot.cli.common.BackupRows;
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.ExitCode;
 import depot.cli.common.ParallelTasks;
@@ -31,7 +32,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -93,7 +93,7 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    createPrivately(directory.toAbsolutePath());
+    DurableFiles.createPrivately(directory.toAbsolutePath());
     requireNothingBut(List.of());
     try (DraftFile claim = claimDirectory()) {
       // Another backup may have begun and ended since the first look.
@@ -208,20 +208,6 @@ public final class BackupCommand implements Callable<Integer> {
         PARTITIONS_AT_ONCE,
         copyOne);
     return copies.values();
-  }
-
-  /// Makes the directory, if there is none, for its owner alone and so that it survives a power
-  /// cut.
-  static void createPrivately(Path directory) throws IOException {
-    Path parent = directory.getParent();
-    if (parent == null || Files.isDirectory(directory)) {
-      return;
-    }
-    DurableFiles.createDirectories(parent);
-    Files.createDirectories(
-        directory,
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    DurableFiles.sync(parent);
   }
 
   /// Other commands read `0.csv` with no manifest, so no file of drops has its name until all are

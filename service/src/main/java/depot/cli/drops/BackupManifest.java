@@ -3,6 +3,7 @@ package depot.cli.drops;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import depot.cli.common.BackupRows;
 import depot.geometry.Days;
 import depot.geometry.Space;
 import depot.load.LoadManifest;

@@ -2,6 +2,7 @@ package depot.cli.drops;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import depot.cli.common.BackupRows;
 import depot.formats.LoadJson;
 import depot.load.Load;
 import depot.load.LoadManifest;
@@ -69,7 +70,8 @@ record BackupPartition(Path directory, BackupManifest.Part part, BackupRows layo
     }
   }
 
-  private static void addReceipts(ImageBuilder builder, Path file) throws IOException, InterruptedException {
+  private static void addReceipts(ImageBuilder builder, Path file)
+      throws IOException, InterruptedException {
     try (InputStream in = Files.newInputStream(file)) {
       int pageBytes = BackupReceipt.MAX_PER_PAGE * BackupReceipt.BYTES;
       for (byte[] page = in.readNBytes(pageBytes);

@@ -1,32 +1,23 @@
 package depot.cli.drops;
 
-import java.util.concurrent.ConcurrentSkipListMap;
-import depot.store.DurableFiles;
-import depot.cli.common.ShutdownCleanup;
-import java.io.InterruptedIOException;
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.ExitCode;
 import depot.cli.common.ParallelTasks;
+import depot.cli.common.ShutdownCleanup;
 import depot.cli.common.Terminal;
 import depot.client.ClusterConnection;
 import depot.client.LoadClient;
 import depot.client.PartitionClient;
 import depot.client.RemovalClient;
 import depot.cluster.membership.ClusterStatus;
-import depot.formats.LoadJson;
 import depot.geometry.Days;
-import depot.geometry.Drops;
 import depot.geometry.Space;
 import depot.load.Load;
-import depot.load.LoadManifest;
-import depot.store.BackupReceipt;
-import depot.store.LoadQuery;
-import java.io.BufferedReader;
+import depot.store.DurableFiles;
 import java.io.IOException;
-import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -34,6 +25,7 @@ import java.util.OptionalInt;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
@@ -42,7 +34,6 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import tools.jackson.databind.json.JsonMapper;
 
 /// `depot restore`.
 @Command(
@@ -120,7 +111,11 @@ public final class RestoreCommand implements Callable<Integer> {
             PARTITIONS_AT_ONCE,
             load ->
                 restore(
-                    restores, Objects.requireNonNull(files.get(load.partition())), load, scratch, meter));
+                    restores,
+                    Objects.requireNonNull(files.get(load.partition())),
+                    load,
+                    scratch,
+                    meter));
       } finally {
         DurableFiles.deleteTree(scratch);
       }

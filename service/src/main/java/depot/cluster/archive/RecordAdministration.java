@@ -6,7 +6,6 @@ import depot.cluster.partition.Marks;
 import depot.cluster.partition.Marks.Mark;
 import depot.cluster.partition.PartitionHost;
 import depot.plan.Coverage;
-import depot.plan.OpenLoad;
 import depot.runtime.Timing;
 import depot.store.Digest;
 import java.util.ArrayList;
@@ -149,7 +148,10 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
 
   /// Whether a restore of a partition has [begun][#beginRestore], and not ended.
   public boolean awaitsRestore(int partition) throws ArchiveUnavailableException {
-    return records.submit(new RecordCommand.Read(partition), Timing.CLIENT_COMMIT).restoring().contains(partition);
+    return records
+        .submit(new RecordCommand.Read(partition), Timing.CLIENT_COMMIT)
+        .restoring()
+        .contains(partition);
   }
 
   /// Call it once the partition has closed its restore.

@@ -36,7 +36,8 @@ record RestoreAbandonment(RecordCheck records, PartitionHost partitions, Compari
           partition,
           partitions.images().clear(partition, load.id(), dropsBeside(load), Timing.CLIENT_COMMIT));
       requireDone(
-          partition, partitions.leaders().abandonRestore(partition, load.id(), Timing.CLIENT_COMMIT));
+          partition,
+          partitions.leaders().abandonRestore(partition, load.id(), Timing.CLIENT_COMMIT));
     }
   }
 

@@ -15,7 +15,6 @@ import depot.cluster.rpc.Timeouts;
 import depot.runtime.Timing;
 import depot.store.ImageChunk;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

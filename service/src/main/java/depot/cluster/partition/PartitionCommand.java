@@ -554,7 +554,8 @@ sealed interface PartitionCommand {
   }
 
   /// See [PartitionStore#clearRestore].
-  record ClearRestore(int partition, String restoreId, long savedDrops) implements PartitionCommand {
+  record ClearRestore(int partition, String restoreId, long savedDrops)
+      implements PartitionCommand {
     @Override
     public byte[] encode() {
       return command(

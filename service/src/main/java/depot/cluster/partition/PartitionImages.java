@@ -1,10 +1,10 @@
 package depot.cluster.partition;
 
-import depot.runtime.Timing;
 import depot.cluster.rpc.Timeouts;
 import depot.raft.RaftReply;
 import depot.raft.Replica;
 import depot.raft.ReplicaStatus;
+import depot.runtime.Timing;
 import depot.store.ImageChunk;
 import depot.store.PartitionImage;
 import depot.store.PartitionStore;
@@ -129,7 +129,8 @@ public final class PartitionImages {
   public PartitionReply clear(int partition, String restoreId, long savedDrops, Duration timeout)
       throws InterruptedException {
     return leaders.submitDespiteBusy(
-        new PartitionCommand.ClearRestore(partition, restoreId, savedDrops), Timeouts.after(timeout));
+        new PartitionCommand.ClearRestore(partition, restoreId, savedDrops),
+        Timeouts.after(timeout));
   }
 
   /// Notes what an abandoned restore has left a partition without. From any node.

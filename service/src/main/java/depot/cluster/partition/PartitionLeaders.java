@@ -15,7 +15,6 @@ import depot.plan.Coverage;
 import depot.raft.Replica;
 import depot.runtime.Timing;
 import depot.search.Deadline;
-import depot.store.BackupReceipt;
 import depot.store.BatchPart;
 import depot.store.Digest;
 import depot.store.LoadBatch;

@@ -126,8 +126,8 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   }
 
   /// Does outside the log what is too slow for it, or need not be in it: counts a dry run, and
-  /// checks an erasure or a staged image. Changes nothing. Unless the answer is [Kind#DONE],
-  /// the command must not be logged.
+  /// checks an erasure or a staged image. Changes nothing. Unless the answer is [Kind#DONE], the
+  /// command must not be logged.
   PartitionReply rehearse(PartitionCommand command) {
     try {
       return use(current -> Optional.of(rehearse(current, command))).orElseThrow(this::unusable);

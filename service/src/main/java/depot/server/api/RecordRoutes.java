@@ -5,7 +5,6 @@ import static depot.server.api.Revisions.orStale;
 
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.RecordAdministration;
-import depot.cluster.archive.RecordAdministration.RestoredDrops;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.server.http.HttpCall;
@@ -52,7 +51,8 @@ public record RecordRoutes(Topology topology, RecordAdministration administratio
     }
     requireLevel7();
     try {
-      return listing(administration.abandonRestore(Revisions.expectedBy(call), Long.parseLong(saved)));
+      return listing(
+          administration.abandonRestore(Revisions.expectedBy(call), Long.parseLong(saved)));
     } catch (RecordAdministration.AbandonRefusedException refusal) {
       throw new ProblemException(409, String.valueOf(refusal.getMessage()));
     }

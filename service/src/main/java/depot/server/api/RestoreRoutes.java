@@ -97,7 +97,9 @@ public record RestoreRoutes(
   private List<Load> find(int partition, String id) throws InterruptedException {
     return LoadRoutes.loads(
         partition,
-        partitions.leaders().listLoads(partition, new LoadQuery("", id, "", ""), Timing.CLIENT_COMMIT));
+        partitions
+            .leaders()
+            .listLoads(partition, new LoadQuery("", id, "", ""), Timing.CLIENT_COMMIT));
   }
 
   private static HttpReply reply(int partition, List<Load> found) {

@@ -1,6 +1,5 @@
 package depot.server.http;
 
-import depot.store.RestoreId;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;

@@ -3,6 +3,7 @@ package depot.cli.drops;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,7 +78,7 @@ class BackupManifestTest {
     try (var recording = new Recording()) {
       recording.enable("jdk.FileForce").withoutThreshold();
       recording.start();
-      BackupCommand.createPrivately(directory.resolve("backups/monday"));
+      DurableFiles.createPrivately(directory.resolve("backups/monday"));
       recording.stop();
       recording.dump(events);
     }

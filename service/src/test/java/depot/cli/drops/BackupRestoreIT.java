@@ -3,7 +3,6 @@ package depot.cli.drops;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import depot.load.Load;
 import depot.cli.CommandRun;
 import depot.client.ClusterConnection;
 import depot.client.LoadClient;
@@ -15,6 +14,7 @@ import depot.formats.DropCsv;
 import depot.formats.PlanFiles;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.plan.Coverage;
 import depot.plan.OpenLoad;
@@ -287,7 +287,8 @@ class BackupRestoreIT {
                 return restores.stage(restore, chunk);
               });
 
-      assertThat(CommandRun.depot("restore", backup, "--url", fresh.url(), "--resume").exits(1).err())
+      assertThat(
+              CommandRun.depot("restore", backup, "--url", fresh.url(), "--resume").exits(1).err())
           .contains("not a sound image");
       assertThat(fresh.status().drops()).isZero();
       CommandRun.depot("restore", backup, "--url", fresh.url(), "--resume").exits(0);

@@ -3,33 +3,32 @@ package depot.cli.drops;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.store.StoreSettings;
-import depot.store.PartitionStore;
-import depot.store.Digest;
-import depot.store.BatchKey;
-import depot.geometry.Space;
-import java.time.InstantSource;
-import java.util.stream.IntStream;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Optional;
-import java.util.Map;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import depot.cli.CommandRun;
 import depot.cluster.catalog.FormatLevels;
 import depot.formats.LoadJson;
+import depot.geometry.Space;
 import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.store.BackupReceipt;
+import depot.store.BatchKey;
+import depot.store.Digest;
+import depot.store.PartitionStore;
+import depot.store.StoreSettings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,8 +44,7 @@ class RestoreCommandTest {
     Path drops = Files.writeString(BackupManifest.fileOf(directory, 0), "x,y\n");
     Path receipts = Files.write(BackupManifest.receiptsOf(directory, 0), records(1));
     Path loads = Files.createFile(BackupManifest.loadsOf(directory, 0));
-    Path erasures =
-        Files.write(BackupManifest.erasuresOf(directory, 0), records(2, 3));
+    Path erasures = Files.write(BackupManifest.erasuresOf(directory, 0), records(2, 3));
     part =
         new BackupManifest.Part(
             0,
@@ -104,7 +102,8 @@ class RestoreCommandTest {
   private static byte[] records(int... ids) {
     return BackupReceipt.encode(
         IntStream.of(ids)
-            .mapToObj(id -> new BackupReceipt(new BatchKey(new Digest(id, id), new Digest(0, 0)), 1))
+            .mapToObj(
+                id -> new BackupReceipt(new BatchKey(new Digest(id, id), new Digest(0, 0)), 1))
             .toList());
   }
 
@@ -115,7 +114,12 @@ class RestoreCommandTest {
     }
     try (var store =
         new PartitionStore(
-            0, Space.EUCLIDEAN_2, image, directory, StoreSettings.DEFAULT, InstantSource.system())) {
+            0,
+            Space.EUCLIDEAN_2,
+            image,
+            directory,
+            StoreSettings.DEFAULT,
+            InstantSource.system())) {
       return store.receipts(store.version(), Optional.empty()).orElseThrow().size();
     }
   }

@@ -7,8 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
-import depot.store.RestoreGap;
-import depot.KnownBug;
 import depot.cluster.FakeNetwork;
 import depot.cluster.archive.FakeCatalog;
 import depot.cluster.archive.PlanArchive;
@@ -40,6 +38,7 @@ import depot.store.BackupReceipt;
 import depot.store.Digest;
 import depot.store.ErasureScope;
 import depot.store.LoadBatch;
+import depot.store.RestoreGap;
 import depot.store.RestoreId;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -69,7 +68,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -620,8 +618,7 @@ class RecordedCutsTest {
         .singleElement()
         .returns(MissingPartitions.Cause.RESTORE, MissingPartitions::cause);
 
-    assertThat(administration().abandonRestore(ExpectedRevision.ANY, 0))
-        .containsExactly(0);
+    assertThat(administration().abandonRestore(ExpectedRevision.ANY, 0)).containsExactly(0);
     save(0, 1);
     records().recordAll();
     assertRefused(UNSEARCHED, "the restore of partition 0 was abandoned", 0);
@@ -788,18 +785,14 @@ class RecordedCutsTest {
     long told =
         catchThrowableOfType(
                 ExpectedRevision.StaleException.class,
-                () ->
-                    administration()
-                        .abandonRestore(new ExpectedRevision(0), 0))
+                () -> administration().abandonRestore(new ExpectedRevision(0), 0))
             .current();
     administration().beginRestore(List.of(0, 1));
 
     long next =
         catchThrowableOfType(
                 ExpectedRevision.StaleException.class,
-                () ->
-                    administration()
-                        .abandonRestore(new ExpectedRevision(told), 0))
+                () -> administration().abandonRestore(new ExpectedRevision(told), 0))
             .current();
 
     assertThat(administration().abandonRestore(new ExpectedRevision(next), 0))

@@ -1,7 +1,8 @@
-package depot.cli.drops;
+package depot.cli.nodes;
 
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 
+import depot.cli.common.BackupRows;
 import depot.client.ClusterConnection;
 import depot.client.LoadClient;
 import depot.client.PartitionClient;
@@ -17,16 +18,16 @@ import java.util.concurrent.atomic.LongAdder;
 
 /// The drops that a restore of release 0.3.0 or before has left in unfinished partitions. They may
 /// be the last copy.
-public final class RestoredDrops {
+final class RestoredDrops {
   private RestoredDrops() {}
 
   /// Writes them to `17.csv` and so on, with the columns `weight` and `date`, and returns their
   /// number once they are synced. It replaces no file.
-  public static long save(ClusterConnection connection, Path directory) throws IOException {
+  static long save(ClusterConnection connection, Path directory) throws IOException {
     var client = new PartitionClient(connection);
     var layout = new BackupRows(client.shape().space(), true, true);
     var drops = new LongAdder();
-    BackupCommand.createPrivately(directory.toAbsolutePath());
+    DurableFiles.createPrivately(directory.toAbsolutePath());
     if (!DurableFiles.list(directory).isEmpty()) {
       throw new IllegalArgumentException(directory + " is not empty; give --save-to a new one");
     }
@@ -35,7 +36,7 @@ public final class RestoredDrops {
         continue;
       }
       int partition = load.partition();
-      Path file = BackupManifest.fileOf(directory, partition);
+      Path file = directory.resolve(partition + ".csv");
       try (Writer rows = Files.newBufferedWriter(file, CREATE_NEW)) {
         rows.write(layout.header() + "\n");
         client.export(

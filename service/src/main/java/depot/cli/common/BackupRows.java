@@ -1,4 +1,4 @@
-package depot.cli.drops;
+package depot.cli.common;
 
 import depot.geometry.Days;
 import depot.geometry.Drops;
@@ -21,14 +21,14 @@ import org.jspecify.annotations.Nullable;
 /// @param weighted whether it has the column `weight`. A partition keeps only the total at each
 ///   place on each day, which those drops share evenly
 /// @param dated whether it has the column `date`, which is blank for a drop that has none
-record BackupRows(Space space, boolean weighted, boolean dated) {
+public record BackupRows(Space space, boolean weighted, boolean dated) {
   /// With the columns that a page needs as well.
-  BackupRows widenedFor(Segment page) {
+  public BackupRows widenedFor(Segment page) {
     return new BackupRows(space, weighted || page.hasWeights(), dated || page.hasDates());
   }
 
   /// Empty unless a backup in this space may have that header.
-  static Optional<BackupRows> withHeader(Space space, @Nullable String header) {
+  public static Optional<BackupRows> withHeader(Space space, @Nullable String header) {
     return Stream.of(false, true)
         .flatMap(dated ->
             Stream.of(new BackupRows(space, false, dated), new BackupRows(space, true, dated)))
@@ -36,14 +36,14 @@ record BackupRows(Space space, boolean weighted, boolean dated) {
         .findAny();
   }
 
-  String header() {
+  public String header() {
     return String.join(",", space.axisNames())
         + (weighted ? ",weight" : "")
         + (dated ? ",date" : "");
   }
 
   /// Writes enough digits for the same doubles to be read back.
-  void write(Segment page, Writer out) throws IOException {
+  public void write(Segment page, Writer out) throws IOException {
     var row = new StringBuilder();
     for (Drops drops : page.toDrops().singly()) {
       double[] all = drops.places().coordinates();
@@ -76,7 +76,7 @@ record BackupRows(Space space, boolean weighted, boolean dated) {
   }
 
   /// The next rows of a file whose checksum has shown that they are just as they were written.
-  Drops read(BufferedReader rows, int count) {
+  public Drops read(BufferedReader rows, int count) {
     var drops = new Drops.Builder(space, count);
     var place = new double[space.axes()];
     rows.lines()
