@@ -3,6 +3,7 @@ package depot.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Objects;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -56,7 +57,7 @@ class RestoredImagesTest {
   void anInterruptedTransferGoesOnWithAnImageThatIsBuiltAgain() throws Exception {
     SortedMap<String, byte[]> first = build(StoreFixture.PARTITION, SPACE, 1);
     String large = first.firstKey();
-    byte[] bytes = first.get(large);
+    byte[] bytes = first.firstEntry().getValue();
     int staged = bytes.length / 3;
     rig.store.stage(
         RESTORE.id(), new ImageChunk(large, bytes.length, 0, ByteBuffer.wrap(bytes, 0, staged)));
@@ -208,7 +209,7 @@ class RestoredImagesTest {
   }
 
   private static StoreManifest manifestOf(Map<String, byte[]> files) {
-    return StoreManifest.decode(files.get(PartitionImage.MANIFEST));
+    return StoreManifest.decode(Objects.requireNonNull(files.get(PartitionImage.MANIFEST)));
   }
 
   private static Map<String, byte[]> withManifest(
@@ -219,7 +220,7 @@ class RestoredImagesTest {
   private static Map<String, byte[]> changed(
       Map<String, byte[]> files, String name, UnaryOperator<byte[]> change) {
     var copy = new TreeMap<>(files);
-    copy.put(name, change.apply(files.get(name).clone()));
+    copy.computeIfPresent(name, (_, bytes) -> change.apply(bytes.clone()));
     return copy;
   }
 
