@@ -25,6 +25,8 @@ Five faults remained, which independent testers found:
 **A batch that is sent again after `keep` counts twice, and no fix exists.** Take two backups with the same drops, where one has a batch of them under the id X and the other under Y. A restore that stops before the ids leaves the same state for both, and X must then be saved in one and not in the other.
 Refusing every batch with a drop at a kept place would refuse returning customers for good. `discard` is the right answer whenever batches will be sent again.
 
+Release 0.4.0 [installs a partition whole or not at all](../decisions/one-restore-protocol.md), so that state no longer arises, and `keep` is gone.
+
 **Cost.** One more command for the operator, and an option. A log entry of format level 6. No restore is abandoned during an upgrade.
 
 **Tests.** `RecordedCutsTest.anOpenRestoreIsMissingThoughTheCatalogWasNotToldAndCanBeAbandoned`; its tests from `dropsThatArriveAsTheirRestoreIsAbandonedCountOnceIfTheyAreSentAgain` on, of which `aBatchWhoseDropsWereKeptWithoutItsIdCountsOnce` is expected to fail; `ResentChangesTest`; `BackupRestoreIT`; `lab/tests/known_issues/run K17 WO8`.

@@ -28,9 +28,6 @@ import tools.jackson.databind.json.JsonMapper;
 public final class LoadClient {
   private static final String JSON = "application/json";
 
-  /// The partition reads all its receipts before a restore ends.
-  private static final Duration FINISH_TIMEOUT = Duration.ofMinutes(2);
-
   private static final int BATCHES_IN_FLIGHT = 8;
 
   /// See [Load#records].

@@ -133,8 +133,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             planning.records()::objectionTo);
     restoreRoutes = new RestoreRoutes(topology, partitions, partitionRoutes, administration);
     allowedAreaDigest = policy.allowedAreaDigest();
-    loadRoutes =
-        new LoadRoutes(topology, partitions.leaders(), partitionRoutes, exportRoutes, recordRoutes);
+    loadRoutes = new LoadRoutes(topology, partitions.leaders(), partitionRoutes, exportRoutes);
     policy.planRetention().ifPresent(retention -> planning.expireNamedPlans(topology, retention));
     policy
         .dropRetentionMonths()

@@ -57,15 +57,9 @@ public final class LoadRoutes {
   private final PartitionLeaders leaders;
   private final PartitionRoutes batches;
   private final ExportRoutes exports;
-  private final RecordRoutes records;
 
   public LoadRoutes(
-      Topology topology,
-      PartitionLeaders leaders,
-      PartitionRoutes batches,
-      ExportRoutes exports,
-      RecordRoutes records) {
-    this.records = records;
+      Topology topology, PartitionLeaders leaders, PartitionRoutes batches, ExportRoutes exports) {
     this.topology = topology;
     this.leaders = leaders;
     this.batches = batches;
