@@ -73,6 +73,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [One deadline for a question](decisions/one-deadline.md) | The node that is asked keeps it on its own timer; planners and the catalog derive theirs from it |
 | [One budget for a node's heap](decisions/one-heap-budget.md) |  |
 | [One loop tries a question again](decisions/one-loop-of-attempts.md) | A planner's `AttemptLoop` makes every attempt; the asker only chooses the planner. |
+| [One protocol for restores](decisions/one-restore-protocol.md) | K17. `depot restore` builds each partition's image, and the cluster installs it whole, as it does a stored backup's. |
 | [When every partition spans the whole space](decisions/overlapping-partitions.md) | Audits among neighbours, summaries from a sample of partitions, and a queue of their own for bulk queries |
 | [Small batches, floods and late refusals](decisions/overload.md) | Refuse early, let pins pass, and end every wait at one limit |
 | [The check runs side by side](decisions/parallel-check.md) | One JVM for each long test class, longest first, each in its own network; the static checks run beside them |

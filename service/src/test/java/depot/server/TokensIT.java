@@ -113,7 +113,7 @@ class TokensIT {
       assertThat(status(port, "stranger", "GET", "/")).isEqualTo(200);
       String restore =
           "{\"rows\": 0, \"sha256\": \"%s\", \"restore\": true}".formatted("0".repeat(64));
-      assertThat(status(port, "ingest", "PUT", "/v1/partitions/0/loads/r", restore)).isEqualTo(403);
+      assertThat(status(port, "ingest", "PUT", "/v1/partitions/0/loads/r", restore)).isEqualTo(400);
       assertOnlyTheAdministratorAsksUnderTheSchedulesName(port);
       assertTheReadTokenSeesNoWhatIf(port);
       assertTheReadTokenSeesNoOpenWhatIf(port);
