@@ -18,3 +18,9 @@ The next tester had it take as many other drops, from a new batch (WI1). So the 
 **Cost.** A dry run for each such polygon. If the erasure is new since the loss, or follows a new change, and only truly later drops are in its area, the refusal is needless, and lasts until the backup expires. To tell those apart, the job would have to read the stored drops, which was not tried.
 
 **Tests.** `ResentChangesTest.noErasureIsConfirmedThatALostBatchHasEscaped` and `norIfItHasTakenAsManyOtherDropsInstead`; `aLostBatchThatNoBackupHasEscapesNoErasure` and `norDoThoseInTheAreaOfAnErasureThatIsNewSinceTheLoss` are expected to fail.
+
+## The comparison is gone (WF2)
+
+A repeated erasure now [counts the drops that remain](repeated-erasure-left-drops.md) in its area, and exits with 1 if there are any. That needs no backup, and is exact, so release 0.4.0 deletes the comparison of orders above, with its dry run for each polygon.
+A backup whose changes have all come again takes the cluster's state, in whatever order they came, and no later removal misses it. What is given up: an *unrelated* removal no longer fails as a sign that a batch has escaped. Only repeating that erasure shows it, as it does in a cluster without backups.
+The tests named above now assert that such a backup holds nothing that the cluster lacks, and that a new erasure empties it.

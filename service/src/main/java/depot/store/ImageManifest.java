@@ -9,7 +9,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -64,15 +63,8 @@ public final class ImageManifest {
     return drops.get() == state.drops();
   }
 
-  /// The version of each polygon's latest erasure. A purge forgets those that took nothing.
-  public Map<Polygon, Long> lastErased() {
-    var latest = new HashMap<>(new RemovalTable(state.removals()).lastErased());
-    erasedWithoutDrops().forEach((polygon, version) -> latest.merge(polygon, version, Math::max));
-    return latest;
-  }
-
   /// How many drops a version has removed.
-  public long removedAt(long version) {
+  private long removedAt(long version) {
     return state.removals().stream()
         .filter(it -> it.version() == version)
         .mapToLong(Removal::drops)

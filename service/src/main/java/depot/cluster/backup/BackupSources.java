@@ -4,21 +4,16 @@ import depot.cluster.archive.ArchiveBackup;
 import depot.cluster.archive.RecordCheck;
 import depot.cluster.catalog.BackupStoreMark;
 import depot.cluster.catalog.CatalogClient;
-import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Topology;
 import depot.cluster.jobs.ClusterCalendar;
 import depot.cluster.objectstore.ObjectStore;
 import depot.cluster.partition.PartitionHost;
-import depot.cluster.partition.PartitionReply;
 import depot.cluster.roads.ClusterRoads;
-import depot.geometry.Polygon;
 import depot.runtime.Timing;
-import depot.store.ErasureScope;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.Optional;
 
 /// What a job reads, and what a restore fills.
@@ -90,28 +85,9 @@ record BackupSources(
       throw new IOException("the catalog does not answer; see 'depot status'");
     }
     long seen = seenClaim().orElse(0L);
-    var backups = new StoredBackups(store, owner, this::formatLevel, this::mayHaveDrops);
+    var backups = new StoredBackups(store, owner, this::formatLevel);
     var _ = requireReached(seen, backups.index());
     return backups;
-  }
-
-  private boolean mayHaveDrops(int partition, Polygon area) {
-    try {
-      PartitionReply dryRun =
-          partitions
-              .leaders()
-              .erase(
-                  partition,
-                  ErasureScope.newId(identity),
-                  List.of(area),
-                  true,
-                  ExpectedRevision.ANY,
-                  Timing.CLIENT_COMMIT);
-      return dryRun.kind() != PartitionReply.Kind.DONE || dryRun.drops() > 0;
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      return true;
-    }
   }
 
   /// From now on, no node concludes from a few others that the cluster keeps no backups. Returns

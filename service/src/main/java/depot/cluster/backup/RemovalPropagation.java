@@ -1,15 +1,12 @@
 package depot.cluster.backup;
 
 import depot.cluster.objectstore.ObjectStore;
-import depot.geometry.Polygon;
 import depot.store.BackupReceipt;
 import depot.store.ImageManifest;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /// Decides how each backup of one partition gets the removals of that partition's present image.
 /// For one thread.
@@ -20,8 +17,7 @@ final class RemovalPropagation {
 
     record Becomes(StoredPartition image) implements Outcome {}
 
-    /// It cannot get them, since it is damaged, or has a batch that the cluster lacks or got too
-    /// late for an erasure.
+    /// It cannot get them, since it is damaged, or has a batch that the cluster lacks.
     record LacksRemoval() implements Outcome {}
   }
 
@@ -37,13 +33,8 @@ final class RemovalPropagation {
   private final StoredHistory present;
   private final ImageManifest manifest;
   private final Set<String> retractedLoads;
-  private final Predicate<Polygon> mayHaveDrops;
 
-  /// @param mayHaveDrops false only if the cluster's partition has none in a polygon
-  RemovalPropagation(
-      ObjectStore store, FileCheck files, StoredPartition image, Predicate<Polygon> mayHaveDrops)
-      throws IOException {
-    this.mayHaveDrops = mayHaveDrops;
+  RemovalPropagation(ObjectStore store, FileCheck files, StoredPartition image) throws IOException {
     this.store = store;
     this.files = files;
     this.image = image;
@@ -62,9 +53,6 @@ final class RemovalPropagation {
     var past = new StoredHistory(store, stored);
     boolean hasLoads = hasRetractedLoads(stored);
     if (!present.agreesWith(past, stored.version())) {
-      if (files.tryRead(_ -> hasEscapedDrops(stored, past)).orElse(false)) {
-        return new Outcome.LacksRemoval();
-      }
       boolean hasRemovals = hasLoads && files.tryRead(_ -> partedAfterRemovals(past)).orElse(false);
       if ((renew || !hasRemovals)
           && files.tryRead(_ -> present.hasEveryChangeOf(past, stored.version())).orElse(false)) {
@@ -82,24 +70,6 @@ final class RemovalPropagation {
       case REPLACE -> new Outcome.Becomes(image);
       case APPEND -> new Outcome.Becomes(withEmptyRemovals(stored).orElse(image));
     };
-  }
-
-  /// Whether an erasure may have missed drops of the backup that came again only after it. One that
-  /// the backup has too has missed none if it has met no others, and taken as many as it did there.
-  private boolean hasEscapedDrops(StoredPartition stored, StoredHistory past) throws IOException {
-    Map<Polygon, Long> erased = manifest.lastErased();
-    if (erased.isEmpty()) {
-      return false;
-    }
-    Map<Long, Long> early = present.overtaking(past, Set.copyOf(erased.values()));
-    var first = new ImageManifest(stored.manifest().read(store));
-    early
-        .entrySet()
-        .removeIf(it ->
-            it.getValue() <= stored.version()
-                && first.removedAt(it.getValue()) <= manifest.removedAt(it.getKey()));
-    return erased.entrySet().stream()
-        .anyMatch(it -> early.containsKey(it.getValue()) && mayHaveDrops.test(it.getKey()));
   }
 
   /// A backup keeps its expired drops, but only until the next erasure or retraction. That may

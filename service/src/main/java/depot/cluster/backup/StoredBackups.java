@@ -4,7 +4,6 @@ import depot.cluster.backup.RemovalPropagation.OnEmptyRemovals;
 import depot.cluster.backup.RemovalPropagation.Outcome;
 import depot.cluster.objectstore.ObjectStore;
 import depot.cluster.rpc.JsonCodec;
-import depot.geometry.Polygon;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -16,7 +15,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.BiPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -51,7 +49,6 @@ final class StoredBackups {
   private final FileCheck files;
   private final BackupIndex index;
   private final IntSupplier formatLevel;
-  private final BiPredicate<Integer, Polygon> mayHaveDrops;
 
   /// The oldest first.
   private final List<Backup> backups = new ArrayList<>();
@@ -60,14 +57,7 @@ final class StoredBackups {
 
   /// @param owner the cluster whose store it must be
   /// @param formatLevel the cluster's, which may rise at any time
-  /// @param mayHaveDrops false only if that partition of the cluster has none in a polygon
-  StoredBackups(
-      ObjectStore store,
-      String owner,
-      IntSupplier formatLevel,
-      BiPredicate<Integer, Polygon> mayHaveDrops)
-      throws IOException {
-    this.mayHaveDrops = mayHaveDrops;
+  StoredBackups(ObjectStore store, String owner, IntSupplier formatLevel) throws IOException {
     this.store = store;
     this.formatLevel = formatLevel;
     // A stranger's claim would stop the owner's backup.
@@ -156,8 +146,7 @@ final class StoredBackups {
 
   /// One for each backup.
   private List<Outcome> outcomesOf(int partition, StoredPartition image) throws IOException {
-    var removals =
-        new RemovalPropagation(store, files, image, area -> mayHaveDrops.test(partition, area));
+    var removals = new RemovalPropagation(store, files, image);
 
     var outcomes = new ArrayList<Outcome>();
     for (Backup backup : backups) {
@@ -238,7 +227,7 @@ final class StoredBackups {
                     .map(partition ->
                         backup.contents().isEmpty()
                             ? "backup %s is damaged".formatted(backup.entry().summary().id())
-                            : "backup %s has batches in partition %s that this cluster lacks, or got again only after an erasure"
+                            : "backup %s has batches in partition %s that this cluster lacks"
                                 .formatted(backup.entry().summary().id(), partition)))
             .toList();
     if (!reasons.isEmpty()) {

@@ -7,8 +7,6 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -52,42 +50,6 @@ final class StoredHistory {
     forEachChangeAfter(common, change -> lacking.remove(change.key().withoutSalt()));
     image.laterReceipts().forEach(receipt -> lacking.remove(receipt.batch().withoutSalt()));
     return lacking.isEmpty();
-  }
-
-  /// Those of some erasures, by their versions here, that have overtaken a change of another
-  /// history: it was first made before them, and came here after them.
-  ///
-  /// @return for each, its version in the other; [Long#MAX_VALUE] if that lacks it, or if it has
-  ///   met a change here that it did not meet there
-  Map<Long, Long> overtaking(StoredHistory other, Set<Long> erasures) throws IOException {
-    long common = lastCommonVersion(other);
-    var firstVersions = new HashMap<BatchKey, Long>();
-    other.forEachChangeAfter(
-        common, change -> firstVersions.put(change.key().withoutSalt(), change.version()));
-    var erased = new HashMap<Long, Long>();
-    var resent = new TreeMap<Long, Long>();
-    var all = new TreeMap<Long, Long>();
-    forEachChangeAfter(
-        common,
-        change -> {
-          long first = firstVersions.getOrDefault(change.key().withoutSalt(), Long.MAX_VALUE);
-          all.put(change.version(), first);
-          if (erasures.contains(change.version())) {
-            erased.put(change.version(), first);
-          } else if (first < Long.MAX_VALUE) {
-            resent.put(change.version(), first);
-          }
-        });
-    erased
-        .entrySet()
-        .removeIf(erasure ->
-            resent.tailMap(erasure.getKey()).values().stream()
-                .allMatch(first -> first > erasure.getValue()));
-    erased.replaceAll((here, there) ->
-        all.headMap(here).values().stream().allMatch(first -> first < there)
-            ? there
-            : Long.MAX_VALUE);
-    return erased;
   }
 
   /// A version at which they agree, and after which they part or one of them ends.

@@ -2,9 +2,7 @@ package depot.cluster.backup;
 
 import depot.cluster.archive.ArchiveBackup;
 import depot.cluster.catalog.FormatLevels;
-import depot.geometry.Polygon;
 import depot.geometry.Space;
-import depot.spatial.Area;
 import depot.store.BatchKey;
 import depot.store.BatchPart;
 import depot.store.Digest;
@@ -143,15 +141,7 @@ final class LocalPartitions implements AutoCloseable {
   }
 
   private StoredBackups claim() throws IOException {
-    return new StoredBackups(objects, identity, () -> formatLevel, this::hasDrops);
-  }
-
-  private boolean hasDrops(int partition, Polygon area) {
-    PartitionStore store = partitions.get(partition);
-    try (SnapshotHandle handle = store.read(store.version()).orElseThrow()) {
-      var inside = new Area(Space.EUCLIDEAN_2, List.of(area), List.of());
-      return handle.snapshot().segments().stream().anyMatch(it -> it.clippedTo(inside).drops() > 0);
-    }
+    return new StoredBackups(objects, identity, () -> formatLevel);
   }
 
   private SortedMap<Integer, StoredPartition> upload(StoredBackups backups) throws IOException {

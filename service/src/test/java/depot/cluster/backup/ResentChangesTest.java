@@ -3,7 +3,6 @@ package depot.cluster.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import depot.KnownBug;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
@@ -67,7 +66,7 @@ class ResentChangesTest {
   }
 
   @Test
-  void noErasureIsConfirmedThatALostBatchHasEscaped() throws IOException {
+  void aBatchThatCameAgainAfterItsErasureLeavesItsBackupWithANewOne() throws IOException {
     save("a", 1);
     long backup = cluster.take(4).id();
     loseEverything();
@@ -75,30 +74,26 @@ class ResentChangesTest {
     save("a", 1);
     erase();
 
-    assertThatThrownBy(cluster::storeRemovals).hasMessageContaining("under a new --id");
-
-    partition().erase(new Digest(2, 2), AROUND_1, false, EntryRules.ORDERED);
-    cluster.storeRemovals();
-    assertThat(cluster.dropsOfBackup(backup)).isEmpty();
+    assertOnlyANewErasureTakesItFrom(backup);
   }
 
   @Test
-  void norIfTheErasureWasLostWithIt() throws IOException {
+  void alsoIfTheErasureWasLostWithIt() throws IOException {
     save("a", 1);
     erase();
-    cluster.take(4);
+    long backup = cluster.take(4).id();
     loseEverything();
     erase();
     save("a", 1);
 
-    assertThatThrownBy(cluster::storeRemovals).hasMessageContaining("under a new --id");
+    assertOnlyANewErasureTakesItFrom(backup);
   }
 
   @Test
-  void norIfItHasTakenAsManyOtherDropsInstead() throws IOException {
+  void orHasTakenAsManyOtherDropsInstead() throws IOException {
     save("a", 1);
     erase();
-    cluster.take(4);
+    long backup = cluster.take(4).id();
     loseEverything();
     partition()
         .save(
@@ -108,7 +103,7 @@ class ResentChangesTest {
     erase();
     save("a", 1);
 
-    assertThatThrownBy(cluster::storeRemovals).hasMessageContaining("under a new --id");
+    assertOnlyANewErasureTakesItFrom(backup);
   }
 
   @Test
@@ -136,13 +131,22 @@ class ResentChangesTest {
   @Test
   void norDoThoseInTheAreaOfAnErasureThatIsNewSinceTheLoss() throws IOException {
     save("far", 3);
-    cluster.take(4);
+    long backup = cluster.take(4).id();
     loseEverything();
     erase();
     save("far", 3);
     save("later", 1);
 
-    KnownBug.expectFailure("WF2", "got again only after an erasure", cluster::storeRemovals);
+    partition()
+        .erase(
+            new Digest(2, 2),
+            List.of(Polygon.rectangle(2.5, 0, 3.5, 2)),
+            false,
+            EntryRules.ORDERED);
+
+    cluster.storeRemovals();
+
+    assertThat(cluster.dropsOfBackup(backup)).containsExactly(1.0);
   }
 
   @Test
@@ -252,6 +256,17 @@ class ResentChangesTest {
     assertThatThrownBy(() -> partition().discardRestore(RESTORE.id()))
         .isInstanceOf(RefusedException.class);
     assertThat(cluster.drops()).hasSize(2);
+  }
+
+  /// The backup keeps no drop that the cluster lacks, so the count of those that a repeated erasure
+  /// leaves holds for both.
+  private void assertOnlyANewErasureTakesItFrom(long backup) throws IOException {
+    cluster.storeRemovals();
+    assertThat(cluster.drops()).containsExactly(1.0).containsAll(cluster.dropsOfBackup(backup));
+
+    partition().erase(new Digest(2, 2), AROUND_1, false, EntryRules.ORDERED);
+    cluster.storeRemovals();
+    assertThat(cluster.dropsOfBackup(backup)).isEmpty();
   }
 
   private void restoreDrops() throws IOException {
