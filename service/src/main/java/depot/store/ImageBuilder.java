@@ -55,7 +55,8 @@ public final class ImageBuilder implements AutoCloseable {
   public void addReceipts(List<BackupReceipt> page) throws IOException, InterruptedException {
     var _ =
         store.withSalt(
-            nextContent().high(),
+            // No restored receipt is masked, so the secret is not used.
+            new Salt(nextContent().high(), seed),
             () -> {
               store.restore(restore.id(), page, List.of());
               return page;

@@ -2,10 +2,11 @@ package depot.cluster.backup;
 
 import depot.cluster.objectstore.ObjectStore;
 import depot.store.BatchKey;
+import depot.store.Digest;
+import depot.store.ImageManifest;
 import depot.store.RunChanges;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -39,17 +40,25 @@ final class StoredHistory {
   /// after they have been sent again.
   boolean hasEveryChangeOf(StoredHistory other, long upTo) throws IOException {
     long common = lastCommonVersion(other);
-    var lacking = new HashSet<BatchKey>();
+    var lacking = new HashMap<Digest, BatchKey>();
     other.forEachChangeAfter(
         common,
         change -> {
           if (change.version() <= upTo) {
-            lacking.add(change.key().withoutSalt());
+            lacking.put(change.key().id(), change.key());
           }
         });
-    forEachChangeAfter(common, change -> lacking.remove(change.key().withoutSalt()));
-    image.laterReceipts().forEach(receipt -> lacking.remove(receipt.batch().withoutSalt()));
+    forEachChangeAfter(common, change -> strikeOff(change.key(), lacking));
+    image.laterReceipts().forEach(receipt -> strikeOff(receipt.batch(), lacking));
     return lacking.isEmpty();
+  }
+
+  /// Where a purge has forgotten the rows, only the id is left to compare.
+  private static void strikeOff(BatchKey key, Map<Digest, BatchKey> lacking) {
+    BatchKey other = lacking.get(key.id());
+    if (other != null && (other.matches(key) || other.isForgotten() || key.isForgotten())) {
+      lacking.remove(key.id());
+    }
   }
 
   /// A version at which they agree, and after which they part or one of them ends.
@@ -75,13 +84,14 @@ final class StoredHistory {
   }
 
   void forEachChangeAfter(long version, Consumer<RunChanges.Change> sink) throws IOException {
+    var unmasker = new ImageManifest(image.manifest().read(store)).unmasker();
     for (StoredPartition.Run run : image.runs()) {
       if (run.to() > version) {
         forEachChangeIn(
             run,
             change -> {
               if (change.version() > version && !change.isFiller()) {
-                sink.accept(change);
+                sink.accept(unmasker.apply(change));
               }
             });
       }
