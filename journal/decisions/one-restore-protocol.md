@@ -26,6 +26,20 @@ An image that failed to open inside the log would stop every replica. So the lea
 A fault in those files must not mark the *replica* as damaged, which the state machine does for any damaged segment; it becomes a refusal. The staged files are then cleared, or a partition that had one bad chunk could never be restored.
 The check does not show that the receipts belong to the drops. Nor did the old one: it compared them with a hash that the same sender had declared.
 
+## One large partition
+
+30 million `courier` drops in one partition, backed up by 0.3.0 into 692 MB of CSV. Three nodes on one machine, whose load average was 60 to 130; one run each, with the command's heap limited to 96 MB.
+
+| | The restore | Temporary files |
+|---|--:|--:|
+| 0.3.0, in batches | 39.9 s | None |
+| By image | 31.7 s | At most 187 MB |
+
+The build took the first 23 s, the transfer 7 s, and the check and installation at most 2 s. The load was too uneven to call that a gain.
+
+**A fault run.** The command was terminated with 22 MB staged, and left no temporary file. All three nodes were then killed, and came back with those 22 MB. During `--resume` the leader was killed.
+The command exited with 0, the cluster became healthy, and a new backup's `0.csv` had the first one's SHA-256.
+
 ## What release 0.3.0 left half done
 
 It cannot be resumed, since an image replaces version 0, and replicas compare their histories. `abandon-restore` empties it, receipts and loads too. Restored receipts have no share in a digest, so the history stands.
