@@ -39,6 +39,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [The wait for the first plan](decisions/first-plan.md) | One pin, a remembered scale, and code that is compiled beforehand on real drops |
 | [Who enforces the five seconds](decisions/five-seconds.md) | The catalog's leader stamps every entry; a repeated audit reads only what is new |
 | [Upgrades that lose nothing](decisions/format-levels.md) | Stop at an unknown entry, and raise one level in the catalog once every member supports it |
+| [Founding is an act](decisions/founding.md) | Empty seeds wait for `depot init`, whose order names a number that the first seed drew |
 | [Fuzzing the parsers](decisions/fuzzing.md) | Every target, and what it found |
 | [Handing a plan on](decisions/handing-on.md) | Lasting ids, sampled distances with a stated error, and several values of k as one entry in the archive |
 | [Hedged reads against plain ones](decisions/hedged-reads.md) | Ping a slow node before hedging |
@@ -336,7 +337,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A late closing hid an unfinished retraction](bugs/late-closing-hid-a-retraction.md) | UL11 |
 | [A plan whose entry commits late (KL15)](bugs/late-commit.md) | KL15 |
 | [On busy cores a cluster that had recovered stayed degraded, and a replica copied twice](bugs/late-copies-and-second-copies.md) | K65, WG3 |
-| [A node that woke carried out an old request](bugs/late-copies-of-changes.md) | CL2, RO2, LE4, CL9, LE8, L8, CL5 |
+| [A node that woke carried out an old request](bugs/late-copies-of-changes.md) | CL2, RO2, LE4, CL9, LE8, L8, CL5, LE8b, LO1, SS1 |
 | [A late follower closed a request that was asked again (IC6)](bugs/late-follower.md) | IC6 |
 | [Why plans are late under faults (KL17)](bugs/late-plans.md) | KL17 |
 | [A late reply hid part of a plan's age](bugs/late-poll-hid-age.md) | UL4 |

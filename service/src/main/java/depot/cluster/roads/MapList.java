@@ -32,10 +32,8 @@ final class MapList {
   /// The list's revision is one more than the number of its changes.
   void require(ExpectedRevision expected, Predicate<List<RoadMapListing>> isMade)
       throws IOException {
-    if (expected.isGiven()) {
-      RoadMapTable.State now = submit(RoadMapTable.Command.READ);
-      expected.require(now.changes() + 1, isMade.test(now.maps()));
-    }
+    RoadMapTable.State now = submit(RoadMapTable.Command.READ);
+    expected.require(now.changes() + 1, isMade.test(now.maps()));
   }
 
   /// @param isMade whether a list has the change
@@ -45,10 +43,7 @@ final class MapList {
       Predicate<List<RoadMapListing>> isMade)
       throws IOException {
     RoadMapTable.State after =
-        submit(
-            expected.isGiven()
-                ? new RoadMapTable.Command(command.add(), command.remove(), expected.revision() - 1)
-                : command);
+        submit(new RoadMapTable.Command(command.add(), command.remove(), expected.revision() - 1));
     if (!isMade.test(after.maps())) {
       expected.require(after.changes() + 1, false);
     }
