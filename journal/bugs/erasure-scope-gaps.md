@@ -12,7 +12,8 @@
 The catalog keeps 128 erasures, and none from before a restore, or of 0.2.0. Only partition 0 knew of the others, so one that was sent again after a restore without it still took later drops (VG4).
 Exempting from those too cannot work: an erasure's receipt looks like a batch's, and partitions that 0.2.0 added are open already. So the abandonment leaves a note in every partition that has drops, and such a partition refuses an unknown erasure that would take some.
 A new erasure must still pass, and be safe to repeat. Its id shows that it is new, by beginning with the end of the cluster's identity. The first attempt used the start, which is a time, and the same for two clusters founded within a minute.
-A restore that was abandoned below level 6 leaves no note.
+A restore that 0.2.0 abandoned left no note (VG4b). The catalog still lists its partitions, so each new leader of the catalog looks once, and makes the notes if 0 is among them (`LostErasureIds`).
+A last note in partition 0 says that this is done; without it, every restart would blame the partitions that have been filled since. To hold the format level back until then would have needed no note, but tied an upgrade to every partition.
 At first those receipts passed for batches that a restored cluster lacked, and kept removals from their backup (VG1).
 
 **Cost.** A log entry of format level 6. A partition that is added after an erasure begins at version 1. An erasure under an id of the caller's takes one more commit in each partition.

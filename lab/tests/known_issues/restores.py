@@ -72,6 +72,7 @@ def erasure_after_a_restore_without_partition_0(restored_before: bool = False, l
         kill([node])
         node = alone(2)
         assert until(lambda: node.status().get("formatLevel") == 7)
+        assert until(lambda: "that is now noted" in node.log())
     assert until(lambda: node.status().get("drops") == 1, 30), "partition 1 was not restored"
     erased(node, 0)
     code, body = node.call("PUT", "/v1/partitions/1/erasures/ticket", square(*HOME[0]))
@@ -89,7 +90,7 @@ def the_same_for_an_erasure_from_before_another_restore() -> str:
     return erasure_after_a_restore_without_partition_0(restored_before=True)
 
 
-@open_bug("VG4b", r"it took 1 from the added partition")
+@mended("VG4b", r"it is refused and leaves 1; a new one leaves 0")
 def the_same_if_an_old_release_abandoned_the_restore() -> str:
     return erasure_after_a_restore_without_partition_0(launcher=os.environ["OLD"])
 

@@ -1,5 +1,6 @@
 package depot.server;
 
+import depot.cluster.archive.LostErasureIds;
 import depot.cluster.archive.PlanChain;
 import depot.cluster.archive.RecordAdministration;
 import depot.cluster.backup.Backups;
@@ -26,6 +27,7 @@ import depot.cluster.roads.RoadMapTable;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.raft.Replica;
+import depot.raft.ReplicaStatus.Phase;
 import depot.raft.StateMachine;
 import depot.raft.WitnessRecord;
 import depot.runtime.PeriodicTask;
@@ -82,6 +84,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   private final RestoreRoutes restoreRoutes;
   private final GrowthRoutes growthRoutes;
   private final PeriodicTask opening;
+  private final PeriodicTask migration;
   private final Backups backups;
   private final JitWarmUp warmUp;
   private final String allowedAreaDigest;
@@ -157,6 +160,19 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             Timing.Membership.RECONCILE_PERIOD,
             new PartitionOpener(topology, catalog, catalogReplica, partitions.leaders())
                 ::openIfDue);
+    var lostErasureIds = new LostErasureIds(planning.records(), partitions);
+    migration =
+        new PeriodicTask(
+            "noting-lost-erasures",
+            Timing.Membership.RECONCILE_PERIOD,
+            () -> {
+              if (catalogReplica
+                  .get()
+                  .filter(it -> it.status().phase() == Phase.LEADING)
+                  .isPresent()) {
+                lostErasureIds.migrate();
+              }
+            });
     backups =
         new Backups(
             topology.map().identity(),
@@ -279,6 +295,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     backups.close();
     warmUp.close();
     opening.close();
+    migration.close();
     planning.close();
     roads.close();
     partitions.close();

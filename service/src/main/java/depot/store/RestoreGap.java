@@ -10,7 +10,10 @@ public enum RestoreGap {
   /// The ids of some of its batches.
   BATCH_IDS(2),
   /// Which erasures are older than its drops. It has lost their ids, or partition 0 has.
-  ERASURE_IDS(3);
+  ERASURE_IDS(3),
+  /// In partition 0: which partitions the earlier erasures were for. It says that the others have
+  /// been given [#ERASURE_IDS].
+  ERASURE_SCOPES(4);
 
   private final long hash;
 

@@ -141,6 +141,13 @@ public final class PartitionImages {
         Timeouts.after(timeout));
   }
 
+  /// The answer's `drops` is above 0 if the partition has that note. From any node.
+  public PartitionReply findNote(int partition, RestoreGap gap, Duration timeout)
+      throws InterruptedException {
+    return leaders.submitDespiteBusy(
+        new PartitionCommand.ReadErasureScope(partition, gap.key()), Timeouts.after(timeout));
+  }
+
   /// See [PartitionCommand.InstallImage]. From any node. Files that the leader rejects are deleted,
   /// so that they can be sent again.
   public PartitionReply install(int partition, String restoreId) throws InterruptedException {

@@ -10,6 +10,7 @@ import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
 import depot.cluster.archive.FakeCatalog;
+import depot.cluster.archive.LostErasureIds;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.RecordAdministration;
 import depot.cluster.archive.RecordCheck;
@@ -664,6 +665,31 @@ class RecordedCutsTest {
     assertThat(eraseAll(1, ErasureScope.newIdPrefix(network.identity()) + "1").drops())
         .isEqualTo(2);
     assertThat(eraseAll(1, "old").kind()).isEqualTo(PartitionReply.Kind.DONE);
+  }
+
+  /// VG4.
+  @Test
+  void soItIsIfAnOldReleaseAbandonedIt() throws Exception {
+    save(1, 2);
+    // With no load to close, only the catalog hears of it, as under that release.
+    administration().beginRestore(List.of(0));
+    abandonRestore(0);
+
+    new LostErasureIds(records(), hosts.getFirst()).migrate();
+
+    assertThat(eraseAll(1, "old").text()).contains("an abandoned restore lost the ids");
+    assertThat(pin(1).drops()).isEqualTo(2);
+  }
+
+  @Test
+  void aLaterStartBlamesNoPartitionThatWasEmptyThen() throws Exception {
+    leaders().openLoad(0, RESTORE, TIMEOUT);
+    abandonRestore(0);
+    save(1, 2);
+
+    new LostErasureIds(records(), hosts.getFirst()).migrate();
+
+    assertThat(eraseAll(1, "new").drops()).isEqualTo(2);
   }
 
   @Test
