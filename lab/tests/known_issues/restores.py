@@ -3,7 +3,7 @@ import json
 import os
 import shutil
 
-from cases import mended, open_bug
+from cases import mended
 from cluster import DEPOT, WORK, Node, depot, kill, places, spawn, square, start, until
 from rollbacks import verdict_on_plans, with_store
 
