@@ -8,8 +8,6 @@ import depot.store.RunChanges;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -61,42 +59,6 @@ final class StoredHistory {
     if (other != null && (other.matches(key) || other.isForgotten() || key.isForgotten())) {
       lacking.remove(key.id());
     }
-  }
-
-  /// Those of some erasures, by their versions here, that have overtaken a change of another
-  /// history: it was first made before them, and came here after them.
-  ///
-  /// @return for each, its version in the other; [Long#MAX_VALUE] if that lacks it, or if it has
-  ///   met a change here that it did not meet there
-  Map<Long, Long> overtaking(StoredHistory other, Set<Long> erasures) throws IOException {
-    long common = lastCommonVersion(other);
-    var firstVersions = new HashMap<Digest, Long>();
-    other.forEachChangeAfter(
-        common, change -> firstVersions.put(change.key().id(), change.version()));
-    var erased = new HashMap<Long, Long>();
-    var resent = new TreeMap<Long, Long>();
-    var all = new TreeMap<Long, Long>();
-    forEachChangeAfter(
-        common,
-        change -> {
-          long first = firstVersions.getOrDefault(change.key().id(), Long.MAX_VALUE);
-          all.put(change.version(), first);
-          if (erasures.contains(change.version())) {
-            erased.put(change.version(), first);
-          } else if (first < Long.MAX_VALUE) {
-            resent.put(change.version(), first);
-          }
-        });
-    erased
-        .entrySet()
-        .removeIf(erasure ->
-            resent.tailMap(erasure.getKey()).values().stream()
-                .allMatch(first -> first > erasure.getValue()));
-    erased.replaceAll((here, there) ->
-        all.headMap(here).values().stream().allMatch(first -> first < there)
-            ? there
-            : Long.MAX_VALUE);
-    return erased;
   }
 
   /// A version at which they agree, and after which they part or one of them ends.

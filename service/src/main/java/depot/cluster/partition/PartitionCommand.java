@@ -53,6 +53,7 @@ import java.util.stream.Stream;
 /// expire  = 'M' dryRun:1 month:4
 /// stage   = 'I' load:text file:text fileBytes:8 offset:8 byte*
 /// install = 'J' load:text
+/// clear   = 'a' load:text savedDrops:8
 /// salted  = 's' share:8 secret:16 (save | strict | record)
 /// purged  = 'g' version:8
 /// ```
@@ -373,7 +374,8 @@ sealed interface PartitionCommand {
     }
   }
 
-  /// Adds the loads and receipts of the backup whose drops the load `restoreId` has saved.
+  /// Adds the loads and receipts of the backup whose drops the load `restoreId` has saved. Only
+  /// logs from before format level 7 have it, or a [FinishRestore] or a [DiscardRestore].
   record Restore(int partition, String restoreId, List<Load> loads, List<BackupReceipt> receipts)
       implements PartitionCommand {
     @Override
@@ -559,6 +561,24 @@ sealed interface PartitionCommand {
     @Override
     public int formatLevel() {
       return FormatLevels.RELEASE_0_3;
+    }
+  }
+
+  /// See [PartitionStore#clearRestore].
+  record ClearRestore(int partition, String restoreId, long savedDrops)
+      implements PartitionCommand {
+    @Override
+    public byte[] encode() {
+      return command(
+          partition,
+          'a',
+          LoadFormat.encode(restoreId),
+          ByteBuffer.allocate(Long.BYTES).putLong(savedDrops).array());
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_4;
     }
   }
 
@@ -749,6 +769,7 @@ sealed interface PartitionCommand {
       case 'g' -> new EndPurge(partition, bytes.getLong());
       case 'H' -> Exempt.read(partition, bytes);
       case 'W' -> new DiscardRestore(partition, LoadFormat.readText(bytes));
+      case 'a' -> new ClearRestore(partition, LoadFormat.readText(bytes), bytes.getLong());
       case 'Z' -> new SealPlaces(partition);
       case 'I' -> StageImage.read(partition, bytes);
       case 'J' -> new InstallImage(partition, LoadFormat.readText(bytes));
