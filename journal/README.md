@@ -186,6 +186,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A catalog that had shrunk committed on two disks](bugs/catalog-of-four.md) | KL3 |
 | [The catalog stayed on one-core machines](bugs/catalog-on-a-small-machine.md) |  |
 | [After a lost reply, a client made its change twice](bugs/change-made-twice.md) | UL2 |
+| [The checker blamed true plans for an unanswered batch](bugs/checker-blamed-true-plans.md) | K70 |
 | [A checkpoint kept versions that were given up](bugs/checkpoint-kept-dropped-versions.md) | SR2 |
 | [Nothing guarded the hop from a client (KL6)](bugs/client-hop.md) | KL6 |
 | [A limit on moves did not keep depots open](bugs/closed-under-a-limit.md) |  |

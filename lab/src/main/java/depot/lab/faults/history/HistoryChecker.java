@@ -31,11 +31,16 @@ public final class HistoryChecker {
     List<List<Sighting>> plans = List.copyOf(seen.ofEachPlan());
     Map<Long, String> certificates = filesByPlan(history, PlanFiles.CERTIFICATE);
     Map<Long, String> discs = filesByPlan(history, PlanFiles.DISCS);
-    plans.reversed().parallelStream()
-        .map(sightings ->
-            new PlanCheck(
-                    history, saved, sightings, seen.lastAbsentMicros(sightings.getFirst().plan()))
-                .run(certificates, discs))
+    List<PlanCheck> checks =
+        plans.stream()
+            .map(sightings ->
+                new PlanCheck(
+                    history, saved, sightings, seen.lastAbsentMicros(sightings.getFirst().plan())))
+            .toList();
+    int acknowledged = saved.count();
+    checks.reversed().forEach(check -> check.fillGaps(certificates, discs));
+    checks.reversed().parallelStream()
+        .map(check -> check.run(certificates, discs))
         .forEachOrdered(violations::addAll);
     history.exchanges().stream()
         .filter(exchange -> exchange.status() == 500)
@@ -43,7 +48,7 @@ public final class HistoryChecker {
         .forEach(violations::add);
     return new Verdict(
         history.exchanges().size(),
-        saved.count(),
+        acknowledged,
         plans.size(),
         (int) plans.stream().filter(sightings -> !sightings.getFirst().plan().complete()).count(),
         (int) plans.stream().filter(sightings -> sightings.getFirst().plan().isWhatIf()).count(),

@@ -71,6 +71,20 @@ final class PlanCheck {
     return violations;
   }
 
+  /// See [SavedBatches#fillGaps].
+  void fillGaps(Map<Long, String> certificates, Map<Long, String> discs) {
+    checkEveryPartitionOnce();
+    if (violations.isEmpty()) {
+      saved.fillGaps(
+          plan.entries(),
+          () -> {
+            violations.clear();
+            return run(certificates, discs).stream().noneMatch(it -> it.promise() == EXACT);
+          });
+    }
+    violations.clear();
+  }
+
   /// Radius, counts and bound, from exactly the batches that the versions name.
   private List<String> recompute(Map<Long, String> certificates, Map<Long, String> discs) {
     boolean hasProof = plan.hasProofIn(certificates, discs);
@@ -157,7 +171,7 @@ final class PlanCheck {
     if (covered.size() != entry.version() || drops != entry.drops() + entry.leftOut()) {
       violations.add(
           EXACT.broken(
-              "%s has %s, but clients know of %d batches up to there, with %d drops. %d of its batches were never answered, and may fill the gap",
+              "%s has %s, but clients know of %d batches up to there, with %d drops. %d of its batches were never answered, and no choice of them was found that makes the plan true",
               plan, entry, covered.size(), drops, saved.unanswered(entry.partition())));
     }
     covered.stream()

@@ -21,19 +21,23 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/// What each version of each partition holds, according to the acknowledgments alone.
+/// What each version of each partition holds, according to the acknowledgments.
 ///
 /// The traffic ends by sending every batch again until it is acknowledged. So a batch whose reply
 /// was lost learns its version, and one that the cluster lost is exposed by getting a second
-/// version.
+/// version. If the cluster never recovers, some stay unanswered, and may [fill a gap][#fillGaps].
 final class SavedBatches {
   /// What made a version: a batch, or a removal.
   ///
@@ -43,20 +47,22 @@ final class SavedBatches {
   record Batch(
       long version, Drops drops, HttpExchangeRecord first, HttpExchangeRecord acknowledgment) {}
 
+  /// The choices that are tried for one plan's gaps.
+  private static final int MAX_FILLINGS = 10_000;
+
   private static final String RETRACT = "/retract";
   private static final String ERASURES = "/erasures/";
   private static final String EXPIRIES = "/expiries/";
 
   private final List<NavigableMap<Long, Batch>> byPartition = new ArrayList<>();
   private final Space space;
-  private final int[] unansweredByPartition;
+  private final List<Batch> unanswered = new ArrayList<>();
   private final Consumer<Violation> report;
 
   SavedBatches(History history, Consumer<Violation> report) {
     this.space = history.space();
     this.report = report;
     int partitions = history.partitionCountsBy(Long.MAX_VALUE).max().orElseThrow();
-    this.unansweredByPartition = new int[partitions];
     for (int partition = 0; partition < partitions; partition++) {
       byPartition.add(new TreeMap<>());
     }
@@ -77,7 +83,50 @@ final class SavedBatches {
 
   /// How many batches and removals got no answer, even at the end. Each may have made a version.
   int unanswered(int partition) {
-    return unansweredByPartition[partition];
+    return (int) unanswered.stream().filter(it -> partitionOf(it.first) == partition).count();
+  }
+
+  /// Gives unanswered batches the versions of a plan that no acknowledgment names, if some choice
+  /// makes the plan true. That choice then binds every other plan.
+  void fillGaps(List<ObservedPlan.Entry> entries, BooleanSupplier isTrue) {
+    if (entries.stream().anyMatch(entry -> firstGap(entry).isPresent())) {
+      var _ = fill(entries, isTrue, new AtomicInteger(MAX_FILLINGS));
+    }
+  }
+
+  private boolean fill(
+      List<ObservedPlan.Entry> entries, BooleanSupplier isTrue, AtomicInteger triesLeft) {
+    if (entries.isEmpty()) {
+      return isTrue.getAsBoolean();
+    }
+    ObservedPlan.Entry entry = entries.getFirst();
+    OptionalLong gap = firstGap(entry);
+    if (gap.isEmpty()) {
+      return countAt(entry.partition(), entry.version()) == entry.drops() + entry.leftOut()
+          && fill(entries.subList(1, entries.size()), isTrue, triesLeft);
+    }
+    NavigableMap<Long, Batch> versions = byPartition.get(entry.partition());
+    for (int index = 0; index < unanswered.size(); index++) {
+      Batch batch = unanswered.get(index);
+      if (partitionOf(batch.first) == entry.partition() && triesLeft.decrementAndGet() >= 0) {
+        unanswered.remove(index);
+        long version = gap.getAsLong();
+        versions.put(version, new Batch(version, batch.drops, batch.first, batch.acknowledgment));
+        if (fill(entries, isTrue, triesLeft)) {
+          return true;
+        }
+        versions.remove(version);
+        unanswered.add(index, batch);
+      }
+    }
+    return false;
+  }
+
+  private OptionalLong firstGap(ObservedPlan.Entry entry) {
+    NavigableMap<Long, Batch> versions = byPartition.get(entry.partition());
+    return LongStream.rangeClosed(1, entry.version())
+        .filter(version -> !versions.containsKey(version))
+        .findFirst();
   }
 
   /// Whether any partition from `first` on had acknowledged a change before some time.
@@ -144,7 +193,10 @@ final class SavedBatches {
     if (earliest != null) {
       enter(new Batch(answer(earliest).path("version").asLong(), drops.get(), first, earliest));
     } else if (drops.isPresent() && attempts.stream().allMatch(HttpExchangeRecord::inconclusive)) {
-      unansweredByPartition[partitionOf(first)]++;
+      var never =
+          new HttpExchangeRecord(
+              first.node(), first.method(), first.target(), "", 0, Long.MAX_VALUE, 0, "");
+      unanswered.add(new Batch(0, drops.get(), first, never));
     }
   }
 

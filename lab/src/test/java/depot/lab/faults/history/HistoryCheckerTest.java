@@ -68,8 +68,32 @@ class HistoryCheckerTest {
 
   /// That happens when a cluster has not recovered, and so does not answer the last repeats.
   @Test
-  void aPlanOverABatchThatWasNeverAnsweredFailsAndSaysWhy() {
-    story.put(1, "d", 20, HttpExchangeRecord.NO_ANSWER, "timed out").ask(story.plan(1, 3, 20));
+  void aTruePlanOverOneOfSomeBatchesThatWereNeverAnsweredPasses() {
+    story.put(1, "d", 30, HttpExchangeRecord.NO_ANSWER, "timed out");
+    story.put(1, "e", 20, HttpExchangeRecord.NO_ANSWER, "timed out");
+
+    assertThat(story.ask(story.plan(1, 3, 20)).broken()).isEmpty();
+  }
+
+  @Test
+  void twoPlansCannotGiveOneVersionToDifferentUnansweredBatches() {
+    story.put(1, "d", 30, HttpExchangeRecord.NO_ANSWER, "timed out");
+    story.put(1, "e", 20, HttpExchangeRecord.NO_ANSWER, "timed out");
+
+    assertThat(story.ask(story.plan(1, 3, 20)).ask(story.plan(2, 3, 30)).broken())
+        .containsExactly(Promise.EXACT);
+  }
+
+  @Test
+  void anUnansweredBatchExplainsNoPlanFromBeforeItWasSent() {
+    story.ask(story.plan(1, 3, 20)).put(1, "d", 20, HttpExchangeRecord.NO_ANSWER, "timed out");
+
+    assertThat(story.broken()).containsExactly(Promise.EXACT);
+  }
+
+  @Test
+  void aPlanThatNoUnansweredBatchExplainsFailsAndSaysWhy() {
+    story.put(1, "d", 30, HttpExchangeRecord.NO_ANSWER, "timed out").ask(story.plan(1, 3, 20));
 
     assertThat(HistoryChecker.check(story.history()).violations())
         .allMatch(it -> it.promise() == Promise.EXACT)
