@@ -67,6 +67,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Merging on integer keys](decisions/merging-on-keys.md) |  |
 | [A load is named, and never recognized](decisions/named-loads.md) | Only a partition's first load may go without a name, and a dated load owns its days |
 | [Drops in new places](decisions/new-places.md) | A search leaves a few sites spare, and the coarse levels of a cached net follow every cut |
+| [The nightly plan waits for loads](decisions/nightly-plan-and-open-loads.md) | Up to an hour while they grow, and two minutes once they have stopped |
 | [A nightly plan that runs once](decisions/nightly-schedule.md) | Every planner asks, under one id |
 | [No plan is cold](decisions/no-cold-plans.md) | Planners rehearse on the real drops, data nodes keep their summaries on disk, and a removal costs only what it touched |
 | [A node's footprint](decisions/node-footprint.md) | The serial collector, one Netty arena, and a trimmed heap |

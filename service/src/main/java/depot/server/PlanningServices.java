@@ -1,5 +1,10 @@
 package depot.server;
 
+import java.util.SortedSet;
+import depot.cluster.rpc.Timeouts;
+import depot.plan.Question;
+import depot.plan.OpenLoad;
+import depot.cluster.jobs.LoadProgress;
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.CompleteCuts;
 import depot.cluster.archive.PlanArchive;
@@ -297,6 +302,7 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
             schedule,
             request -> archive.trace(request, null).first(),
             records::isRestoring,
+            new LoadProgress(() -> openLoadsFor(schedule.question())),
             (request, question) -> {
               membership.confirm();
               return requests
@@ -316,6 +322,15 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
                 Timing.Planning.SCHEDULE_CHECK_DELAY,
                 () -> checkSchedule(schedule, nightly)));
     return nightly;
+  }
+
+  /// In the partitions that answer. The question itself waits for the others.
+  private List<OpenLoad> openLoadsFor(Question question) {
+    DropSource drops = tree.drops();
+    SortedSet<Integer> only = question.scope().only();
+    return drops
+        .pin(only == null ? drops.partitions() : only, Timeouts.after(Timing.CLIENT_READ))
+        .openLoads();
   }
 
   private void checkSchedule(NightlySchedule schedule, NightlyScheduler nightly)

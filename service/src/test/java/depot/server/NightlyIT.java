@@ -3,6 +3,10 @@ package depot.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import depot.client.LoadClient;
+import depot.client.RowHasher;
+import depot.geometry.Drops;
+import depot.load.LoadManifest;
 import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
 import depot.cluster.TestCluster;
@@ -66,6 +70,37 @@ class NightlyIT {
           .isEqualTo(20_000);
       assertThat(cluster.send("node-02", "GET", "/metrics", "").body())
           .contains("depot_nightly_overdue_seconds 0");
+    }
+  }
+
+  @Test
+  void itWaitsForTheRestOfALoad() throws IOException {
+    Path config =
+        Files.writeString(
+            directory.resolve("depot.conf"),
+            """
+            nightly-at = %tR UTC
+            nightly-question = {"k": 1, "seconds": 0, "name": "nightly"}
+            """
+                .formatted(LocalDateTime.now(ZoneId.of("UTC")).minusMinutes(1)));
+    String[] options = {"--single-copy", "--", "--config", config.toString()};
+    try (var cluster = TestCluster.up(directory.resolve("cluster"), 1, 1, options);
+        ClusterConnection connection = cluster.connect()) {
+      String node = cluster.nodes().getFirst();
+      Drops half = Drops.of(Points.of(Space.GEO, 1, 1));
+      var hasher = new RowHasher();
+      hasher.add(half);
+      hasher.add(half);
+      var loads = new LoadClient(connection);
+      loads.open(0, new LoadManifest("monday", 2, 1, hasher.finish(), false));
+      awaitLog(cluster, node, 0, "waits for loads");
+
+      loads.save(0, "monday", 0, half);
+      awaitLog(cluster, node, log(cluster, node).length(), "waits for loads");
+      loads.save(0, "monday", 1, half);
+
+      awaitLog(cluster, node, 0, " is plan 1");
+      assertThat(connection.getJson("/v1/plans/1").path("drops").asInt()).isEqualTo(2);
     }
   }
 

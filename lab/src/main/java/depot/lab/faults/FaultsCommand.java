@@ -96,7 +96,11 @@ public final class FaultsCommand implements Callable<Integer> {
   }
 
   private void run(FaultTrial trial, Path home) throws IOException, InterruptedException {
-    DurableFiles.deleteTree(home);
+    if (Files.exists(home)) {
+      // The record of an earlier run that failed may be the only one of its bug.
+      long written = Files.getLastModifiedTime(home).toMillis();
+      Files.move(home, home.resolveSibling(home.getFileName() + "-" + written));
+    }
     TrialResults found = trial.run(home);
     System.out.printf("%n%s%n%s%n", trial, found);
     if (found.violations().isEmpty()) {

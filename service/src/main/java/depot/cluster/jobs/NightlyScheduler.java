@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,12 @@ public final class NightlyScheduler {
   /// A missed plan is still made up to this long after its time. Any later, it would compete with
   /// daytime work. After a restore for which it has waited, the time counts from that one's end.
   private static final Duration MAX_CATCH_UP_DELAY = Duration.ofHours(6);
+
+  /// For this much of that time it waits for loads that are being sent, so as not to cover half a
+  /// file.
+  private static final Duration MAX_LOAD_WAIT = Duration.ofHours(1);
+
+  private static final Duration LOAD_CHECK_PERIOD = Duration.ofSeconds(10);
 
   private static final long MAX_PAUSE_SECONDS = 300;
 
@@ -57,6 +64,7 @@ public final class NightlyScheduler {
   private final NightlySchedule schedule;
   private final PlanLookup plans;
   private final RestoreLookup restores;
+  private final LoadProgress loads;
   private final Submitter submitter;
   private final InstantSource calendar;
   private final ClockJumpDetector jumps;
@@ -79,18 +87,20 @@ public final class NightlyScheduler {
 
   public NightlyScheduler(
       NightlySchedule schedule, PlanLookup plans, Submitter submitter, InstantSource calendar) {
-    this(schedule, plans, () -> false, submitter, calendar, System::nanoTime);
+    this(schedule, plans, () -> false, new LoadProgress(List::of), submitter, calendar, System::nanoTime);
   }
 
   public NightlyScheduler(
       NightlySchedule schedule,
       PlanLookup plans,
       RestoreLookup restores,
+      LoadProgress loads,
       Submitter submitter,
       InstantSource calendar,
       LongSupplier nanoClock) {
     this.jumps = new ClockJumpDetector(nanoClock);
     this.restores = restores;
+    this.loads = loads;
     this.schedule = schedule;
     this.plans = plans;
     this.submitter = submitter;
@@ -149,7 +159,13 @@ public final class NightlyScheduler {
     if (restoring) {
       return;
     }
-    RequestState end = attempt(request, schedule.questionAt(now));
+    Optional<RequestState> attempted = attempt(request, now);
+    if (attempted.isEmpty()) {
+      log.info("{} waits for loads that are being sent; see 'depot loads'", request);
+      nextAttempt = calendar.instant().plus(LOAD_CHECK_PERIOD);
+      return;
+    }
+    RequestState end = attempted.get();
     if (end instanceof RequestState.Published(PlanListing plan, _)) {
       log.info("{} is plan {}", request, plan.id());
       endDay();
@@ -209,16 +225,21 @@ public final class NightlyScheduler {
     awaitedSince = null;
   }
 
-  private RequestState attempt(String request, Question question) throws InterruptedException {
+  /// Empty if it is to wait for loads.
+  private Optional<RequestState> attempt(String request, Instant now) throws InterruptedException {
     try {
       Optional<PlanListing> plan = plans.planFor(request);
       if (plan.isPresent()) {
-        return new RequestState.Published(plan.get());
+        return Optional.of(new RequestState.Published(plan.get()));
+      }
+      Instant waitEnds = lastChance.minus(MAX_CATCH_UP_DELAY).plus(MAX_LOAD_WAIT);
+      if (now.isBefore(waitEnds) && loads.anyIsBeingSent(now)) {
+        return Optional.empty();
       }
       log.info("Asking for {}", request);
-      return submitter.answer(request, question);
+      return Optional.of(submitter.answer(request, schedule.questionAt(now)));
     } catch (ArchiveUnavailableException | RuntimeException e) {
-      return new RequestState.Failed(e.toString());
+      return Optional.of(new RequestState.Failed(e.toString()));
     }
   }
 }

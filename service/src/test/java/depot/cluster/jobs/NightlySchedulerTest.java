@@ -3,6 +3,8 @@ package depot.cluster.jobs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.plan.OpenLoad;
+import java.util.function.Supplier;
 import depot.cluster.archive.PlanHeader;
 import depot.cluster.archive.PlanListing;
 import depot.formats.QuestionJson;
@@ -29,6 +31,7 @@ class NightlySchedulerTest {
   private boolean refusing;
   private boolean cancelled;
   private boolean restoring;
+  private Supplier<List<OpenLoad>> openLoads = List::of;
 
   @Test
   void eachDayIsAskedOnceAtItsTimeByWhicheverNodeComesFirst() throws InterruptedException {
@@ -146,11 +149,45 @@ class NightlySchedulerTest {
     assertThat(chain).containsOnlyKeys("nightly-2027-01-04");
   }
 
+  @Test
+  void itWaitsForALoadThatIsBeingSent() throws InterruptedException {
+    NightlyScheduler node = node("00:00 UTC");
+    openLoads = this::growingLoad;
+    run(Duration.ofMinutes(20), node);
+    assertThat(asked).isEmpty();
+
+    openLoads = List::of;
+    run(Duration.ofMinutes(1), node);
+    assertThat(asked).hasSize(1);
+  }
+
+  @Test
+  void butForAnHourAtMost() throws InterruptedException {
+    openLoads = this::growingLoad;
+    run(Duration.ofHours(2), node("00:00 UTC"));
+    assertThat(asked).containsExactly("nightly-2027-01-04 at 2027-01-04T01:00:00Z");
+  }
+
+  @Test
+  void aLoadThatWasLeftOpenDelaysOnlyTheFirstNight() throws InterruptedException {
+    openLoads = () -> List.of(new OpenLoad(0, "monday", 100, 40));
+    run(Duration.ofHours(25), node("00:00 UTC"));
+    assertThat(asked)
+        .containsExactly(
+            "nightly-2027-01-04 at 2027-01-04T00:02:00Z",
+            "nightly-2027-01-05 at 2027-01-05T00:00:00Z");
+  }
+
+  private List<OpenLoad> growingLoad() {
+    return List.of(new OpenLoad(0, "monday", Long.MAX_VALUE, now.getEpochSecond()));
+  }
+
   private NightlyScheduler node(String when) {
     return new NightlyScheduler(
         NightlySchedule.of(when, QUESTION),
         request -> Optional.ofNullable(chain.get(request)),
         () -> restoring,
+        new LoadProgress(() -> openLoads.get()),
         (request, _) -> answer(request),
         () -> now,
         () -> nanos);
