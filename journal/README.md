@@ -112,6 +112,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Searches without queries](decisions/searches-without-queries.md) | A short search starts from remembered summaries, and leaves its only audit to the final cut |
 | [One structure for storage, index and net](decisions/segments.md) | Drops in Z-order under the grid's own tree |
 | [Serving only from format level 4](decisions/serving-from-level-4.md) |  |
+| [Serving only from format level 6](decisions/serving-from-level-6.md) |  |
 | [Plans on distributions that the searches were not tuned to](decisions/shapes.md) | Twenty-one terrains; audits look sites up where they outnumber the drops |
 | [Sharing a planner](decisions/sharing-a-planner.md) | Slots with a fixed share of the heap |
 | [Cancelling queries, and sharing a node's cores between them](decisions/sharing-query-cores.md) | A yield point in the segment reader, and fair queueing between plans |
@@ -138,6 +139,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Warm plans on a cluster](decisions/warm-plans.md) | Cached nets are used without a refresh, moving sites is penalised, and dense drops are annealed with a price on moves |
 | [The promises and tests that release 0.2.0 weakened](decisions/weakened-promises.md) | Each is restored, listed as an open bug, or kept because users gain by it |
 | [Weights and counts of drops](decisions/weights.md) |  |
+| [A purge forgets polygons, and small batches' hashes by deleting a secret](decisions/what-a-purge-forgets.md) |  |
 | [Zones](decisions/zones.md) | Spread first, rebuild a lost zone slowly, and query the planner's own zone |
 
 ## Bugs
