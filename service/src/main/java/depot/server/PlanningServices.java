@@ -1,10 +1,5 @@
 package depot.server;
 
-import java.util.SortedSet;
-import depot.cluster.rpc.Timeouts;
-import depot.plan.Question;
-import depot.plan.OpenLoad;
-import depot.cluster.jobs.LoadProgress;
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.CompleteCuts;
 import depot.cluster.archive.PlanArchive;
@@ -18,6 +13,7 @@ import depot.cluster.catalog.Topology;
 import depot.cluster.jobs.BackgroundPlanner;
 import depot.cluster.jobs.BudgetedJobs;
 import depot.cluster.jobs.ClusterCalendar;
+import depot.cluster.jobs.LoadProgress;
 import depot.cluster.jobs.NightlySchedule;
 import depot.cluster.jobs.NightlyScheduler;
 import depot.cluster.jobs.PlanJobRunner;
@@ -33,9 +29,12 @@ import depot.cluster.purge.DropRetention;
 import depot.cluster.purge.NodePurge;
 import depot.cluster.roads.ClusterRoads;
 import depot.cluster.rpc.Peers;
+import depot.cluster.rpc.Timeouts;
 import depot.cluster.tree.AggregationTree;
 import depot.cluster.tree.Reach;
 import depot.plan.ByRoad;
+import depot.plan.OpenLoad;
+import depot.plan.Question;
 import depot.query.DropSource;
 import depot.runtime.PeriodicTask;
 import depot.runtime.Threads;
@@ -55,6 +54,7 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -327,9 +327,11 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
   /// In the partitions that answer. The question itself waits for the others.
   private List<OpenLoad> openLoadsFor(Question question) {
     DropSource drops = tree.drops();
-    SortedSet<Integer> only = question.scope().only();
+    List<Integer> only = question.scope().only();
     return drops
-        .pin(only == null ? drops.partitions() : only, Timeouts.after(Timing.CLIENT_READ))
+        .pin(
+            only.isEmpty() ? drops.partitions() : new TreeSet<>(only),
+            Timeouts.after(Timing.CLIENT_READ))
         .openLoads();
   }
 

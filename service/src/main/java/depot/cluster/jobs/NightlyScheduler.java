@@ -87,7 +87,14 @@ public final class NightlyScheduler {
 
   public NightlyScheduler(
       NightlySchedule schedule, PlanLookup plans, Submitter submitter, InstantSource calendar) {
-    this(schedule, plans, () -> false, new LoadProgress(List::of), submitter, calendar, System::nanoTime);
+    this(
+        schedule,
+        plans,
+        () -> false,
+        new LoadProgress(List::of),
+        submitter,
+        calendar,
+        System::nanoTime);
   }
 
   public NightlyScheduler(
