@@ -32,6 +32,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [A declared loss covers only replicas that have not run since](decisions/declared-losses.md) | It covers only replicas that have not run since, and never comes from a disk |
 | [The matrix of disk faults, and power loss at every point](decisions/disk-fault-matrix.md) | Why random faults missed the loss of data; every fault on every file, and power loss at every point |
 | [Ending on time](decisions/ending-on-time.md) | A search leaves 2.5% of its time for a repair, and is skipped if it could only be late |
+| [An erasure walks down from shard 0, and the catalog does not number it](decisions/erasures-across-shards.md) | Each receipt says whether its shard was sealed, so a repeat reaches the same shards; no counter, and no polygons in the catalog |
 | [The fault suite](decisions/fault-suite.md) | Its mechanisms, its runs, the bugs that it found and its own mistakes |
 | [Fencing](decisions/fencing.md) | Two replicas promise to ignore the silent third, and the catalog records it, so that a restart need not wait |
 | [The fewest sites for a radius](decisions/fewest-sites.md) | A search over k, in rounds that grow longer |
@@ -39,6 +40,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [The wait for the first plan](decisions/first-plan.md) | One pin, a remembered scale, and code that is compiled beforehand on real drops |
 | [Who enforces the five seconds](decisions/five-seconds.md) | The catalog's leader stamps every entry; a repeated audit reads only what is new |
 | [Upgrades that lose nothing](decisions/format-levels.md) | Stop at an unknown entry, and raise one level in the catalog once every member supports it |
+| [Founding is an act](decisions/founding.md) | Empty seeds wait for `depot init`, whose order names a number that the first seed drew |
 | [Fuzzing the parsers](decisions/fuzzing.md) | Every target, and what it found |
 | [Handing a plan on](decisions/handing-on.md) | Lasting ids, sampled distances with a stated error, and several values of k as one entry in the archive |
 | [Hedged reads against plain ones](decisions/hedged-reads.md) | Ping a slow node before hedging |
@@ -75,6 +77,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [One deadline for a question](decisions/one-deadline.md) | The node that is asked keeps it on its own timer; planners and the catalog derive theirs from it |
 | [One budget for a node's heap](decisions/one-heap-budget.md) |  |
 | [One loop tries a question again](decisions/one-loop-of-attempts.md) | A planner's `AttemptLoop` makes every attempt; the asker only chooses the planner. |
+| [One model and one search loop](decisions/one-search-loop.md) | Rules fill a model; a loop drives engines through the same five steps |
 | [When every partition spans the whole space](decisions/overlapping-partitions.md) | Audits among neighbours, summaries from a sample of partitions, and a queue of their own for bulk queries |
 | [Small batches, floods and late refusals](decisions/overload.md) | Refuse early, let pins pass, and end every wait at one limit |
 | [The check runs side by side](decisions/parallel-check.md) | One JVM for each long test class, longest first, each in its own network; the static checks run beside them |
@@ -337,7 +340,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A late closing hid an unfinished retraction](bugs/late-closing-hid-a-retraction.md) | UL11 |
 | [A plan whose entry commits late (KL15)](bugs/late-commit.md) | KL15 |
 | [On busy cores a cluster that had recovered stayed degraded, and a replica copied twice](bugs/late-copies-and-second-copies.md) | K65, WG3 |
-| [A node that woke carried out an old request](bugs/late-copies-of-changes.md) | CL2, RO2, LE4, CL9, LE8, L8, CL5 |
+| [A node that woke carried out an old request](bugs/late-copies-of-changes.md) | CL2, RO2, LE4, CL9, LE8, L8, CL5, LE8b, LO1, SS1 |
 | [A late follower closed a request that was asked again (IC6)](bugs/late-follower.md) | IC6 |
 | [Why plans are late under faults (KL17)](bugs/late-plans.md) | KL17 |
 | [A late reply hid part of a plan's age](bugs/late-poll-hid-age.md) | UL4 |

@@ -5,6 +5,8 @@ import static org.awaitility.Awaitility.await;
 
 import depot.cli.CommandRun;
 import depot.cli.local.FreePorts;
+import depot.client.ClusterConnection;
+import depot.client.FoundingClient;
 import depot.cluster.TestCluster;
 import java.io.IOException;
 import java.net.URI;
@@ -13,8 +15,10 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -44,11 +48,18 @@ final class NodeWithTokens implements AutoCloseable {
     }
     Files.writeString(directory.resolve("token"), token("ingest"));
     node = command.redirectOutput(directory.resolve("log").toFile()).start();
+    found(URI.create(url), token("admin"));
     await()
         .atMost(TestCluster.TIMEOUT)
         .ignoreExceptions()
         .until(() -> !node.isAlive() || get("read", "/readyz").statusCode() == 200);
     assertThat(node.isAlive()).as(Files.readString(directory.resolve("log"))).isTrue();
+  }
+
+  static void found(URI node, String token) throws IOException {
+    try (var connection = new ClusterConnection(List.of(node), Optional.of(token), Duration.ZERO)) {
+      new FoundingClient(connection).found(TestCluster.TIMEOUT, _ -> {});
+    }
   }
 
   @Override
@@ -82,12 +93,20 @@ final class NodeWithTokens implements AutoCloseable {
 
   /// Repeats a request for as long as the node says to, as every client must.
   HttpResponse<String> send(String holder, String method, String path, String body) {
-    HttpRequest request =
+    HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(url + path))
             .method(method, HttpRequest.BodyPublishers.ofString(body))
             .header("Content-Type", "application/json")
-            .header("Authorization", "Bearer " + token(holder))
-            .build();
+            .header("Authorization", "Bearer " + token(holder));
+    HttpResponse<String> reply = untilAnswered(request.build());
+    if (reply.statusCode() != 428) {
+      return reply;
+    }
+    String revision = JsonMapper.shared().readTree(reply.body()).get("revision").asString();
+    return untilAnswered(request.header("Depot-If-Revision", revision).build());
+  }
+
+  private static HttpResponse<String> untilAnswered(HttpRequest request) {
     try (var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       return await()
           .atMost(TestCluster.TIMEOUT)
