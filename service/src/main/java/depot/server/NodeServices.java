@@ -200,7 +200,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
 
   Optional<NightlyScheduler> startSchedule(Optional<NightlySchedule> schedule) {
     planning.reserveName(schedule);
-    return schedule.map(planning::startSchedule);
+    return schedule.map(it -> planning.startSchedule(it, partitions.leaders()));
   }
 
   @Override

@@ -29,12 +29,9 @@ import depot.cluster.purge.DropRetention;
 import depot.cluster.purge.NodePurge;
 import depot.cluster.roads.ClusterRoads;
 import depot.cluster.rpc.Peers;
-import depot.cluster.rpc.Timeouts;
 import depot.cluster.tree.AggregationTree;
 import depot.cluster.tree.Reach;
 import depot.plan.ByRoad;
-import depot.plan.OpenLoad;
-import depot.plan.Question;
 import depot.query.DropSource;
 import depot.runtime.PeriodicTask;
 import depot.runtime.Threads;
@@ -54,7 +51,6 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -291,18 +287,19 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
   }
 
   /// @throws IllegalArgumentException if the schedule's question is not valid for the cluster
-  NightlyScheduler startSchedule(NightlySchedule schedule) {
+  NightlyScheduler startSchedule(NightlySchedule schedule, PartitionLeaders leaders) {
     schedule.question().requireCompatible(tree.drops().space(), tree.drops().partitions());
     // A search by road leaves no draft from which a later one could go on.
     background
         .filter(_ -> schedule.question().rules().find(ByRoad.class).isEmpty())
         .ifPresent(planner -> planner.expect(() -> schedule.upcomingQuestion(calendar.instant())));
+    List<Integer> only = schedule.question().scope().only();
     var nightly =
         new NightlyScheduler(
             schedule,
             request -> archive.trace(request, null).first(),
             records::isRestoring,
-            new LoadProgress(() -> openLoadsFor(schedule.question())),
+            LoadProgress.of(leaders, () -> only.isEmpty() ? tree.drops().partitions() : only),
             (request, question) -> {
               membership.confirm();
               return requests
@@ -322,17 +319,6 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
                 Timing.Planning.SCHEDULE_CHECK_DELAY,
                 () -> checkSchedule(schedule, nightly)));
     return nightly;
-  }
-
-  /// In the partitions that answer. The question itself waits for the others.
-  private List<OpenLoad> openLoadsFor(Question question) {
-    DropSource drops = tree.drops();
-    List<Integer> only = question.scope().only();
-    return drops
-        .pin(
-            only.isEmpty() ? drops.partitions() : new TreeSet<>(only),
-            Timeouts.after(Timing.CLIENT_READ))
-        .openLoads();
   }
 
   private void checkSchedule(NightlySchedule schedule, NightlyScheduler nightly)

@@ -1,8 +1,14 @@
 package depot.cluster.jobs;
 
+import depot.cluster.membership.BoundedFanOut;
+import depot.cluster.partition.PartitionLeaders;
+import depot.load.Load;
 import depot.plan.OpenLoad;
+import depot.runtime.Timing;
+import depot.store.LoadQuery;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -16,8 +22,29 @@ public final class LoadProgress {
   private List<OpenLoad> seen = List.of();
   private Instant lastProgress = Instant.MIN;
 
-  public LoadProgress(Supplier<List<OpenLoad>> openLoads) {
+  LoadProgress(Supplier<List<OpenLoad>> openLoads) {
     this.openLoads = openLoads;
+  }
+
+  /// Watches those partitions that answer. The question itself waits for the others.
+  public static LoadProgress of(
+      PartitionLeaders leaders, Supplier<Collection<Integer>> partitions) {
+    return new LoadProgress(() ->
+        BoundedFanOut.map(List.copyOf(partitions.get()), it -> openLoadsIn(it, leaders)).stream()
+            .flatMap(List::stream)
+            .map(Load::asOpenLoad)
+            .toList());
+  }
+
+  /// A pin would not do, since it leaves out the loads that have no rows yet.
+  private static List<Load> openLoadsIn(int partition, PartitionLeaders leaders) {
+    var query = new LoadQuery(Load.State.OPEN.toString(), "", "", "");
+    try {
+      return leaders.listLoads(partition, query, Timing.CLIENT_READ).loads();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return List.of();
+    }
   }
 
   /// Whether some load is open, and any has been opened or has grown lately.
