@@ -79,7 +79,9 @@ class RoadsIT {
     planUnderTraffic(() -> null, "-k=4");
     planUnderTraffic(() -> null, "--radius=10min", "--direction=to", "--within", north());
     loseTheFirstPlanner();
-    depot("erase", "--within", north(), url()).exits(0);
+    String dryRun = depot("erase", "--within", north(), "--dry-run", url()).exits(0).err();
+    String expect = dryRun.replaceFirst("(?s).*--expect (\\d+).*", "--expect=$1");
+    depot("erase", "--within", north(), expect, url()).exits(0);
     assertThat(planAndVerify("-k=4", "--seconds=0").movement()).isNotNull();
     loseEveryCopyOfTheStops();
     dropsOffTheMapAreCountedAndNotLogged();
