@@ -29,8 +29,9 @@ A design review counted that, and of ten pairs of rules two worked. The copies h
 - *A loop that runs the two searches side by side itself.* Roads alternate them on shared state, and covers share a trial of the plain searches between both sides. So `improve` gets all the threads.
 - *A best-so-far that is generic in its sites and proof.* Only a capacity has more than a `Solution`, and it keeps its assignment beside that. One `Bound` interface, which the boxes had already, serves every certificate.
 - *One policy for all final cuts.* Taken for k sites: at most two repairs of 0.7 s, when late drops fit poorly or a removal has raised the factor by a tenth. Capacities at `--seconds 0`, and roads, now get those too.
+  The plain search times its repair by its tallies, and says so in its `SearchTerms`; it had no limit on their number, which only a third attempt to publish can notice.
 
-**What did not move.** The plain search for k sites keeps `LateDropRepair`, with its spare sites and its own short search, which is timed by tallies; so it always tells the loop that the fit is good. `MoveLimitRepair` measures to the nearest site, and stays in that engine's audit.
+**What did not move.** `MoveLimitRepair` and the spare sites of `LateDropRepair` measure to the nearest site, and stay in that engine.
 Each engine for a radius still has its own search over the number of sites. Merging any of these changes results, and belongs with the work that needs it.
 The review expected 900 lines fewer. The package has about 450 more: the engines lost their copies, but the steps now have names, records and comments.
 
@@ -48,6 +49,8 @@ The review expected 900 lines fewer. The package has about 450 more: the engines
 | 300 km, a capacity of 1,500: alone; with the cover | 66; 58 | 63; 52 |
 | The same among 300 candidates, with a cover of 90% | 60 | 49 |
 | 300 s by road | 22 | 22 |
+
+With drops arriving during the search (4,000, and 0, 3 or 25 new towns; k = 40 and 300; plain, a cover and `2x`), all 18 plans have the same radius, bound, work and number of queries as before.
 
 The bounds of boxes are not reproducible even on one thread: with no change to their code, that for `1.5x` and k = 8 gave 1.106 and 1.113. The cause was not sought. The three gains are the second drift above.
 

@@ -11,21 +11,28 @@ import depot.search.Deadline;
 import depot.search.NetSource;
 import depot.search.Problem;
 import depot.spatial.Rounding;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /// Fits a searched draft to the drops that arrive during its search.
 ///
 /// Before the search it sets a few sites aside. On the final cut those go to the new places, and if
-/// they are too few, so do the sites that are missed least. A short search then closes the gaps.
+/// they are too few, so do the sites that are missed least. It then asks for a short search, to
+/// close the gaps.
 final class LateDropRepair {
-  /// The engine's own search, for a short time on the final cut.
-  interface ShortSearch {
-    /// The best draft that it found, and its audited radius.
-    record Result(DraftPlan best, double radius) {}
+  /// A short search on the final cut that would be worth its time.
+  ///
+  /// @param radius the audited radius of the start
+  /// @param targetRadius it may stop once this is reached
+  record ShortSearch(DraftPlan start, double radius, double targetRadius, double seconds) {}
 
-    /// @param radius the audited radius of the start
-    /// @param targetRadius it may stop once this is reached
-    Result run(DraftPlan start, double radius, double targetRadius, Cut cut, double seconds);
+  /// A draft that has been changed for the late drops.
+  ///
+  /// @param mayGoBack whether earlier sites may yet replace it
+  record Absorbed(AuditedDraft audited, Optional<ShortSearch> search, boolean mayGoBack) {
+    Absorbed(AuditedDraft audited) {
+      this(audited, Optional.empty(), false);
+    }
   }
 
   static final double MAX_REPAIR_SECONDS = 1;
@@ -80,7 +87,7 @@ final class LateDropRepair {
 
   private final SearchContext context;
   private final DraftSource drafts;
-  private final ShortSearch search;
+
   private final Problem problem;
   private final @Nullable Plan earlier;
   private final SiteExchange exchange;
@@ -108,10 +115,10 @@ final class LateDropRepair {
 
   private boolean waitedForQueries;
 
-  LateDropRepair(SearchContext context, DraftSource drafts, ShortSearch search) {
+  LateDropRepair(SearchContext context, DraftSource drafts) {
     this.context = context;
     this.drafts = drafts;
-    this.search = search;
+
     this.earlier = context.origin().earlier();
     this.exchange = drafts.exchange();
     this.limit = drafts.limit();
@@ -228,15 +235,35 @@ final class LateDropRepair {
   /// The draft, changed for the drops that the final cut has gained, and its tally.
   ///
   /// @param inHaste as for [PlanSearch#evaluate]
-  AuditedDraft auditedOn(Cut cut, boolean inHaste) {
+  Absorbed absorb(Cut cut, boolean inHaste) {
     DraftPlan last = drafts.on(cut);
-    AuditedDraft audited;
     if (!hasSearchEnded() || (inHaste && evaluated)) {
-      audited = AuditedDraft.of(last, cut);
-    } else if (inHaste) {
-      audited = drafts.keepAndTally(absorbing(lateDrops(last, cut), last, cut), cut);
-    } else {
-      audited = withLateDrops(last, cut);
+      return new Absorbed(AuditedDraft.of(last, cut));
+    }
+    return inHaste
+        ? new Absorbed(drafts.keepAndTally(absorbing(lateDrops(last, cut), last, cut), cut))
+        : withLateDrops(last, cut);
+  }
+
+  /// Takes the result of the short search that a draft asked for.
+  ///
+  /// @param radius the audited one of the sites that it found
+  Absorbed searched(Absorbed before, DraftPlan found, double radius, Cut cut) {
+    AuditResult tally = before.audited.tally();
+    var best = new AuditedDraft(found, tally);
+    if (radius < tally.radius()) {
+      spareSites = 0;
+      best = drafts.keepAndTally(filled(found, tally.drops(problem.space())), cut);
+    }
+    displacedSites = 0;
+    searchedRadius = best.radius();
+    return new Absorbed(best, Optional.empty(), true);
+  }
+
+  /// That draft, or any earlier sites that are better on this cut.
+  AuditedDraft orFormer(Absorbed absorbed, Cut cut) {
+    AuditedDraft audited = absorbed.audited;
+    if (absorbed.mayGoBack) {
       audited = orBackTo(unshortenedSites, audited, audited.radius() / REPAIRED_GROWTH, cut);
       audited = orUnchanged(audited, cut);
       drafts.keep(audited.draft());
@@ -256,7 +283,7 @@ final class LateDropRepair {
   }
 
   /// Absorbs the drops that arrived during the search, by local changes to its sites.
-  private AuditedDraft withLateDrops(DraftPlan searched, Cut cut) {
+  private Absorbed withLateDrops(DraftPlan searched, Cut cut) {
     Points late = lateDrops(searched, cut);
     DraftPlan last = absorbing(late, searched, cut);
     Deadline repairWindow =
@@ -278,9 +305,8 @@ final class LateDropRepair {
       best = latest;
     }
     double querySeconds = takeSecondsForQueries(best, cut);
-    return hasGrown(best) && (quickAudits || querySeconds > 0)
-        ? searchedAgain(best, querySeconds, cut)
-        : best;
+    boolean searches = hasGrown(best) && (quickAudits || querySeconds > 0);
+    return new Absorbed(best, searches ? shortSearch(best, querySeconds) : Optional.empty(), true);
   }
 
   /// None if the plan is so late that its cut could not be pinned and audited once more.
@@ -398,26 +424,16 @@ final class LateDropRepair {
 
   /// A short search on the final cut, from the sites as they stand. The gap that a displaced site
   /// leaves closes best if all may move, which only an earlier plan's sites should not.
-  private AuditedDraft searchedAgain(AuditedDraft start, double querySeconds, Cut cut) {
+  private Optional<ShortSearch> shortSearch(AuditedDraft start, double querySeconds) {
     DraftPlan from =
         displacedSites > 0 && limit.origin().isEmpty() ? start.draft().unsearched() : start.draft();
     double seconds = querySeconds + repairSeconds();
     if (start.radius() < MIN_GROWTH_TO_BE_LATE * searchedRadius) {
       seconds = Math.min(seconds, context.deadline().secondsLeft() - tallySeconds(from));
-      if (seconds <= 0) {
-        return start;
-      }
     }
-    ShortSearch.Result found =
-        search.run(from, start.radius(), REPAIRED_GROWTH * searchedRadius, cut, seconds);
-    var best = new AuditedDraft(found.best(), start.tally());
-    if (found.radius() < start.radius()) {
-      DraftPlan filled = filled(found.best(), start.tally().drops(problem.space()));
-      spareSites = 0;
-      best = drafts.keepAndTally(filled, cut);
-    }
-    displacedSites = 0;
-    searchedRadius = best.radius();
-    return best;
+    return seconds <= 0
+        ? Optional.empty()
+        : Optional.of(
+            new ShortSearch(from, start.radius(), REPAIRED_GROWTH * searchedRadius, seconds));
   }
 }

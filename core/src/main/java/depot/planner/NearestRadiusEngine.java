@@ -107,7 +107,11 @@ final class NearestRadiusEngine implements Engine {
   /// How many sites it places, with none of those that are kept for late drops.
   private int siteCount;
 
-  private @Nullable AuditedDraft absorbed;
+  /// A short search on the final cut that is ready to run.
+  private record Repair(Searches searches, double targetRadius, Cut cut) {}
+
+  private @Nullable Repair repair;
+  private LateDropRepair.@Nullable Absorbed absorbed;
 
   NearestRadiusEngine(SearchContext context) {
     this.context = context;
@@ -118,7 +122,7 @@ final class NearestRadiusEngine implements Engine {
     this.drafts = new DraftSource(context, problem);
     this.exchange = drafts.exchange();
     this.limit = drafts.limit();
-    this.lateDrops = new LateDropRepair(context, drafts, this::searchBriefly);
+    this.lateDrops = new LateDropRepair(context, drafts);
     this.trips = new TripShortening(context, drafts, this::searchWithFewer);
   }
 
@@ -126,16 +130,18 @@ final class NearestRadiusEngine implements Engine {
   public SearchTerms start(SearchStart start) {
     run = null;
     ended = null;
+    repair = null;
     context.best().forgetSites(start.cut().coverage());
     context.best().forgetBound();
     return switch (start.reason()) {
       case SEARCH -> begin(start.cut(), start.pinSeconds());
       case TAKEOVER ->
           resume(context.origin().inherited().orElseThrow(), start.cut(), start.pinSeconds());
-      case RESTART, LATE_DROPS -> {
+      case RESTART -> {
         drafts.keep(drafts.on(start.cut()));
-        yield SearchTerms.NO_SEARCH;
+        yield SearchTerms.repairingIn(0);
       }
+      case LATE_DROPS -> prepareRepair(start.cut());
     };
   }
 
@@ -249,9 +255,15 @@ final class NearestRadiusEngine implements Engine {
 
   @Override
   public void improve(Scheduler scheduler) {
-    if (run == null) {
-      return;
+    if (run != null) {
+      search(run, scheduler);
+    } else if (repair != null) {
+      closeGaps(repair, scheduler);
+      repair = null;
     }
+  }
+
+  private void search(Run run, Scheduler scheduler) {
     Cut cut = run.cut;
     Points first = run.start.sites();
     Points filled = exchange.extended(first, run.audit.violators(), lateDrops.spareSites(), 0);
@@ -359,17 +371,17 @@ final class NearestRadiusEngine implements Engine {
     return Math.min(pinSeconds, LATE_DROPS_QUERY_SECONDS) + Math.max(earlier, grown);
   }
 
-  /// A [LateDropRepair] has a short search of its own, so the fit is always good.
   @Override
   public Fit absorb(Cut cut, boolean inHaste) {
-    absorbed = lateDrops.auditedOn(cut, inHaste);
-    return Fit.GOOD;
+    absorbed = lateDrops.absorb(cut, inHaste);
+    return absorbed.search().isPresent() ? Fit.POOR : Fit.GOOD;
   }
 
   /// Repairs until the guaranteed factor and the limit on moves hold.
   @Override
   public SiteEvaluation audit(Cut cut, boolean inHaste) {
-    AuditedDraft last = withinFactor(Objects.requireNonNull(absorbed), cut);
+    AuditedDraft last =
+        withinFactor(lateDrops.orFormer(Objects.requireNonNull(absorbed), cut), cut);
     last = new MoveLimitRepair(context, drafts).withinLimit(last, cut);
     for (int round = 0; !inHaste && round < MAX_IDLE_ROUNDS && hasIdleSitesToMove(last); round++) {
       DraftPlan serving =
@@ -418,16 +430,27 @@ final class NearestRadiusEngine implements Engine {
                     < LateDropRepair.MAX_REPAIR_SECONDS / context.valuesOfK() / MAX_IDLE_ROUNDS);
   }
 
-  private LateDropRepair.ShortSearch.Result searchBriefly(
-      DraftPlan start, double radius, double targetRadius, Cut cut, double seconds) {
-    var repair = searches(start, radius, cut, context.nets(cut), HoleSource.NONE);
-    Scheduler span = context.scheduler(seconds);
+  private SearchTerms prepareRepair(Cut cut) {
+    LateDropRepair.ShortSearch wanted = Objects.requireNonNull(absorbed).search().orElseThrow();
+    repair =
+        new Repair(
+            searches(wanted.start(), wanted.radius(), cut, context.nets(cut), HoleSource.NONE),
+            wanted.targetRadius(),
+            cut);
+    return SearchTerms.repairingIn(wanted.seconds());
+  }
+
+  private void closeGaps(Repair ready, Scheduler scheduler) {
+    Searches searches = ready.searches;
     if (lateDrops.hasDisplacedOver(MIN_DISPLACED_SHARE_TO_RAISE_BOUND)) {
-      repair.run(problem.k(), span.until(context.best()::isGoodEnough));
+      searches.run(problem.k(), scheduler);
     } else {
-      repair.shrinkRadius(problem.k(), span.until(() -> repair.radius() <= targetRadius));
+      searches.shrinkRadius(
+          problem.k(), scheduler.until(() -> searches.radius() <= ready.targetRadius));
     }
-    return new LateDropRepair.ShortSearch.Result(repair.best(), repair.radius());
+    absorbed =
+        lateDrops.searched(
+            Objects.requireNonNull(absorbed), searches.best(), searches.radius(), ready.cut);
   }
 
   private Solution searchWithFewer(

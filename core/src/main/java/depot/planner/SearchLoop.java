@@ -14,7 +14,7 @@ final class SearchLoop implements PlanSearch {
   /// sites may suit drops that are gone.
   private static final double FACTOR_GROWTH_TO_REPAIR = 1.1;
 
-  private static final double REPAIR_SECONDS = 0.7;
+  private static final double USUAL_REPAIR_SECONDS = 0.7;
   private static final int MAX_REPAIRS = 2;
 
   private final SearchContext context;
@@ -124,11 +124,10 @@ final class SearchLoop implements PlanSearch {
   }
 
   private void improveOnFinalCut(SearchTerms terms, boolean isRepair) {
-    repairs += isRepair ? 1 : 0;
-    improve(
-        Math.max(
-            terms.searchSeconds(context.deadline()),
-            isRepair ? REPAIR_SECONDS / context.valuesOfK() : 0));
+    double repair =
+        isRepair ? terms.repairSeconds().orElse(USUAL_REPAIR_SECONDS / context.valuesOfK()) : 0;
+    repairs += repair > 0 ? 1 : 0;
+    improve(Math.max(terms.searchSeconds(context.deadline()), repair));
   }
 
   private void improve(double seconds) {
