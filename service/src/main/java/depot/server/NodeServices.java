@@ -40,6 +40,7 @@ import depot.server.api.PartitionRoutes;
 import depot.server.api.ProbeRoutes;
 import depot.server.api.RecordRoutes;
 import depot.server.api.RemovalRoutes;
+import depot.server.api.RestoreRoutes;
 import depot.server.api.RoadRoutes;
 import depot.server.http.Router;
 import java.io.IOException;
@@ -78,6 +79,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   private final ClusterRoads roads;
   private final PlanningServices planning;
   private final RecordRoutes recordRoutes;
+  private final RestoreRoutes restoreRoutes;
   private final GrowthRoutes growthRoutes;
   private final PeriodicTask opening;
   private final Backups backups;
@@ -111,8 +113,8 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             roads,
             directory.resolve("plans"),
             ARCHIVE_LIMIT_BYTES);
-    recordRoutes =
-        new RecordRoutes(topology, new RecordAdministration(planning.records(), partitions));
+    var administration = new RecordAdministration(planning.records(), partitions);
+    recordRoutes = new RecordRoutes(topology, administration);
     var exporter = new DropExporter(topology, peers, partitions);
     partitionRoutes =
         new PartitionRoutes(
@@ -129,9 +131,9 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             partitionRoutes,
             exporter,
             planning.records()::objectionTo);
+    restoreRoutes = new RestoreRoutes(topology, partitions, partitionRoutes, administration);
     allowedAreaDigest = policy.allowedAreaDigest();
-    loadRoutes =
-        new LoadRoutes(topology, partitions.leaders(), partitionRoutes, exportRoutes, recordRoutes);
+    loadRoutes = new LoadRoutes(topology, partitions.leaders(), partitionRoutes, exportRoutes);
     policy.planRetention().ifPresent(retention -> planning.expireNamedPlans(topology, retention));
     policy
         .dropRetentionMonths()
@@ -182,6 +184,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     exportRoutes.addTo(router);
     loadRoutes.addTo(router);
     recordRoutes.addTo(router);
+    restoreRoutes.addTo(router);
     growthRoutes.addTo(router);
     removalRoutes.addTo(router);
     expiryRoutes.addTo(router);
@@ -200,7 +203,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
 
   Optional<NightlyScheduler> startSchedule(Optional<NightlySchedule> schedule) {
     planning.reserveName(schedule);
-    return schedule.map(planning::startSchedule);
+    return schedule.map(it -> planning.startSchedule(it, partitions.leaders()));
   }
 
   @Override

@@ -9,6 +9,7 @@ import depot.load.LoadPeriod;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -293,6 +294,15 @@ final class LoadTable {
     if (!all.containsKey(load.id())) {
       put(new Load(partition, load.manifest(), state, savedRows, new LinkedHashMap<>()));
     }
+  }
+
+  /// Forgets the loads that a restore has brought.
+  void keepOnly(Load restore) {
+    List.of(all, open, withPeriod).forEach(Map::clear);
+    retracted = 0;
+    records = 0;
+    recordsOnceComplete = 0;
+    put(restore);
   }
 
   /// Until a restore has brought the old batch ids back, a batch that is sent again would count

@@ -126,8 +126,8 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   }
 
   /// Does outside the log what is too slow for it, or need not be in it: counts a dry run, and
-  /// checks an erasure or the end of a restore. Changes nothing. Unless the answer is [Kind#DONE],
-  /// the command must not be logged.
+  /// checks an erasure or a staged image. Changes nothing. Unless the answer is [Kind#DONE], the
+  /// command must not be logged.
   PartitionReply rehearse(PartitionCommand command) {
     try {
       return use(current -> Optional.of(rehearse(current, command))).orElseThrow(this::unusable);
@@ -149,8 +149,8 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
     } else if (entry instanceof PartitionCommand.Expire expiry) {
       return answer(current.expire(expiry.before(), true))
           .withRemovedBefore(current.expiredBy(expiry.before()));
-    } else if (entry instanceof PartitionCommand.FinishRestore(int _, String id, long version)) {
-      current.requireRestored(id, version);
+    } else if (entry instanceof PartitionCommand.InstallImage(int _, String id)) {
+      current.checkImage(id);
     }
     return PartitionReply.of(List.of());
   }
@@ -277,6 +277,11 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
           current -> Optional.of(PartitionReply.of(List.of(current.finishRestore(id, version))));
       case PartitionCommand.DiscardRestore(int _, String id) ->
           current -> Optional.of(PartitionReply.of(List.of(current.discardRestore(id))));
+      case PartitionCommand.ClearRestore(int _, String id, long savedDrops) ->
+          current -> {
+            current.clearRestore(id, savedDrops);
+            return Optional.of(PartitionReply.of(List.of()));
+          };
       case PartitionCommand.Exempt(int _, var erasures) ->
           current -> {
             current.exemptFrom(erasures);
