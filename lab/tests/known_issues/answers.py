@@ -4,7 +4,7 @@ import shutil
 import signal
 import time
 
-from cases import mended, open_bug
+from cases import mended
 from cluster import WORK, Node, alike, batch, depot, formed, kill, places, road_grid, spawn, start, until
 
 

@@ -134,7 +134,7 @@ class SurroundingsIT {
     assertThat(directory.resolve("drops")).isEmptyDirectory();
   }
 
-  /// The stand-in for a node has room again at the tenth try.
+  /// The stand-in for a node has room again at the tenth try. An erasure is counted, and then made.
   @Test
   void aCommandThatKeepsBeingRefusedSaysWhyWhileItRetries() throws Exception {
     var tries = new AtomicInteger();
@@ -142,20 +142,24 @@ class SurroundingsIT {
         eraseInStandIn(() ->
             tries.incrementAndGet() < 10
                 ? "{\"status\": 503, \"detail\": \"the disk is full\"}"
-                : tries.get() == 10
+                : tries.get() <= 11
                     ? "{\"partition\": 0, \"version\": 2, \"removed\": 1}"
                     : "{\"done\": true, \"activity\": \"\"}");
     assertThat(said).containsOnlyOnce("the disk is full").contains("Erased 1 drop", "exit 0");
   }
 
   @ParameterizedTest
-  @CsvSource({"no such location, exit 1", "there is nothing at /v1/admin/backup-jobs/a, exit 0"})
+  @CsvSource({
+    "no such location, exit 1",
+    "there is nothing at /v1/admin/backup-jobs/a, exit 1",
+    "this cluster keeps no backups, exit 0"
+  })
   void onlyANodesOwn404MeansThatNoBackupHasTheErasedDrops(String detail, String exit)
       throws Exception {
     var puts = new AtomicInteger();
     String said =
         eraseInStandIn(() ->
-            puts.incrementAndGet() == 1
+            puts.incrementAndGet() <= 2
                 ? "{\"partition\": 0, \"version\": 2, \"removed\": 1}"
                 : "{\"status\": 404, \"detail\": \"%s\"}".formatted(detail));
     assertThat(said).contains(exit);

@@ -68,12 +68,10 @@ record BackupJobClient(ClusterConnection connection, Terminal terminal) {
         "%s, so run this again once that is mended: %s".formatted(consequence, reason));
   }
 
-  /// A proxy may answer 404 too. A node of release 0.1 has no such route.
+  /// A proxy may answer 404 too.
   private static boolean saysNoStore(ClusterException refusal) {
     String detail = refusal.problem().path("detail").asString("");
-    return refusal.status() == 404
-        && (detail.startsWith("this cluster keeps no backups")
-            || detail.startsWith("there is nothing at "));
+    return refusal.status() == 404 && detail.startsWith("this cluster keeps no backups");
   }
 
   private <T> T send(ApiRequest request, Class<T> reply, String member) throws IOException {
