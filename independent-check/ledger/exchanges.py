@@ -57,7 +57,7 @@ def call(kind, method, path, body=None, node=None, headers=None, timeout=30, kee
     try:
         connection.request(method, path, body, headers)
         reply = connection.getresponse()
-        asked = reply.status == 428
+        event["asked for a revision"] = asked = reply.status == 428
         while asked and reply.status in (412, 428):
             connection.request(method, path, body, {**headers, "Depot-If-Revision": str(json.loads(reply.read())["revision"])})
             reply = connection.getresponse()

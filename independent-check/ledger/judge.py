@@ -1,6 +1,7 @@
 """Checks a record of trial.py against ../promises.md, whose numbers name the breaches, and then checks itself on forged records."""
 import bisect, copy, json, multiprocessing, os, re, sys, traceback
 from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from datetime import datetime
 from typing import Any
@@ -10,6 +11,7 @@ from scipy.spatial import cKDTree
 
 import prover
 from catalog_silence import met_silence, was_silent
+from forgetting import Forgetting
 from purges import Purges
 from verdict import conclude
 
@@ -114,6 +116,8 @@ class Judge:
         self.ledgers = [self.ledger(p) for p in range(self.run["partitions"])]
         self.released = min((event["start"] for event in self.of["upgraded"]), default=NEVER) if self.run["old"] else -NEVER  # from when every node is the new version
         self.purges = Purges(self)
+        self.forgetting = Forgetting(self, rows_of)
+        self.check_refused_writes()
 
     def expect(self, holds, promise, text, event=None):
         self.counts[promise] += 1
@@ -150,21 +154,15 @@ class Judge:
                 if op["does"] == "save" and self.acked[key] < event["start"]:
                     self.expect(event["headers"].get("Idempotent-Replayed") == "true", 4, "an acknowledged batch was saved as new", event)
                 self.acked[key] = min(self.acked[key], event["end"])
+        for event in (event for event in self.of["write"] if event["status"] == 410 and self.ops[event["key"]]["does"] == "save"):
+            receipt = {field: event["body"].get(field) for field in ("partition", "version", "drops")}
+            self.expect(receipt.items() <= self.answer.setdefault(event["key"], receipt).items(), 3, f"first answered {self.answer[event['key']]}", event)
+            self.acked[event["key"]] = min(self.acked[event["key"]], event["end"])
+        refused = {event["key"] for event in self.of["write"] if event["status"] == 409} - set(self.answer)
         for key, op in self.ops.items():
-            if op["does"] == "retract" and op["load"]:
+            if op["does"] == "retract" and op["load"] and key not in refused:
                 self.retracting[op["load"]] = min(self.retracting[op["load"]], self.sent[key])
                 self.retracted[op["load"]] = min(self.retracted[op["load"]], self.acked[key])
-        closed = {event["key"] for event in self.of["close"]}
-        opened = {event["key"]: event["end"] for event in self.of["open"][::-1] if event["status"] == 200}
-        for event in self.of["write"]:
-            op = self.ops[event["key"]]
-            load = op["does"] == "save" and op.get("load")
-            if event["status"] == 200 and load:
-                self.expect(event["start"] < self.retracted[load], 15, "a retracted load took a batch", event)
-            elif 400 <= event["status"] < 500 and event["status"] not in (408, 429):
-                excused = load and (self.retracting[load] < event["end"] or load in closed) or op.get("load") and opened.get(op["load"], NEVER) > event["start"]
-                excused = excused or op["does"] == "erase" and unconfirmed_count(event)
-                self.expect(excused and event["status"] == 409, 3, "a good write was refused", event)
         for event in self.of["closed write"]:
             earlier = [other for other in self.of["open"] + self.of["close"] if other["key"] == self.ops[event["key"]]["load"] and other["start"] < event["start"]]
             if all(other["status"] in (200, 412) for other in earlier):  # An opening that got no answer may yet take effect.
@@ -176,6 +174,20 @@ class Judge:
                 self.counts["writes that had to wait for a second sync"] += 1
         for event in self.of["contest"]:
             self.expect(event["status"] != 200 or self.acked[event["path"]] > event["start"], 3, "other content under a used id was accepted", event)
+
+    def check_refused_writes(self) -> None:
+        closed = {event["key"] for event in self.of["close"]}
+        opened = {event["key"]: event["end"] for event in self.of["open"][::-1] if event["status"] == 200}
+        for event in self.of["write"]:
+            op = self.ops[event["key"]]
+            load = op["does"] == "save" and op.get("load")
+            if event["status"] == 200 and load:
+                self.expect(event["start"] < self.retracted[load], 15, "a retracted load took a batch", event)
+            elif 400 <= event["status"] < 500 and event["status"] not in (408, 429):
+                excused = load and (self.retracting[load] < event["end"] or load in closed) or op.get("load") and opened.get(op["load"], NEVER) > event["start"]
+                excused = excused or op["does"] == "erase" and unconfirmed_count(event)
+                if not (excused and event["status"] == 409):
+                    self.counts[f"{event['status']}s that a purge excuses"] += self.expect(self.forgetting.excuses(event), 3, "a good write was refused", event)
 
     def ledger(self, p):
         """Orders a partition's operations by the versions that they were answered with."""
@@ -278,12 +290,15 @@ class Judge:
                     self.expect(entry["state"] == "retracted" or self.retracted[load["key"]] > restored.get("taken", 0), 25, f"a retracted load was restored as {entry}")
             for event in self.of["resent export"]:
                 ledger, cut, refused = self.ledgers[event["p"]], restored["cut"][event["p"]]["version"], set()
-                erased = any(op["does"] == "erase" for op in ledger.order[:cut])
+                backup = next(backup for backup in self.of["backup"] if backup["start"] == restored["taken"])
+                incomplete = (backup["code"] != 0 or backup["start"] < self.released) and any(op["does"] == "erase" for op in ledger.order[:cut])
                 for again in (again for again in self.of["resend"] if self.ops[again["key"]]["p"] == ledger.p and 400 <= again["status"] < 429):
                     op = self.ops[again["key"]]
-                    if op["does"] == "retract" and erased and ledger.version[op["key"]] > cut:
-                        refused.add(op["key"])  # ST7
-                    elif ledger.version[op["key"]] > cut:
+                    if again["status"] == 410:
+                        self.expect(op["does"] == "save" and ledger.version[op["key"]] <= cut and self.forgetting.may_be_gone(op["key"], backup["end"]), 25, "no purge can have forgotten this", again)
+                    elif op["does"] == "retract" and ledger.version[op["key"]] > cut and (incomplete or self.forgetting.may_refuse(op, backup["end"], whole_load=True)):
+                        refused.add(op["key"])
+                    elif ledger.version[op["key"]] > cut and not unconfirmed_count(again):
                         self.expect(op.get("load") and self.retracted[op["load"]] < NEVER, 25, "refused after the restore", again)
                 true = fingerprint(Ledger(ledger.p, ledger.order, ledger.rows.shape[1], refused).at(len(ledger.order)))
                 self.expect(event["print"] == true, 25, f"partition {ledger.p}, restored from version {cut} and sent everything again, has {event['print']}, not {true}")
@@ -606,6 +621,9 @@ class Judge:
                 self.expect(not missing and (event["status"] != 503 or event["node"] not in span["nodes"]), 310, f"beside one cut-off planner, {missing} are missing", event)
 
     def check_guards(self) -> None:
+        for event in (event for event in self.of["write"] + self.of["ask"] + self.of["open"] if event.get("asked for a revision")):
+            reopens = event["kind"] == "open" and any(close["key"] == event["key"] and close["start"] < event["end"] for close in self.of["close"])
+            self.expect(reopens or "/erasures/" in event["path"], 555, "a request that needs no revision got 428", event)
         for event in self.of["guarded"]:
             self.expect(event["status"] in (0, 503, *event["wanted"]), event["promise"], f"with {event['sent']}, {event['wanted']} was due", event)
         identity = next((event["body"].get("identity") for event in self.of["status"] if event["status"] == 200), None)
@@ -618,7 +636,7 @@ class Judge:
 
     def check(self, plans=None):
         for rule in (self.check_reads, self.check_restore, self.check_order, self.check_archive, self.check_requests, self.check_service,
-                     self.check_site_ids, self.check_missing, self.check_guards):
+                     self.check_site_ids, self.check_missing, self.check_guards, self.forgetting.check):
             try:
                 rule()
             except Exception:  # A cluster that has lost data can leave a record that fits no rule. The other rules still count.
@@ -649,6 +667,26 @@ def gone_beside_a_gap(judge, purge):
     times = {"start": purge["end"], "end": purge["end"] + 0.1, "tag": 0.2}
     return [*without_sights(judge.events, min(purge["withdrew"])), {"kind": "question", "question": {"k": 3, "seconds": 1}, **times},
             {"kind": "ask", "node": "any", "status": 410, "body": {}, **times}]
+
+
+def forged_forgetting(judge: Judge, last: Any) -> Iterator[tuple[Any, ...]]:
+    def write(status: int, does: str, holds: Callable[[dict[str, Any]], Any]) -> Any:
+        return last("write", lambda event: event["status"] == status and judge.ops[event["key"]]["does"] == does and holds(event))
+
+    def unpurged(event: dict[str, Any]) -> bool:
+        return not any(purge["start"] < event["end"] for purge in judge.purges.commands)
+    forgetting = judge.forgetting
+    yield "a 410 for a large batch", 3, write(200, "save", lambda event: not forgetting.is_small(event["key"])), lambda event: event.update(status=410), None
+    yield "a 410 before any purge", 3, write(200, "save", unpurged), lambda event: event.update(status=410), None
+    newest = write(200, "save", lambda event: not any(forgetting.removals_after(event["key"])))
+    yield "a 410 for a batch that no removal followed", 3, newest, lambda event: event.update(status=410), None
+    yield "a 410 with another receipt", 3, write(410, "save", lambda event: judge.acked[event["key"]] < event["start"]), lambda event: event["body"].update(drops=-1), None
+    yield "a retraction that is refused before any purge", 3, write(200, "retract", unpurged), lambda event: event.update(status=409), None
+    yield "a retraction that was made, and is refused later", 3, write(200, "retract", lambda event: judge.acked[event["key"]] < event["start"]), lambda event: event.update(status=409), None
+    gone = write(410, "save", lambda event: forgetting.must_be_gone(event["key"], event["start"]))
+    yield "a small batch that is recognized after a purge", 554, gone, lambda event: event.update(status=200, body=judge.answer[event["key"]]), None
+    refused = write(409, "retract", lambda event: forgetting.must_refuse(judge.ops[event["key"]]))
+    yield "a retraction without what a purge forgot", 554, refused, lambda event: event.update(status=200, body={"version": 0}), None
 
 
 def forgeries(judge):
@@ -718,6 +756,8 @@ def forgeries(judge):
     yield "a plan over a partition that has lost a batch", 304, covering, lambda event: event["body"].update(missing=[]), None
     stranded = last("ask", lambda event: event["status"] == 201 and any(span["start"] < event["start"] and event["end"] < span["end"] for span in judge.of["stranded"]))
     yield "a healthy partition that a cut-off planner calls missing", 310, stranded, lambda event: event.update(status=503, body={"missing": [0]}), None
+    yield "a batch that needs a revision", 555, saved, lambda event: event.update({"asked for a revision": True}), None
+    yield from forged_forgetting(judge, last)
     yield "a removed place in a plan's file", 308, last("plan files", lambda event: not any(fault["way"] == "old" and event["since"] - 60 < fault["start"] for fault in judge.of["fault"])), lambda event: event.update(found={"forged": ["plans"]}), None
     purge = last("command", lambda event: event["name"] == "purge" and event["code"] == 0)
     finals = {int(event["path"].rsplit("/", 1)[1]): event for event in judge.of["fetch"] if event.get("final")}

@@ -55,8 +55,7 @@ class Purges:
 
     def hits(self, rows: np.ndarray, ledger: Any, op: Event) -> np.ndarray:
         if op["does"] == "erase":
-            own = [complex(lat, lon) for lat in op["box"][::2] for lon in op["box"][1::2]]
-            return rows[within(rows, op["box"]) & ~np.isin(keys_of(rows), own)]
+            return rows[within(rows, op["box"])]
         if op["key"] not in self.known:
             self.known[op["key"]] = np.unique(keys_of(ledger.rows[ledger.born == ledger.version.get(op["of"])]))
         return rows[~np.isin(keys_of(rows), keys_of(self.bare(rows, self.known[op["key"]])))]
@@ -76,9 +75,9 @@ class Purges:
         given, other = (self.bare(rows, occupied) for rows in self.places(number))
         for ledger, _, op in self.removals:
             sent = judge.sent[op["key"]]
-            lasting = op["does"] == "erase" and ledger.removed[op["key"]]
-            examined = any(earlier["end"] > sent and earlier["start"] < published for earlier in self.commands)
-            if judge.acked[op["key"]] < purge["start"] and (lasting or not examined and sent > judge.released):
+            recorded = sent > judge.released or op["does"] == "erase" and ledger.removed[op["key"]]
+            examined = any(earlier["end"] > max(sent, judge.released) and earlier["start"] < published for earlier in self.commands)
+            if judge.acked[op["key"]] < purge["start"] and recorded and not examined:
                 counts = op["does"] == "erase" and (published < sent or not within(drops, op["box"]).any())
                 if len(found := self.hits(np.vstack([given, other]) if counts or op["does"] == "retract" and published < sent else given, ledger, op)):
                     yield f"{found[0]}, which {op['key']} removed"

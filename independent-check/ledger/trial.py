@@ -79,7 +79,7 @@ def resend_acknowledged():
 
 
 def settle():
-    """At rest: every operation that was begun is sent again, and everything is read back, before and after a purge."""
+    """At rest: every operation that was begun is sent again, and everything is read back, both before and after a purge."""
     begun = {key for event in list(EVENTS) for key in ([event["key"]] if event["kind"] == "write" else event.get("keys", []))}
     in_lanes(lambda op: send(op, seconds=20), [op for key, op in OPS.items() if key in begun], 6)
     time.sleep(6), archive(insist)
@@ -89,6 +89,7 @@ def settle():
     insist("final status", "GET", "/v1/status"), insist("final requests", "GET", "/v1/requests")
     if ARGS.purge:
         expect(purge(90)["code"] == 0, 20, "at rest, a purge did not end")
+        in_lanes(lambda op: send(op, seconds=20), [op for key, op in OPS.items() if key in begun], 6)
         require(note("control", found=marks_on_disk([SETUP.control["key"]]))["found"], "a search of the disks that finds a drop which stays")
         guards.ask({"score": judge.rows_of(SETUP.control["rows"]).tolist()})
         require(any("plans" in file for file in marks_on_disk([SETUP.control["key"]], everywhere=True)), "a search of the disks that finds a place in a plan")

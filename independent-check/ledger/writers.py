@@ -227,8 +227,13 @@ def purge(wait=40):
 
 
 def purger(rng):
+    """Then it guesses at the rows of a few earlier batches, and retracts them, which the purge may have made impossible."""
     if not STOP.wait(rng.uniform(10, 50) / ARGS.removals):
+        saved = {event["key"] for event in list(EVENTS) if event["kind"] == "write" and event["status"] == 200}
+        plain = [op for op in map(OPS.get, sorted(saved)) if op["does"] == "save" and not op.get("load") and op["rows"]["count"] <= 20 and not op["rows"]["marked"]]
         purge()
+        for op in rng.sample(plain, min(3, len(plain))):
+            call("contest", "PUT", op["key"], rows_of(spec(rng, 3, AREA)), timeout=3), send(retraction(op))
 
 
 def take_backup():

@@ -157,6 +157,32 @@ class LateRequestsIT {
     assertThat(new PlanClient(connection).plan(Question.of(1, 0)).id()).isEqualTo(newestPlan + 1);
   }
 
+  /// The other tests' clients name a revision, or follow a 428, and so would not notice one.
+  @Test
+  void batchesQuestionsAndALoadsFirstOpeningNeedNoRevision() {
+    String load = "/v1/partitions/0/loads/monday";
+    String manifest =
+        "{\"rows\": 2, \"batchRows\": 1, \"sha256\": \"%s\"}".formatted("a".repeat(64));
+
+    assertThat(statusWithoutRevision("PUT", "/v1/partitions/0/batches/a", "[[1, 2]]"))
+        .isEqualTo(200);
+    assertThat(statusWithoutRevision("PUT", load, manifest)).isEqualTo(200);
+    assertThat(statusWithoutRevision("PUT", load + "/batches/0", "[[3, 4]]")).isEqualTo(200);
+    assertThat(statusWithoutRevision("PUT", load, manifest)).as("resuming it").isEqualTo(200);
+    assertThat(statusWithoutRevision("POST", "/v1/plans", "{\"k\": 1, \"seconds\": 0}"))
+        .isEqualTo(201);
+    assertThat(statusWithoutRevision("POST", load + "/close", "")).isEqualTo(428);
+  }
+
+  private int statusWithoutRevision(String method, String path, String body) {
+    return deliver(
+            HttpRequest.newBuilder(cluster.url(NODE).resolve(path))
+                .header("Content-Type", "application/json")
+                .method(method, HttpRequest.BodyPublishers.ofString(body))
+                .build())
+        .statusCode();
+  }
+
   /// UL1. The second run finds a drop in only one partition.
   @Test
   void anErasureThatWasRunAgainUnderAnotherIdTakesNoLaterDrop() throws IOException {
