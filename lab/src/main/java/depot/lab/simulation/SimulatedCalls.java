@@ -11,6 +11,7 @@ import java.net.http.HttpClient;
 import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
@@ -53,6 +54,11 @@ public final class SimulatedCalls {
   /// For a generator that was given none.
   public static long seed() {
     return EventLoop.current().nextRandom();
+  }
+
+  @Replaces(SecureRandom.class)
+  public static void nextBytes(SecureRandom generator, byte[] bytes) {
+    EventLoop.current().random().nextBytes(bytes);
   }
 
   @Replaces(UUID.class)
