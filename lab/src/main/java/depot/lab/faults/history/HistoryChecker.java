@@ -39,6 +39,7 @@ public final class HistoryChecker {
             .toList();
     int acknowledged = saved.count();
     checks.reversed().forEach(check -> check.fillGaps(certificates, discs));
+    saved.checkRemovedCounts();
     checks.reversed().parallelStream()
         .map(check -> check.run(certificates, discs))
         .forEachOrdered(violations::addAll);

@@ -74,7 +74,6 @@ final class SavedBatches {
         .values()
         .forEach(this::add);
     byPartition.forEach(this::checkOrder);
-    IntStream.range(0, partitions).forEach(this::checkRemovedCounts);
   }
 
   int count() {
@@ -108,9 +107,12 @@ final class SavedBatches {
     NavigableMap<Long, Batch> versions = byPartition.get(entry.partition());
     for (int index = 0; index < unanswered.size(); index++) {
       Batch batch = unanswered.get(index);
-      if (partitionOf(batch.first) == entry.partition() && triesLeft.decrementAndGet() >= 0) {
+      long version = gap.getAsLong();
+      if (partitionOf(batch.first) == entry.partition()
+          && triesLeft.decrementAndGet() >= 0
+          && after(entry.partition(), version).stream()
+              .noneMatch(later -> later.acknowledgment.endedMicros() < batch.first.sentMicros())) {
         unanswered.remove(index);
-        long version = gap.getAsLong();
         versions.put(version, new Batch(version, batch.drops, batch.first, batch.acknowledgment));
         if (fill(entries, isTrue, triesLeft)) {
           return true;
@@ -242,10 +244,17 @@ final class SavedBatches {
     }
   }
 
-  /// Each removal must have said how many drops it took.
+  /// Each removal that was answered must have said how many drops it took. Call it once the gaps
+  /// are filled, since a removal above a gap cannot be checked.
+  void checkRemovedCounts() {
+    IntStream.range(0, byPartition.size()).forEach(this::checkRemovedCounts);
+  }
+
   private void checkRemovedCounts(int partition) {
     for (Batch removal : byPartition.get(partition).values()) {
-      if (isRemoval(removal.first) && upTo(partition, removal.version).size() == removal.version) {
+      if (isRemoval(removal.first)
+          && removal.acknowledgment.status() == 200
+          && upTo(partition, removal.version).size() == removal.version) {
         long due = countAt(partition, removal.version - 1) - countAt(partition, removal.version);
         JsonNode answer = answer(removal.acknowledgment);
         if (answer.path("removed").asLong(-1) != due) {

@@ -92,6 +92,13 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void norAVersionBelowOneThatWasAcknowledgedBeforeItWasSent() {
+    story.save(1, "e", 5, 4).put(1, "d", 20, HttpExchangeRecord.NO_ANSWER, "timed out");
+
+    assertThat(story.ask(story.plan(1, 4, 20)).broken()).containsExactly(Promise.EXACT);
+  }
+
+  @Test
   void aPlanThatNoUnansweredBatchExplainsFailsAndSaysWhy() {
     story.put(1, "d", 30, HttpExchangeRecord.NO_ANSWER, "timed out").ask(story.plan(1, 3, 20));
 
