@@ -20,8 +20,10 @@ class Forgetting:
         return lambda removal: any(purge["start"] < time and self.judge.sent[removal["key"]] < purge["end"] for purge in self.purges)
 
     def surely(self, time: float) -> Covers:
-        return lambda removal: any(purge["code"] == 0 and purge["end"] < time and max(self.judge.acked[removal["key"]], self.judge.released) < purge["start"]
-                                   for purge in self.purges)
+        """The hash of a batch from before an upgrade stays, so its retraction has nothing to forget."""
+        judge = self.judge
+        return lambda removal: (removal["does"] == "erase" or judge.sent[removal["of"]] > judge.released) and any(
+            purge["code"] == 0 and purge["end"] < time and max(judge.acked[removal["key"]], judge.released) < purge["start"] for purge in self.purges)
 
     def is_small(self, key: str) -> bool:
         if key not in self.small:

@@ -1,0 +1,66 @@
+# The changed tests of 0.4.0, read by someone who wrote none
+
+> An independent reader's verdict on each changed test, and which fixes were taken out to see a test fail
+
+**Problem.** A fault test may be replaced only by one as strict. Release 0.4.0 changed or deleted over a hundred test files, and several authors had not seen their new tests fail.
+An independent reader read the differences from 452109c1, and the adapted reproductions of earlier testers.
+
+## Verdicts
+
+| Test | Change | Verdict |
+|---|---|---|
+| `RepairIT` | Wants 503 from two replicas with no catalog, not 200; then that the batch counts once | As strict, for the new promise. Writes are less available by design |
+| `WitnessTest` | A real outage in place of a witness that is put back; omissions are planted | Stricter: TF3 was an expected failure |
+| `WitnessStormsTest`, `CheckedTraffic` | Wait for five marks, not for an omission | Seeds, limits and checks are the same. No storm has an omission any more: only `WitnessTest` and the model meet one of 0.3.0 |
+| `KnownStallsTest` | Deleted | It wanted what is now forbidden; `WitnessTest` asserts the wait |
+| `PlanCheck`, `SavedBatches` | Unanswered batches may fill a plan's gaps | **Looser, and mended.** A filling could lie below a version acknowledged before the batch was sent, and removals above it were not counted |
+| `TestCluster`, `NodeWithTokens`, `RecordingClient`, the ledger, the reproductions | Follow a 428 | **Looser, and mended.** `ApiIT` passed when a load's first opening needed a revision. `LateRequestsIT` and the ledger now notice |
+| `LateRequestsIT` | Replays each copy without its revision too | Stricter |
+| `RecordedCutsTest` | WC1 and K17 assert the right result; resent batches need `accept-loss` | As strict. A resend no longer mends a loss by itself, which is the price of salts |
+| `BackupModelTest` | An expiry need not reach backups | Looser, as the promise is. Later erasures must still find expired drops; `ExpiredDropsInBackupsTest` has the rest |
+| `ResentChangesTest` | No longer expects a backup's job to fail; VO8 is deleted | With its feature. `GuardedRemovalsIT` asserts the failure of the repeat |
+| `RemovalsIT`, `ClusterBackupsIT`, reproduction K3 | A repeated erasure exits with 1 | As strict: it must still take nothing |
+| `BackupRestoreIT`, `RestoresInStoreTest`, `RestoreCommandTest`, `TokensIT`, `ApiIT` | The routes of images | As strict, or deleted with `keep` and the old protocol |
+| KN2 and ST7 in `RestoresInStoreTest`; the lab's OR2 | No longer expected failures | **Relabelled, not fixed.** KN2 lost its assertion on the later drop. Both concern levels 1 and 2; OR2 has the output that it had |
+| The ledger's `forge_receipt` | Sends one file of an image | Looser: that is no sound image, so it would be refused even if a finished restore took images. Left |
+| `CountsOnceIT`, `EarlierLoadsIT`, `KnownIssuesIT`, `LoadSampleCheckTest`, `MisreadFilesTest`, Python's readings | Fingerprints and old parsers | Deleted with their feature. A file that now reads otherwise needs the old command to be retracted |
+| `IngestIT`, `DatesIT`, `WeightsIT`, `InputFormatsIT`, `DisclosuresIT`, `ingester.py`, `test_cluster.py`, the reproductions of clients | Later loads have names | As strict |
+| `DateEvidenceTest`, `PlanRowsTest` | Guessing at dates is gone | Stricter: every such file is refused |
+| `EveryFieldForgedTest` | Exempts `weighted` and `cluster` | Drops cannot refute either; `ForgedWeightsTest` forges `weighted: false` |
+| `SiteIdsTest`, `PlanSeriesTest` | Ids of sites must be new, not higher | As strict, for the new promise |
+| `FailingDropsTest` | A partition that never pins is `missing` | The opposite expectation, as exact; the promise changed |
+| `CapacityBruteForceTest`, `CapacityTest`, `capacity.py`, `ForgedWeightsTest`, `PlanInspectorTest`, `SurroundingsIT` | New rules | Stricter |
+| `ShorterTripsTest`; tests of levels below 6 | Another baseline; deleted | As strict; with their feature |
+| The lab's K6, K17, K30, JB3, WF4, LE8b, VG7b, WO7c, TF3; set-ups that send `depot init` | Expect the right result | As strict. K46 is `mended` only because the promise changed |
+| The ledger's 409 for a large erasure | Excused by its count | As strict. It was missed for resends after a restore, a false alarm that is mended |
+
+## Fixes that were taken out
+
+Independent edits shared a build. With every fix in place, the same tests passed.
+
+| Taken out | What failed |
+|---|---|
+| The wait for a mark (TF3) | `WitnessTest.twoFaultyDisksLoseNothingSilentlyThoughTheWitnessWasDown`, and two more |
+| `Outrank`; comparing maps' digests | `ForgottenMapsTest.everyNodeEndsWithTheCatalogsMap`, each time |
+| The leader's salt; its share in a receipt | `RecordedCutsTest.soDoesOneThatNothingHadSeenYet`; `SaltedReceiptsTest.digestsDependOnNoRowAndNoPolygon` |
+| The randomness of the secret | **Nothing** in `ForgettingTest`, `SaltedReceiptsTest` or `RemovalsIT`'s test of a purge, though a known secret unmasks every hash. `SaltTest` is new, and fails |
+| Deleting secrets; refusing after forgotten polygons; the purge's last step | `ForgettingTest`; `ErasureHistoryTest.afterPurgesJust...`; `RemovalsIT.afterAPurgeNoGuessIsConfirmed...` |
+| A file's own zone; a given zone; refusing bare instants | `TimeZonesTest.parquetHasTheZone...`; `aGivenZoneApplies...`; `instantsWithNoZoneNeedOne` |
+| Requiring weights; a cluster's `weighted` | `PlanRowsTest.suchWeightsAreRequiredOfRowsThatLackThemToo`; `CapacityIT.aPlanStatesWeights...` |
+| `compare` by the assignment | `PlanRowsTest.compareFollowsTheAssignmentAsAssignDoes` |
+| `expect`, in the route and in the command | `GuardedRemovalsIT.anErasureIsLargeOnlyAboveBothLimits`, each time |
+| `remaining`, in the route and in the command | `GuardedRemovalsIT.aRepeatThatLeavesDropsInItsAreaFails...`, each time |
+| 428, in the catalog and for loads | `LateRequestsIT.noRequestChangesAnythingWhenItArrivesAgain`, each time |
+| Waiting for `init`; its revision | `SeedsTest.anEmptySeedDrawsAnIdentityOnlyAtItsOwnRevision`, each time |
+| A candidate's limit, in the search and in `verify` | `CandidateLimitTest`: seven and six of its eight |
+| Random ids after a restore; moving them only once | `SiteIdsTest.restoresUnderClocksThatAreBehindRepeatNoId`; `aRepeatedRestoreMovesNoId...` |
+
+## The ledger after a purge
+
+Excusing every 410 and 409 after a purge would hide lost batches. `forgetting.py` derives from the recorded order what a purge may have forgotten, and what it must have; eight forgeries test it.
+A 410 must carry the first receipt. The judge had also excused any refused retraction after a restore if the partition ever had an erasure; now only for a forgotten one, or an incomplete or old backup.
+
+| Run | Result |
+|---|---|
+| `removals`, seed 1, beside about 200 runnable threads on 32 cores | 990 410s and 12 409s excused. **Promises 20 and 74 broken once each:** a purge outlasted its 40 s, and a question its deadline. Four false alarms of promise 25, above |
+| `upgrade` from 0.3.0, seed 1 | 447 410s excused. 67 false alarms: we had guessed that retracting any small batch forgets the earlier hashes, but one from before level 7 has no secret to delete. The record holds once that is stated |
