@@ -281,6 +281,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Fields in a row were as slow as a spiral](bugs/fields-in-a-row.md) | KL18 |
 | [Numbered files were renumbered (IN5)](bugs/file-numbers.md) | IN5 |
 | [A user's file was taken for a plan's (IN6, IN8)](bugs/files-named-like-a-plans.md) | IN6, IN8 |
+| [Six kinds of ordinary file gave a wrong figure in silence](bugs/files-that-meant-two-things.md) | FL1, FL2, FL3, FL10 |
 | [A first handshake that lacked the processor](bugs/first-handshake.md) | A client gave a cluster that it had never reached five seconds, which a cold TLS handshake can outlast |
 | [Five purges at once never ended](bugs/five-purges-at-once.md) | SR4 |
 | [After five starts, the wrong one of two processes ended](bugs/five-starts.md) | KL1, in part |

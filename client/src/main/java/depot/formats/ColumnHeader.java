@@ -220,11 +220,6 @@ public record ColumnHeader(
     return slot < space.axes() && (space == Space.GEO || separator() == ';');
   }
 
-  /// Whether `12.000` in the slot could mean twelve thousand, as it does beside decimal commas.
-  boolean mayGroupThousands(int slot) {
-    return slot >= space.axes() && separator() == ';';
-  }
-
   /// The count of a row whose slots are allowed.
   long count(double[] slots) {
     return countSlot < 0 ? 1 : (long) slots[countSlot];
@@ -287,9 +282,14 @@ public record ColumnHeader(
     } else if (slot == dateSlot) {
       return dates.format().error(text);
     } else if (slot >= space.axes()) {
-      return "%s %s is not a whole number from 0 to %s"
+      return "%s %s is not a whole number from 0 to %s%s"
           .formatted(
-              slot == partitionSlot ? "partition" : "count", quote(text), maxWholeNumber(slot));
+              slot == partitionSlot ? "partition" : "count",
+              quote(text),
+              maxWholeNumber(slot),
+              WeightText.isAmbiguous(text, layout)
+                  ? " for certain: it may have three decimals or a thousands separator, and the file does not show which; write it with digits alone"
+                  : "");
     }
     String name = space.axisNames().get(slot);
     if (space == Space.GEO

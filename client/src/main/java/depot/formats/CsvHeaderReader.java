@@ -9,11 +9,13 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import depot.formats.BadInputException.Fault;
 import depot.geometry.Space;
+import depot.plan.Capacity;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// Finds the header of a CSV file: the first line that, with one of the usual separators, names the
@@ -64,6 +66,12 @@ final class CsvHeaderReader {
       boolean empty = line < lastLine && (start[offset] == '\n' || start[offset] == '\r');
       ColumnHeader header = empty ? null : headerAt(line, offset, separators);
       if (header != null) {
+        // The user has taken a row's values for the names of its columns.
+        if (rules.current()
+            && !header.layout().readsGeometry()
+            && columns.byAxis().values().stream().anyMatch(CsvHeaderReader::isNumber)) {
+          throw noHeader(line, String.join("" + header.separator(), header.names()));
+        }
         requireNoRowAbove(header);
         return header;
       }
@@ -103,10 +111,14 @@ final class CsvHeaderReader {
             columns.space().isPresent()
                 ? fields.getFirst().containsAll(columns.byAxis().values())
                 : CsvGeometryColumns.isHeader(fields.getFirst());
-        if ((mayBeHeader && names > mostNames)
+        if ((mayBeHeader && (names > mostNames || (names == mostNames && beginsWithRow(fields))))
             || (hasAxes && names > 1 && mostNames < Long.MAX_VALUE)) {
           mostNames = hasAxes && names > 1 ? Long.MAX_VALUE : names;
-          likeliest = bad.atLine(line - 1 + rows.getFirst().getStartingLineNumber());
+          long at = line - 1 + rows.getFirst().getStartingLineNumber();
+          likeliest =
+              beginsWithRow(fields)
+                  ? noHeader(at, String.join("" + separator, fields.getFirst()))
+                  : bad.atLine(at);
         }
       }
     }
@@ -114,6 +126,31 @@ final class CsvHeaderReader {
       geometryOf(widestRows).requireUnambiguous(widest);
     }
     return widest;
+  }
+
+  /// Whether the first line has numbers wherever the second has, and enough for a place.
+  private static boolean beginsWithRow(List<List<String>> rows) {
+    List<String> first = rows.getFirst();
+    List<String> second = rows.get(Math.min(1, rows.size() - 1));
+    return first.size() == second.size()
+        && second.stream().filter(CsvHeaderReader::isNumber).count() >= 2
+        && IntStream.range(0, first.size())
+            .allMatch(column -> isNumber(first.get(column)) || !isNumber(second.get(column)));
+  }
+
+  private static boolean isNumber(String field) {
+    char[] text =
+        field.strip().replace(',', '.').replace(CsvRowParser.MINUS_SIGN, '-').toCharArray();
+    return !Double.isNaN(CsvRowParser.parseDecimal(text, 0, text.length));
+  }
+
+  private BadInputException noHeader(long line, String row) {
+    return new BadInputException(
+        source,
+        line,
+        "it has no header: %s reads as a row. Put a line above it that names the columns, such as 'lat,lon'"
+            .formatted(quote(row)),
+        Fault.OTHER);
   }
 
   private CsvGeometryColumns geometryOf(List<List<String>> rows) {
@@ -137,7 +174,7 @@ final class CsvHeaderReader {
                 line,
                 offset,
                 assumed ? '.' : shown,
-                assumed && rules.current(),
+                assumed && rules.current() && !amountsShowPoint(choice.header(), geometry.sample()),
                 choice.column(),
                 choice.ordinateByAxis(),
                 rules.current() ? geometry.comparedWith(choice) : List.of()),
@@ -163,6 +200,20 @@ final class CsvHeaderReader {
       }
     }
     return CsvLayout.UNKNOWN_MARK;
+  }
+
+  /// Whether some count, weight or capacity has a point that cannot group thousands.
+  private static boolean amountsShowPoint(ColumnHeader header, List<List<String>> sample) {
+    int[] slots = header.slotByColumn();
+    return IntStream.range(0, slots.length)
+        .filter(column ->
+            slots[column] >= 0
+                ? slots[column] == header.countSlot() || slots[column] == header.weightSlot()
+                : header.names().get(column).strip().equalsIgnoreCase(Capacity.COLUMN))
+        .anyMatch(column ->
+            sample.stream()
+                .anyMatch(
+                    row -> row.size() == slots.length && WeightText.showsPoint(row.get(column))));
   }
 
   /// Sorting a file, or joining two, can put rows above the header.

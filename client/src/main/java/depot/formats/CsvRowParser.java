@@ -363,7 +363,11 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
       }
     }
 
-    if (header.mayGroupThousands(slot) && endsWithGroup(text, offset, length)) {
+    if (slot >= header.space().axes()
+        && WeightText.hasPointBeforeGroup(text, offset, length)
+        && (header.separator() == ';'
+            || (rules.current()
+                && WeightText.isAmbiguous(new String(text, offset, length), header.layout())))) {
       return Double.NaN;
     }
     double value = parseDecimal(text, offset, length);
@@ -400,14 +404,6 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
       }
     }
     return false;
-  }
-
-  private static boolean endsWithGroup(char[] text, int offset, int length) {
-    int end = offset + length;
-    while (end > offset && text[end - 1] <= ' ') {
-      end--;
-    }
-    return end - offset > 4 && text[end - 4] == '.';
   }
 
   private static boolean hasPoint(char[] text, int offset, int length) {

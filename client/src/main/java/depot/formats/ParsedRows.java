@@ -85,7 +85,7 @@ public final class ParsedRows {
     return goodRows + rejects.size();
   }
 
-  void declarePlane(String system) {
+  public void declarePlane(String system) {
     if (!plane.isEmpty()) {
       SystemNames.requireSame(header.source(), system, "an earlier row", plane);
     }

@@ -16,18 +16,43 @@ final class WeightText {
   /// Its mark may be a decimal one, or may group thousands.
   private static final Pattern AMBIGUOUS = Pattern.compile("[1-9]\\d{0,2}[,.]\\d{3}");
 
+  private static final Pattern WITH_POINT = Pattern.compile("[\\d,]*+\\.\\d++");
+
   private WeightText() {}
 
   /// NaN unless it is a number. Where a point or a comma could be read in two ways, the file's
   /// decimal mark decides; and so a decimal mark other than the file's is refused.
   static double parse(char[] text, int offset, int length, CsvLayout layout) {
-    char mark = decimalMark(layout);
-    double plain = mark == '.' ? CsvRowParser.parseDecimal(text, offset, length) : Double.NaN;
+    boolean isPlain =
+        decimalMark(layout) == '.'
+            && !(layout.markAssumed() && hasPointBeforeGroup(text, offset, length));
+    double plain = isPlain ? CsvRowParser.parseDecimal(text, offset, length) : Double.NaN;
     if (!Double.isNaN(plain)) {
       return plain;
     }
     String field = new String(text, offset, length).strip();
     return parse(field, markFor(field, layout));
+  }
+
+  /// Whether a point is followed by exactly three characters, other than blanks at the end.
+  static boolean hasPointBeforeGroup(char[] text, int offset, int length) {
+    int end = offset + length;
+    while (end > offset && text[end - 1] <= ' ') {
+      end--;
+    }
+    return end - offset > 4 && text[end - 4] == '.';
+  }
+
+  /// Whether it is a number whose point can only be a decimal one.
+  static boolean showsPoint(String field) {
+    return WITH_POINT.matcher(field.strip()).matches()
+        && !AMBIGUOUS.matcher(field.strip()).matches();
+  }
+
+  /// Whether it is like `12.000` or `12,000`, in a file that does not show its decimal mark.
+  static boolean isAmbiguous(String field, CsvLayout layout) {
+    return AMBIGUOUS.matcher(field.strip()).matches()
+        && markFor(field.strip(), layout) == CsvLayout.UNKNOWN_MARK;
   }
 
   private static double parse(String field, char mark) {
@@ -57,7 +82,7 @@ final class WeightText {
         : layout.decimalMark();
   }
 
-  /// Between commas, a decimal comma is quoted just as a comma of thousands is.
+  /// Commas between the fields prove nothing: some spreadsheets write them in any locale.
   private static char markFor(String field, CsvLayout layout) {
     return layout.markAssumed() && AMBIGUOUS.matcher(field).matches()
         ? CsvLayout.UNKNOWN_MARK
@@ -72,7 +97,7 @@ final class WeightText {
   static String error(String text, CsvLayout layout) {
     String field = text.strip();
     char mark = markFor(field, layout);
-    if (mark == CsvLayout.UNKNOWN_MARK && AMBIGUOUS.matcher(field).matches()) {
+    if (isAmbiguous(field, layout)) {
       return "weight %s may have three decimals or a thousands separator, and the file does not show which; write it without the separator, or with a fourth decimal of 0"
           .formatted(quote(text));
     }

@@ -49,7 +49,7 @@ sealed interface ChunkReader extends AutoCloseable
       var text = new TextInput(in, StrictGzipInputStream.isGzip(start));
       return text.isJsonObject()
           ? new GeoJsonChunkReader(file.toString(), text, options)
-          : new CsvChunkReader(file.toString(), text, options);
+          : new CsvChunkReader(file, text, options);
     } catch (IOException | RuntimeException failure) {
       in.close();
       throw failure;

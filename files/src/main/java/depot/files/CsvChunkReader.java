@@ -18,12 +18,18 @@ final class CsvChunkReader implements ChunkReader {
   private final CsvBlockReader blocks;
   private final Options options;
   private final AmbiguityCheck ambiguity = new AmbiguityCheck();
+  private final Optional<String> plane;
   private long nextChunkNumber;
 
-  CsvChunkReader(String source, TextInput text, Options options) throws IOException {
+  CsvChunkReader(DropFile file, TextInput text, Options options) throws IOException {
     this.text = text;
-    this.blocks = new CsvBlockReader(source, text.utf8(), options.columns(), options.rules());
+    this.blocks =
+        new CsvBlockReader(file.toString(), text.utf8(), options.columns(), options.rules());
     this.options = options;
+    plane =
+        ProjectionFile.beside(file.path())
+            .flatMap(
+                declared -> declared.requireAgreement(blocks.header(), options.rules().planar()));
   }
 
   @Override
@@ -60,6 +66,7 @@ final class CsvChunkReader implements ChunkReader {
       SecondHeaderCheck.check(header(), rows.rejects(), options.keepText());
       TruncationCheck.requireWholeValue(header(), block, options.keepText());
     }
+    plane.ifPresent(rows::declarePlane);
     rows.warnings().forEach(options.warnings());
     TruncationCheck.check(header(), block, rows.rejects(), options.warnings());
     return rows;

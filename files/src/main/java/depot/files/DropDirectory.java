@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -27,6 +28,9 @@ public final class DropDirectory {
               "(?i:(readme|licen[cs]e)(\\.txt)?|.*\\.md)",
               "(?i:(md5|sha\\d+)sums|.*\\.(crc|md5|sha\\d+))",
               "(?i:thumbs\\.db|desktop\\.ini)"));
+
+  /// What GDAL and QGIS write beside a table, under its name.
+  private static final Pattern SIDECAR = Pattern.compile("(.*)\\.(?i:prj|qpj|csvt|cpg|qmd|qml)");
 
   /// What Hadoop, Spark, macOS and fsck keep beside the data.
   private static final Set<String> WORKING_DIRECTORIES =
@@ -86,7 +90,9 @@ public final class DropDirectory {
         if (!WORKING_DIRECTORIES.contains(name)) {
           directories.add(entry);
         }
-      } else if (!WITHOUT_DROPS.matcher(name).matches() && !isDepotsOwn(directory, file)) {
+      } else if (!WITHOUT_DROPS.matcher(name).matches()
+          && !isSidecar(name, entries)
+          && !isDepotsOwn(directory, file)) {
         if (!file.isPipe()
             && PlanFiles.resemblesTableOfPlan(name.replaceFirst("\\.gz$", ""), file.start())) {
           throw new BadInputException(
@@ -121,6 +127,14 @@ public final class DropDirectory {
       throw notRead(geoJson.getFirst().path(), "it is GeoJSON beside other files of drops");
     }
     return files.isEmpty() ? withoutTwins(geoJson) : files;
+  }
+
+  private static boolean isSidecar(String name, List<Path> entries) {
+    Matcher sidecar = SIDECAR.matcher(name);
+    return sidecar.matches()
+        && entries.stream()
+            .flatMap(entry -> DropFile.of(entry).stem().stream())
+            .anyMatch(sidecar.group(1)::equals);
   }
 
   private static boolean isDepotsOwn(Path directory, DropFile file) throws IOException {

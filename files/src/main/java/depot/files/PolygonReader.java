@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 
 /// Reads GeoJSON polygons into the space of the drops, whatever reference system they declare.
 ///
-/// @param planar whether the drops are Euclidean; it is asked only if a system is declared
+/// @param planar whether the drops are Euclidean; it is asked only if that matters
 /// @param planes is told of the systems of polygons that stay on their plane
 public record PolygonReader(BooleanSupplier planar, ReferenceSystemCheck planes) {
   /// An edge that is straight in a projection is curved in longitude and latitude. It is halved
@@ -35,12 +35,17 @@ public record PolygonReader(BooleanSupplier planar, ReferenceSystemCheck planes)
         json,
         (polygon, system) -> {
           if (system.isEmpty()) {
+            if (polygon.ambiguityOnEarth().isPresent() && !planar.getAsBoolean()) {
+              polygon.requireUnambiguousIn(Space.GEO);
+            }
             sink.accept(polygon);
           } else if (planar.getAsBoolean()) {
             systems.add(system);
             sink.accept(polygon);
           } else {
-            sink.accept(toLonLat(polygon, system));
+            Polygon onEarth = toLonLat(polygon, system);
+            onEarth.requireUnambiguousIn(Space.GEO);
+            sink.accept(onEarth);
           }
         });
     systems.forEach(system -> planes.declare(source, system));

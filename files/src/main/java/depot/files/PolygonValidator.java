@@ -36,7 +36,18 @@ public final class PolygonValidator implements GeoJsonPolygons.Validator {
 
   private static final GeometryFactory FACTORY = new GeometryFactory();
 
+  private final Space space;
   private long overlaps;
+
+  /// For polygons on a plane.
+  public PolygonValidator() {
+    this(Space.EUCLIDEAN_2);
+  }
+
+  /// On the Earth, it also refuses a polygon that could mean two areas.
+  public PolygonValidator(Space space) {
+    this.space = space;
+  }
 
   /// @throws IllegalArgumentException if it is not valid, or the budget does not suffice to tell
   ///   For a polygon that is used as it stands. One in metres is refused for its range if the space
@@ -61,6 +72,7 @@ public final class PolygonValidator implements GeoJsonPolygons.Validator {
 
   /// @param advice ends the message for a polygon that is not valid
   public void requireValid(Polygon polygon, String advice) {
+    polygon.requireUnambiguousIn(space);
     TopologyValidationError error = new IsValidOp(withinBudget(polygon)).getValidationError();
     if (error != null) {
       throw new IllegalArgumentException(

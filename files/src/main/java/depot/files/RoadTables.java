@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.regex.MatchResult;
@@ -33,7 +34,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/// Reads a user's own roads from two CSV files: `id,lat,lon[,stop]` and `from,to,seconds`.
+/// Reads a user's own roads from two CSV files: `id,lat,lon[,stop]` and `from,to,seconds[,oneway]`.
 ///
 /// The text is kept as bytes, one to a character, so that ids differ in any encoding if their bytes
 /// do.
@@ -52,13 +53,17 @@ public final class RoadTables {
     this.progress = progress;
   }
 
+  /// @param oneWay whether each row of `arcs` is one direction, whatever the table suggests
   /// @param progress gets numbers of rows as they are read
   /// @throws BadInputException naming the file and the line
-  public static void read(Path vertices, Path arcs, RoadMaps.Builder map, LongConsumer progress) {
-    new RoadTables(progress).read(vertices, arcs, map);
+  public static void read(
+      Path vertices, Path arcs, boolean oneWay, RoadMaps.Builder map, LongConsumer progress) {
+    ProjectionFile.beside(vertices).ifPresent(ProjectionFile::requireLonLat);
+    new RoadTables(progress).read(vertices, arcs, oneWay, map);
   }
 
-  private void read(Path vertices, Path arcs, RoadMaps.Builder map) {
+  private void read(Path vertices, Path arcs, boolean oneWay, RoadMaps.Builder map) {
+    var directions = new ArcDirections();
     readRows(
         vertices,
         List.of("id", "lat", "lon"),
@@ -76,10 +81,16 @@ public final class RoadTables {
           if (seconds < 0) {
             throw row.fault("seconds", "is negative");
           }
-          map.addArc(
-              row.vertex("from", numbers), row.vertex("to", numbers), Math.round(1000 * seconds));
+          int from = row.vertex("from", numbers);
+          int to = row.vertex("to", numbers);
+          long millis = Math.round(1000 * seconds);
+          map.addArc(from, to, millis);
+          if (!oneWay) {
+            directions.add(from, to, millis, row.field(ArcDirections.COLUMN), row.line());
+          }
         });
     column("seconds").requireUnambiguous(arcs.toString(), List.of(column("lat"), column("lon")));
+    directions.addWaysBack(arcs.toString(), map);
   }
 
   private NumberColumn column(String name) {
@@ -286,6 +297,10 @@ public final class RoadTables {
               "a quoted field runs on over other rows; remove the stray quote, or put the field on one line");
         }
       }
+    }
+
+    Optional<String> field(String name) {
+      return names.contains(name) ? Optional.of(fields.get(names.indexOf(name))) : Optional.empty();
     }
 
     String text(String name) {

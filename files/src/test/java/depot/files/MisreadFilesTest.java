@@ -47,6 +47,12 @@ class MisreadFilesTest {
           lat,lon,kg~1,2,5000.0078125~                       @ at most three decimals
           x,y,kg~555776,5651833,"1,250"~                     @ thousands separator
           WKT,kg~POINT (10.5 60.5),"1,250"~                  @ thousands separator
+          WKT\tn~POINT (8 49)\t12.000~POINT (9 49)\t850~     @ thousands separator
+          WKT\tn~POINT (8 49)\t12,000~POINT (9 49)\t850~     @ thousands separator
+          WKT,n~POINT (8 49),12.000~POINT (9 49),850~        @ thousands separator
+          WKT,kg~POINT (8 49),12.000~POINT (9 49),850~       @ thousands separator
+          53.0,5.0~54.0,5.0~                                 @ it has no header
+          a;53,0;5,0~b;54,0;5,0~                             @ it has no header
           x,y,n~555776,5651833,"2,000"~                      @ not a whole number
           lat,lon,geom,st_astext~49,8,POINT (12 52),POINT (12 52)~ @ its geometry says
           lat,lon,geom,WKT~49,8,POINT (8 49),POINT (12 52)~  @ its geometry says

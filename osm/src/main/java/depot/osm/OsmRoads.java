@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.Optional;
 
 /// The roads that a car may use, by [VanAccessParser], with the speeds of GraphHopper's profile for
 /// cars. Motorways, bridges, tunnels and ferries have no stops along them.
@@ -99,9 +100,13 @@ public final class OsmRoads {
   }
 
   private static void load(GraphHopper hopper, Path file) {
+    Optional<String> repeated;
     try {
-      hopper.importOrLoad();
-    } catch (RuntimeException failure) {
+      repeated = RepeatedObjects.find(file);
+      if (repeated.isEmpty()) {
+        hopper.importOrLoad();
+      }
+    } catch (IOException | RuntimeException failure) {
       Throwable cause = failure;
       for (Throwable deeper = failure; deeper != null; deeper = deeper.getCause()) {
         cause = deeper;
@@ -113,6 +118,11 @@ public final class OsmRoads {
           "%s: no roads can be read from it (%s). If it is damaged, download it again"
               .formatted(file, cause.getMessage()),
           failure);
+    }
+    if (repeated.isPresent()) {
+      throw new IllegalArgumentException(
+          "%s: it has %s more than once, as when extracts of different days are merged. Merge extracts of one day with 'osmium merge', or keep each object's newest version with 'osmium sort' and then 'osmium time-filter'"
+              .formatted(file, repeated.get()));
     }
   }
 

@@ -39,6 +39,11 @@ final class Extract {
     return ways.addWays(way.setId(ways.getWaysCount() + 1)).getWaysCount();
   }
 
+  /// Adds a way again, at the end.
+  void repeatWay(long id) {
+    ways.addWays(ways.getWays((int) id - 1));
+  }
+
   void multipolygon(String tags, long outer, long inner) {
     relations.addRelations(
         Osmformat.Relation.newBuilder()

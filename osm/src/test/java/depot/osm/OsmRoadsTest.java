@@ -1,13 +1,30 @@
 package depot.osm;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import depot.RoadMaps;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OsmRoadsTest {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void anExtractWithAWayTwiceIsRefusedWhetherSortedOrNot(long way, @TempDir Path directory) {
+    var extract = new Extract();
+    long middle = extract.node(50, 8, "");
+    extract.way("highway=primary", middle, extract.node(50.01, 8, ""));
+    extract.way("highway=primary", middle, extract.node(49.99, 8, ""));
+    extract.repeatWay(way);
+
+    assertThatThrownBy(() -> OsmRoads.read(extract.writeIn(directory), new RoadMaps.Builder()))
+        .hasMessageContainingAll("way %s more than once".formatted(way), "osmium time-filter");
+  }
+
   /// A plan names its map, so whoever verifies it must get the same one from the same extract.
   @Test
   void anExtractAlwaysGivesTheSameMap() throws IOException {

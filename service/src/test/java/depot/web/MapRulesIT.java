@@ -74,7 +74,9 @@ class MapRulesIT {
             directory.resolve("arcs.csv"), "from,to,seconds\na,b,300\nb,d,400\nd,c,500\nc,a,600\n");
     Path map = directory.resolve("square.roads");
     CommandRun.depot("ingest", drops, "--weight-column=kg", "--date-column=day", url).exits(0);
-    CommandRun.depot("roads", "import", "--vertices", drops, "--arcs", arcs, "--out", map).exits(0);
+    CommandRun.depot(
+            "roads", "import", "--vertices", drops, "--arcs", arcs, "--one-way", "--out", map)
+        .exits(0);
     CommandRun.depot("roads", "add", map, "--name=square", url).exits(0);
   }
 

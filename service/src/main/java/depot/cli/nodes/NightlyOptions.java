@@ -41,7 +41,7 @@ final class NightlyOptions {
   private static Question parse(String text, Space space) throws IOException {
     byte[] json = text.startsWith("{") ? text.getBytes(UTF_8) : Files.readAllBytes(Path.of(text));
     try {
-      return QuestionJson.read(json, space, new PolygonValidator());
+      return QuestionJson.read(json, space, new PolygonValidator(space));
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException("--nightly-question: " + e.getMessage(), e);
     }

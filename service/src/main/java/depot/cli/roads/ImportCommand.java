@@ -56,8 +56,14 @@ final class ImportCommand implements Callable<Integer> {
   @Option(
       names = "--arcs",
       paramLabel = "FILE",
-      description = "CSV with the columns from,to,seconds. A two-way road takes two rows.")
+      description =
+          "CSV with the columns from,to,seconds. A two-way road takes two rows, or false in a column oneway.")
   private @Nullable Path arcs;
+
+  @Option(
+      names = "--one-way",
+      description = "Each row of --arcs is one direction, even if few have a row for the way back.")
+  private boolean oneWay;
 
   @Option(
       names = "--max-leg",
@@ -83,6 +89,9 @@ final class ImportCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     if ((vertices == null) != (arcs == null) || (extract == null) == (vertices == null)) {
       throw new IllegalArgumentException("give either FILE.osm.pbf, or both --vertices and --arcs");
+    }
+    if (oneWay && arcs == null) {
+      throw new IllegalArgumentException("--one-way is for --arcs; an extract has its own tags");
     }
     int least = Objects.requireNonNullElse(minComponent, extract == null ? 1 : MIN_OSM_COMPONENT);
     RoadMaps.Builder builder =
@@ -128,7 +137,7 @@ final class ImportCommand implements Callable<Integer> {
 
   private void read(RoadMaps.Builder builder, Terminal terminal) throws IOException {
     if (vertices != null && arcs != null) {
-      RoadTables.read(vertices, arcs, builder, terminal.meter("Reading", 0, "rows"));
+      RoadTables.read(vertices, arcs, oneWay, builder, terminal.meter("Reading", 0, "rows"));
     } else if (extract != null) {
       // GraphHopper says nothing of how far it is.
       String work =

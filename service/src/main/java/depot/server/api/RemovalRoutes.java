@@ -182,7 +182,8 @@ public final class RemovalRoutes {
   private List<Polygon> polygons(byte[] body) {
     List<Polygon> polygons;
     try {
-      polygons = GeoJsonPolygons.read("the body", body, new PolygonValidator());
+      polygons =
+          GeoJsonPolygons.read("the body", body, new PolygonValidator(topology.map().space()));
       new Scope(List.of(), polygons, List.of()).requireIn(topology.map().space());
     } catch (IllegalArgumentException bad) {
       throw new ProblemException(400, bad.getMessage() + "; nothing was erased");

@@ -236,7 +236,7 @@ public record RequestRoutes(
 
   /// @throws IllegalArgumentException also if no planner could read the question, or store its plan
   static Question parse(byte[] json, Space space) {
-    Question question = QuestionJson.read(json, space, new PolygonValidator());
+    Question question = QuestionJson.read(json, space, new PolygonValidator(space));
     Optional<String> tooLarge = PlanSize.objection(question);
     if (tooLarge.isPresent()) {
       throw new IllegalArgumentException(tooLarge.get());

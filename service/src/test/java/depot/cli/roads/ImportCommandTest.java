@@ -77,7 +77,16 @@ class ImportCommandTest {
       zipped.write(("\uFEFF" + ARCS.replace(',', '\t').strip()).getBytes(UTF_8));
     }
     assertThat(
-            depot("roads", "import", "--vertices", vertices, "--arcs", arcs, "--out", out())
+            depot(
+                    "roads",
+                    "import",
+                    "--vertices",
+                    vertices,
+                    "--arcs",
+                    arcs,
+                    "--one-way",
+                    "--out",
+                    out())
                 .exits(0)
                 .out())
         .contains(clean.hash());
@@ -119,6 +128,23 @@ class ImportCommandTest {
   }
 
   @Test
+  void aTableSaysWhichOfItsRoadsAreTwoWay() throws IOException {
+    tables(VERTICES, ARCS, false).complains("a.csv", "two-way", "--one-way");
+    String header = "from,to,seconds,oneway\n";
+    tables(VERTICES, header + "å,b,1,no\nb,c,2,-1\n", false).complains("a.csv:3", "oneway");
+
+    tables(VERTICES, header + "å,b,1,False\nb,c,2,False\nc,å,3,True\n", false).exits(0);
+    assertThat(RoadMaps.read(out()).graph().arcs().millis())
+        .containsExactlyInAnyOrder(1_000, 1_000, 2_000, 2_000, 3_000);
+    tables(VERTICES, header + "å,c,1,False\nc,å,2,False\n", false).exits(0);
+    assertThat(RoadMaps.read(out()).graph().arcs().millis())
+        .containsExactlyInAnyOrder(1_000, 2_000);
+
+    Files.writeString(directory.resolve("v.prj"), "GEOGCS[\"GCS_Tokyo\"]");
+    tables(VERTICES, ARCS).complains("v.prj", "GCS_Tokyo");
+  }
+
+  @Test
   void aBadRowIsNamed() throws IOException {
     tables(VERTICES + "b,3,3,1\n", ARCS).complains("v.csv:5", "'b' is that of an earlier vertex");
     tables(VERTICES + "d,91,3,1\n", ARCS).complains("v.csv:5", "91");
@@ -147,11 +173,20 @@ class ImportCommandTest {
   }
 
   private CommandRun tables(String vertices, String arcs) throws IOException {
+    return tables(vertices, arcs, true);
+  }
+
+  private CommandRun tables(String vertices, String arcs, boolean oneWay) throws IOException {
     return depot(
-        "roads", "import",
-        "--vertices", Files.writeString(directory.resolve("v.csv"), vertices),
-        "--arcs", Files.writeString(directory.resolve("a.csv"), arcs),
-        "--out", out());
+        "roads",
+        "import",
+        "--one-way=" + oneWay,
+        "--vertices",
+        Files.writeString(directory.resolve("v.csv"), vertices),
+        "--arcs",
+        Files.writeString(directory.resolve("a.csv"), arcs),
+        "--out",
+        out());
   }
 
   private Path out() {

@@ -1,0 +1,81 @@
+package depot.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import depot.formats.ColumnMapping;
+import depot.formats.DropCsv;
+import depot.formats.GeoJsonPolygons;
+import depot.geometry.Polygon;
+import depot.geometry.Space;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AmbiguousFilesTest {
+  @TempDir Path directory;
+
+  @Test
+  void aTableIsNotReadAgainstItsProjectionFile() throws IOException {
+    Files.writeString(directory.resolve("a.csvt"), "CoordX,CoordY\n");
+    Files.writeString(directory.resolve("a.prj"), "PROJCS[\"Mercator\",GEOGCS[\"WGS 84\"]]");
+    for (String csv : List.of("X,Y\n1,2\n", "lat,lon\n1,2\n", "WKT\nPOINT (1 2)\n")) {
+      assertThatThrownBy(() -> read(csv, "")).hasMessageContainingAll("a.prj", "'Mercator'");
+    }
+    assertThat(read("X,Y\n1,2\n", "x=X,y=Y")).isEqualTo(Space.EUCLIDEAN_2);
+
+    Files.writeString(directory.resolve("a.prj"), "GEOGCS[\"GCS_WGS_1984\"]");
+    assertThatThrownBy(() -> read("X,Y\n1,2\n", "")).hasMessageContaining("lon=X,lat=Y");
+    assertThat(read("WKT\nPOINT (1 2)\n", "")).isEqualTo(Space.GEO);
+  }
+
+  @Test
+  void aRowCannotBeNamedAsTheHeader() {
+    assertThatThrownBy(() -> read("53.0,5.0\n54.0,5.0\n", "lat=53.0,lon=5.0"))
+        .hasMessageContaining("it has no header");
+  }
+
+  @Test
+  void aBatchsWeightIsNotGuessed() {
+    byte[] csv = "lat,lon,kg\n49,8,12.000\n49,9,850\n".getBytes(UTF_8);
+    ColumnMapping weighed = ColumnMapping.DEFAULT.withWeight(Optional.of("kg"));
+
+    assertThatThrownBy(() -> DropCsv.read("batch", csv, Space.GEO, weighed, _ -> {}))
+        .hasMessageContaining("thousands separator");
+  }
+
+  @Test
+  void anEdgeOfOver180DegreesIsRefusedOnlyWhereItIsNewAndOnTheEarth() {
+    byte[] fiji = GeoJsonPolygons.write(List.of(Polygon.rectangle(177, -20, -178, -15)));
+
+    assertThatThrownBy(() -> polygons(fiji, false)).hasMessageContaining("cut the polygon in two");
+    assertThatThrownBy(() -> GeoJsonPolygons.read("body", fiji, new PolygonValidator(Space.GEO)))
+        .hasMessageContaining("add a vertex");
+    assertThat(polygons(fiji, true)).hasSize(1);
+    assertThat(GeoJsonPolygons.read("stored", fiji, _ -> {})).hasSize(1);
+    List<Polygon> legal =
+        List.of(
+            Polygon.rectangle(-180, -90, 180, 90),
+            Polygon.rectangle(-180, -60, 180, 80),
+            Polygon.rectangle(-170, -90, 170, 90));
+    assertThat(polygons(GeoJsonPolygons.write(legal), false)).isEqualTo(legal);
+  }
+
+  private static List<Polygon> polygons(byte[] json, boolean planar) {
+    var read = new ArrayList<Polygon>();
+    new PolygonReader(() -> planar, new ReferenceSystemCheck()).read("area", json, read::add);
+    return read;
+  }
+
+  private Space read(String csv, String columns) throws IOException {
+    Files.writeString(directory.resolve("a.csv"), csv);
+    return DropFiles.of(List.of(directory), ColumnMapping.parse(columns, Optional.empty()))
+        .read(1, _ -> {}, _ -> {});
+  }
+}

@@ -1,0 +1,55 @@
+package depot.osm;
+
+import com.carrotsearch.hppc.LongArrayList;
+import com.graphhopper.reader.ReaderElement.Type;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/// Finds an object that an extract has twice, as merging extracts of different days leaves it.
+/// GraphHopper would take both versions, and so keep open a road that the newer one closes.
+final class RepeatedObjects {
+  private RepeatedObjects() {}
+
+  /// One of them, such as `way 17`. Ids are kept in memory only if they do not rise throughout.
+  static Optional<String> find(Path file) throws IOException {
+    var latest = new long[Type.values().length];
+    var unsorted = new boolean[latest.length];
+    Arrays.fill(latest, Long.MIN_VALUE);
+    OsmElements.forEach(
+        file,
+        element -> {
+          int type = element.getType().ordinal();
+          unsorted[type] |= element.getId() <= latest[type];
+          latest[type] = element.getId();
+        });
+    for (Type type : List.of(Type.WAY, Type.RELATION, Type.NODE)) {
+      Optional<String> repeated = unsorted[type.ordinal()] ? find(file, type) : Optional.empty();
+      if (repeated.isPresent()) {
+        return repeated;
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<String> find(Path file, Type type) throws IOException {
+    var ids = new LongArrayList();
+    OsmElements.forEach(
+        file,
+        element -> {
+          if (element.getType() == type) {
+            ids.add(element.getId());
+          }
+        });
+    Arrays.sort(ids.buffer, 0, ids.size());
+    for (int i = 1; i < ids.size(); i++) {
+      if (ids.get(i) == ids.get(i - 1)) {
+        return Optional.of(type.name().toLowerCase(Locale.ROOT) + " " + ids.get(i));
+      }
+    }
+    return Optional.empty();
+  }
+}
