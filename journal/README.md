@@ -559,6 +559,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A stranger on a stopped node's port was sent the secret](bugs/secret-to-a-stranger.md) | KL27 |
 | [A merge took places that were out of order](bugs/segment-out-of-order.md) | KL9 |
 | [A series stopped while its last plan was only on dead nodes](bugs/series-on-dead-nodes.md) | K38, L2, VF3 |
+| [An HTTP server never stopped](bugs/server-that-never-stopped.md) |  |
 | [A partition's share of a file counted again as floats](bugs/share-as-floats.md) | WL11 |
 | [A file's share of a partition counted again to other digits](bugs/share-counted-twice.md) | UB1, UF4 |
 | [A stranger's bytes began another caller's request](bugs/shared-buffers.md) | no id |

@@ -209,6 +209,10 @@ public final class HttpServer implements AutoCloseable {
   @Override
   public void close() throws IOException {
     try {
+      // Jetty's own closing of a connection can wait for ever on a write that fails just then: see
+      // journal/bugs/server-that-never-stopped.md. That of a socket waits for nothing.
+      connector.close();
+      connector.getConnectedEndPoints().forEach(EndPoint::close);
       server.stop();
       handshakes.close();
       accessLog.flush();
