@@ -5,6 +5,8 @@ import com.graphhopper.reader.ReaderElement.Type;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -16,18 +18,18 @@ final class RepeatedObjects {
 
   /// One of them, such as `way 17`. Ids are kept in memory only if they do not rise throughout.
   static Optional<String> find(Path file) throws IOException {
-    var latest = new long[Type.values().length];
-    var unsorted = new boolean[latest.length];
-    Arrays.fill(latest, Long.MIN_VALUE);
+    var latest = new EnumMap<Type, Long>(Type.class);
+    var unsorted = EnumSet.noneOf(Type.class);
     OsmElements.forEach(
         file,
         element -> {
-          int type = element.getType().ordinal();
-          unsorted[type] |= element.getId() <= latest[type];
-          latest[type] = element.getId();
+          Long previous = latest.put(element.getType(), element.getId());
+          if (previous != null && element.getId() <= previous) {
+            unsorted.add(element.getType());
+          }
         });
     for (Type type : List.of(Type.WAY, Type.RELATION, Type.NODE)) {
-      Optional<String> repeated = unsorted[type.ordinal()] ? find(file, type) : Optional.empty();
+      Optional<String> repeated = unsorted.contains(type) ? find(file, type) : Optional.empty();
       if (repeated.isPresent()) {
         return repeated;
       }
