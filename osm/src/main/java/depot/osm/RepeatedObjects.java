@@ -1,7 +1,7 @@
 package depot.osm;
 
 import com.carrotsearch.hppc.LongArrayList;
-import com.graphhopper.reader.ReaderElement.Type;
+import com.graphhopper.reader.ReaderElement;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -18,8 +18,8 @@ final class RepeatedObjects {
 
   /// One of them, such as `way 17`. Ids are kept in memory only if they do not rise throughout.
   static Optional<String> find(Path file) throws IOException {
-    var latest = new EnumMap<Type, Long>(Type.class);
-    var unsorted = EnumSet.noneOf(Type.class);
+    var latest = new EnumMap<ReaderElement.Type, Long>(ReaderElement.Type.class);
+    var unsorted = EnumSet.noneOf(ReaderElement.Type.class);
     OsmElements.forEach(
         file,
         element -> {
@@ -28,7 +28,8 @@ final class RepeatedObjects {
             unsorted.add(element.getType());
           }
         });
-    for (Type type : List.of(Type.WAY, Type.RELATION, Type.NODE)) {
+    for (ReaderElement.Type type :
+        List.of(ReaderElement.Type.WAY, ReaderElement.Type.RELATION, ReaderElement.Type.NODE)) {
       Optional<String> repeated = unsorted.contains(type) ? find(file, type) : Optional.empty();
       if (repeated.isPresent()) {
         return repeated;
@@ -37,7 +38,7 @@ final class RepeatedObjects {
     return Optional.empty();
   }
 
-  private static Optional<String> find(Path file, Type type) throws IOException {
+  private static Optional<String> find(Path file, ReaderElement.Type type) throws IOException {
     var ids = new LongArrayList();
     OsmElements.forEach(
         file,
