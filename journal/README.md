@@ -373,6 +373,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The verifier was very slow when many sites tied](bugs/many-tied-sites.md) | PL10 |
 | [`restore --resume` brought back a removed road map](bugs/map-after-a-resume.md) | UL10 |
 | [The map showed a late answer, and gave up on a running question](bugs/map-and-late-replies.md) | TL11, TL12 |
+| [The map asked another question than it showed](bugs/map-asked-another-question.md) | MQ1, MQ2, MQ3, MQ4, MQ5, MQ6, TH5 |
 | [The map and Python asked again under other rules](bugs/map-forgot-the-rules.md) | MP1, MP2, RV4, TH4, TL7, TL9 |
 | [The map misread uploaded depots and drawn areas](bugs/map-misread-its-input.md) | TL3, TL4, TL10 |
 | [The map said what was true only of plain plans](bugs/map-under-rules.md) | MP3, MP4, MP5, MP6, MP7, MP8, MP9, MP10, MP11, MP12, MP13 |

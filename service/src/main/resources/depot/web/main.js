@@ -15,7 +15,7 @@ const isServed = !carried.plan;
 const chart = await Chart.open().catch((failure) => {
   $('map').textContent = `This browser cannot draw the map: ${failure.message}`;
 });
-let address = readAddress();
+let [address, draft] = readAddress();
 let space = carried.plan?.space;
 let shown;
 let compared;
@@ -25,14 +25,13 @@ let densityTimer;
 let tool = 'look';
 
 function remember(changes, isStep = false) {
-  writeAddress(Object.assign(address, changes), isStep);
+  writeAddress(Object.assign(address, changes), draft, isStep);
 }
 
 // Showing plans
 
 function show(plan, other) {
   const isFirst = !shown;
-  if (isServed && plan.id !== shown?.id) startFrom($('question'), plan, address.pins);
   shown = plan;
   describePlan(plan, isServed ? downloadsOf(plan) : {'plan.json': () => new Blob([JSON.stringify(plan)])}, (at) => chart?.goTo(at));
   const givenAndNew = [...Map.groupBy(plan.sites, (site) => isGiven(plan, site)).values()].map((sites) => sites.map((site) => site.at));
@@ -42,14 +41,14 @@ function show(plan, other) {
   chart?.show(plan);
   compareWith(other);
   showSites();
-  showMarks();
+  showDraft();
   $('no-drops').hidden = true;
   if (space === 'geo' && isFirst) loadTowns().then(() => address.search && showSites());
 }
 
 function compareWith(other) {
   compared = other;
-  const moves = other && movesBetween(other, shown, address.pins);
+  const moves = other && movesBetween(other, shown, draft.pins);
   describeComparison(shown, other, moves, (at) => chart?.goTo(at));
   chart?.compareWith(shown, other, moves);
   remember({compare: other?.id});
@@ -72,9 +71,9 @@ function showSites() {
 
 function choose(site) {
   const actions = !site || !isServed ? {} : {
-    [address.pins.has(site.id) ? 'Unpin' : 'Pin']: () => {
-      if (!address.pins.delete(site.id)) address.pins.add(site.id);
-      showMarks();
+    [draft.pins.has(site.id) ? 'Unpin' : 'Pin']: () => {
+      if (!draft.pins.delete(site.id)) draft.pins.add(site.id);
+      showDraft();
       choose(site);
     },
     ...(chart?.sites.length > 1 && {Remove: () => score(chart.sites.filter(({id}) => id !== site.id))}),
@@ -83,9 +82,10 @@ function choose(site) {
   remember({site: site?.id});
 }
 
-/** Shows the pins and the drawn area, on the map and in the form that uses them. */
-function showMarks() {
-  const {pins, area} = address;
+/** Makes the form, the marks on the map and the address follow the draft. */
+function showDraft() {
+  const {pins, area} = draft;
+  if (isServed) fillForm($('question'), draft, shown, showDraft);
   const pinned = shown?.sites.filter((site) => pins.has(site.id)).length ?? 0;
   $('pinned').hidden = $('pin-key').hidden = pinned === 0;
   $('pinned-words').textContent = `Keeps ${counted(pinned, 'pinned depot')}, beside the new ones.`;
@@ -96,9 +96,11 @@ function showMarks() {
   remember({});
 }
 
-/** Shows another of the cluster's plans, with those ids pinned, as a step that Back undoes. */
-async function step(plan, pins, other) {
-  remember({plan: plan.id, site: undefined, pins: new Set(pins)}, true);
+/** Shows another of the cluster's plans, with the draft that goes with it and those ids pinned, as a step that Back undoes. */
+async function step(plan, next, pins, other) {
+  draft = Object.assign(next, {pins: new Set(pins)});
+  draft.plan ??= plan;
+  remember({plan: plan.id, from: draft.plan.id === plan.id ? undefined : draft.plan.id, site: undefined}, true);
   show(plan, other);
   if (plan.kind !== 'score') {
     clearTimeout(densityTimer);
@@ -126,7 +128,7 @@ async function listArchive(path = '/v1/plans?limit=10', newer = []) {
   const plans = [...newer, ...page.plans];
   fillTable('archive', ['Plan', 'New depots', 'Radius', 'Factor', ''], plans.map((plan) => [
     link(`${plan.id} ${plan.name ?? ''}${plan.complete ? '' : ' PARTIAL'}${plan.allPartitions ? '' : ' (some partitions)'}${plan.leftOut ? ' (some drops)' : ''}`,
-      async () => step(await fetchPlan(plan.id), [])),
+      () => fetchPlan(plan.id).then((whole) => step(whole, draft.startingFrom(whole), []))),
     plan.kind === 'score' ? 'score' : count(plan.k), length(plan.byRoad ? 'time' : space, plan.radius), factorText(plan.factor),
     !shown ? '' : plan.id === shown.id ? 'shown' : link('compare', async () => compareWith(await fetchPlan(plan.id))),
   ]));
@@ -151,17 +153,21 @@ function withoutComparison(failure) {
   Object.assign($('trouble'), {hidden: false, textContent: `The plan to compare with cannot be shown: ${failure.message}`});
 }
 
+function withoutQuestion(failure) {
+  Object.assign($('trouble'), {hidden: false, textContent: `The form lacks the candidates and other rules of the plan that was edited: ${failure.message}`});
+}
+
 /** Makes the page what its address says. */
 async function followAddress() {
-  address = readAddress();
-  const {plan: id, compare, site, view, search} = address;
+  const {plan: id, from, compare, site, view, search} = address;
   if (search) $('sites').open = true;
+  showDraft();
   try {
     const plan = carried.plan ?? await (id === undefined ? openingPlan() : fetchPlan(id));
     $('no-plan').hidden = Boolean(plan);
     if (plan) {
       address.plan = plan.id;
-      if (!shown) $('question').elements.k.value = plan.k || plan.sites.length;
+      draft.plan = isServed && from !== undefined ? await fetchPlan(from).catch(withoutQuestion) ?? plan : plan;
       show(plan, isServed && compare !== undefined ? await fetchPlan(compare).catch(withoutComparison) : undefined);
       choose(plan.sites.find((it) => it.id === site));
     } else {
@@ -177,15 +183,18 @@ async function followAddress() {
 // Asking
 
 async function whatIf() {
-  const pinned = shown?.sites.filter((site) => address.pins.has(site.id)) ?? [];
-  const question = await questionIn($('question'), space, shown, pinned, address.area);
+  const pinned = shown?.sites.filter((site) => draft.pins.has(site.id)) ?? [];
+  $('ask').disabled = true;
+  const question = await questionIn(draft, space, pinned).finally(() => {
+    $('ask').disabled = false;
+  });
   await awaitWhatIf({seconds: question.seconds, measure: measureOf({...question, space}), pins: pinned.length}, question);
 }
 
 /** Asks a question or, given none, goes on following the what-if that this tab asked before a reload. */
 async function awaitWhatIf(running, question) {
   const {seconds, measure, pins} = running;
-  const drafts = [];
+  const bounds = [];
   let cancelled = false;
   const busy = (is) => {
     $('ask').disabled = is;
@@ -198,24 +207,26 @@ async function awaitWhatIf(running, question) {
       return call(request.path, {method: 'DELETE'});
     });
   };
-  const onProgress = (draft) => {
-    if (draft.radius === undefined) return;
-    drafts.push(draft);
-    drawProgress(drafts, seconds, measure);
+  const onProgress = (bound) => {
+    if (bound.radius === undefined) return;
+    bounds.push(bound);
+    drawProgress(bounds, seconds, measure);
   };
   if (question) useTool('look');
   else onAccepted(running.request);
   $('progress-bar').max = seconds || 1;
-  drawProgress(drafts, seconds, measure);
+  drawProgress(bounds, seconds, measure);
   busy(true);
   $('progress').scrollIntoView({block: 'nearest'});
   try {
     const answer = question ? ask(question, onAccepted, onProgress) : follow(running.request, onProgress);
     const plan = await answer.finally(() => sessionStorage.removeItem('running'));
     // The next what-if would otherwise take this plan's place under the name.
-    $('question').elements.name.value = '';
+    delete draft.edits.name;
+    // A plan holds all of its question but the columns of the candidates; a score holds no rule for new depots.
+    const next = plan.kind === 'score' ? draft : draft.startingFrom(plan, ['candidates']);
     // Given depots come first and in their order, and the pinned ones first among them.
-    await step(plan, plan.sites.slice(0, pins).map((site) => site.id));
+    await step(plan, next, plan.sites.slice(0, pins).map((site) => site.id));
   } catch (failure) {
     if (failure.body?.plan) await listArchive();
     failure.message = failure.message.replace(/Say --undated.*/, 'Say under “Dates” whether drops without a date count.');
@@ -235,8 +246,11 @@ let lastEdit = [];
 const scorer = new Scorer(attempt((plan) => {
   // A score has its sites in the order in which they were given.
   const ids = new Map(lastEdit.map((site, index) => [site.id, plan.sites[index].id]));
-  const pins = [...address.pins, ...edited.splice(0)].map((id) => ids.get(id) ?? id);
-  return step(plan, pins, shown.kind === 'score' && compared ? compared : shown);
+  // A score does not tell given depots from others, so they go on as pinned ones.
+  const given = shown === draft.plan ? draft.kept.fixed ?? [] : [];
+  const pins = [...given.map((site) => site.id), ...draft.pins, ...edited.splice(0)].filter((id) => ids.has(id)).map((id) => ids.get(id));
+  const next = Object.assign(new Draft({...draft.edits, 'keep.fixed': false}, draft.pins, draft.area), {plan: draft.plan});
+  return step(plan, next, pins, shown.kind === 'score' && compared ? compared : shown);
 }));
 
 /** Shows edited sites at once, and their score when it comes. */
@@ -263,8 +277,8 @@ function useTool(name) {
   for (const button of $('tools').querySelectorAll('button')) button.ariaPressed = String(button.value === name);
   Object.assign($('tool-hint'), {hidden: name === 'look', textContent: TOOL_HINTS[name]});
   if (chart) chart.map.getCanvas().style.cursor = name === 'look' ? '' : 'crosshair';
-  if (name === 'draw') address.area = [];
-  showMarks();
+  if (name === 'draw') draft.area = [];
+  showDraft();
 }
 
 function chooseDepotOf(town) {
@@ -278,8 +292,8 @@ function chooseDepotOf(town) {
 
 async function clickMap(event) {
   if (tool === 'draw') {
-    address.area.push(chart.pointAt(event));
-    return showMarks();
+    draft.area.push(chart.pointAt(event));
+    return showDraft();
   }
   const site = shown && chart.siteNear(event.point);
   const town = shown && !site && tool === 'look' && chart.townAt(event.point);
@@ -331,14 +345,17 @@ $('site-search').oninput = ({target}) => {
   showSites();
 };
 $('unpin').onclick = () => {
-  address.pins.clear();
-  showMarks();
+  draft.pins.clear();
+  showDraft();
 };
 $('clear-area').onclick = () => {
-  address.area = [];
-  showMarks();
+  draft.area = [];
+  showDraft();
 };
-$('question').onchange = () => showFieldsOfGoal($('question'));
+$('question').oninput = ({target}) => {
+  draft.take(target);
+  showDraft();
+};
 $('question').onsubmit = attempt(whatIf);
 $('stop-comparing').onclick = () => compareWith(undefined);
 $('health-badge').onclick = async () => {
@@ -355,7 +372,10 @@ $('sign-out').onclick = () => {
   location.reload();
 };
 $('own-url').textContent = location.origin;
-addEventListener('hashchange', attempt(followAddress));
+addEventListener('hashchange', attempt(() => {
+  [address, draft] = readAddress();
+  return followAddress();
+}));
 
 await attempt(isServed ? connectWhenPossible : followAddress)();
 if (isServed) {

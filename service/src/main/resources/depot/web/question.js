@@ -1,4 +1,4 @@
-// From the what-if form to the body of POST /v1/plans. The node validates the values.
+// From a draft to the body of POST /v1/plans. The node validates the values.
 
 function depotsIn({points, columns}, space) {
   return points.map((at, index) => {
@@ -20,47 +20,38 @@ function rangeIn(text, kind) {
 
 const rangesIn = (text, kind) => text.replace(/\s*[-–]\s*/g, '-').match(/[^,\s]+/g)?.flatMap((range) => rangeIn(range, kind));
 
-/**
- * @param shown the plan whose other rules are kept
- * @param pinned sites that stay, before any from a file
- * @param corners of an area drawn on the map, which is joined with a file's or the plan's
- */
-async function questionIn(form, space, shown, pinned, corners) {
-  const field = form.elements;
-  const [depots, candidates] = await Promise.all([field.fixed, field.candidates].map(({files: [file]}) => file && tableIn(file, space)));
-  const {fixed: given = [], direction, candidateCapacities, perCandidate, ...rules} = await keptRules(shown, Boolean(candidates) || field.sites.value === 'drops');
-  const polygons = (input) => (input.files[0] ? jsonIn(input.files[0]) : rules[input.name]);
+/** @param pinned sites that stay, before any from a file */
+async function questionIn(draft, space, pinned) {
+  const {fields: field, area: corners, plan} = draft;
+  const {fixed: given = [], sites: keptSites, direction, perCandidate, ...rules} = draft.kept;
+  const [depots, candidates] = await Promise.all([field.fixed, field.candidates].map((file) => file && tableIn(file, space)));
+  const polygons = (name) => (field[name] ? jsonIn(field[name]) : rules[name]);
   const scope = {
-    only: rangesIn(field.only.value, 'partitions'), within: await polygons(field.within), exclude: await polygons(field.exclude),
-    since: field.since.value || undefined, until: field.until.value || undefined, last: field.last.value.trim() || undefined,
-    months: rangesIn(field.months.value, 'months'), undated: field.undated.value || undefined,
-    cover: field.cover.value.trim() || undefined, leaveOut: field.leaveOut.value ? Number(field.leaveOut.value) : undefined,
-    capacity: field.capacity.value.trim() || undefined,
-    ...(field.roads.value.trim() && {roads: field.roads.value.trim(), direction, offMap: field.offMap.checked ? 'skip' : 'refuse'}),
-    allowPartial: field.allowPartial.checked, name: field.name.value || undefined,
+    only: rangesIn(field.only, 'partitions'), within: await polygons('within'), exclude: await polygons('exclude'),
+    since: field.since || undefined, until: field.until || undefined, last: field.last.trim() || undefined,
+    months: rangesIn(field.months, 'months'), undated: field.undated || undefined,
+    cover: field.cover.trim() || undefined, leaveOut: field.leaveOut ? Number(field.leaveOut) : undefined,
+    capacity: field.capacity.trim() || undefined,
+    ...(field.roads.trim() && {roads: field.roads.trim(), direction, offMap: field.offMap ? 'skip' : 'refuse'}),
+    allowPartial: field.allowPartial, name: field.name || undefined,
   };
   if (corners.length > 2) {
-    const name = field.drawn.value;
+    const name = field.drawn;
     scope[name] = scope[name] ? joined(scope[name], polygonOf(space, corners)) : polygonOf(space, corners);
   }
-  const kept = [...[...new Set([...pinned, ...(depots ? [] : given)])].map((site) => depotOf(space, site)), ...(depots ? depotsIn(depots, space) : [])];
+  const kept = [...[...pinned, ...given].map((site) => depotOf(space, site)), ...(depots ? depotsIn(depots, space) : [])];
   const mine = kept.length ? kept : undefined;
-  if (field.goal.value === 'score') {
+  if (field.goal === 'score') {
     if (!mine) throw new Error('Pin some depots, or choose a file under “My depots”, to score.');
     return {...without(rules, FIELDS_OF_NEW_DEPOTS), score: mine, ...scope};
   }
   // On a map a bare 30 would be metres; as text it is refused because it has no unit.
-  const radius = (space !== 'geo' && Number(field.radius.value)) || field.radius.value;
+  const radius = (space !== 'geo' && Number(field.radius)) || field.radius;
+  const {sites = field.sites, columns, candidateCapacities} =
+    candidates ? {sites: candidates.points, columns: {sites: candidates.columns}} : keptSites ? await candidatesOf(plan) : {};
   return {
-    ...without(rules, field.fresh.checked ? ['from', 'maxMoved'] : []), ...(scope.capacity && {candidateCapacities}),
-    ...(scope.capacity && (candidates ?? rules.sites) && {perCandidate}),
-    ...(field.goal.value === 'k' ? {k: Number(field.k.value)} : {radius}),
-    seconds: Number(field.seconds.value), fresh: field.fresh.checked,
-    fixed: mine, sites: candidates?.points ?? rules.sites ?? field.sites.value, columns: candidates ? {sites: candidates.columns} : rules.columns, ...scope,
+    ...without(rules, field.fresh ? ['from', 'maxMoved'] : []), ...(scope.capacity && Array.isArray(sites) && {candidateCapacities, perCandidate}),
+    ...(field.goal === 'k' ? {k: Number(field.k)} : {radius}),
+    seconds: Number(field.seconds), fresh: field.fresh, fixed: mine, sites, columns, ...scope,
   };
-}
-
-/** A hidden field is disabled too, since a bad value in it would stop the form without a word. */
-function showFieldsOfGoal(form) {
-  for (const label of form.querySelectorAll('[data-goal]')) label.hidden = label.control.disabled = label.dataset.goal !== form.elements.goal.value;
 }

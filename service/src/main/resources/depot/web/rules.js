@@ -1,4 +1,4 @@
-// The shown plan's question, from which each score and what-if starts. A field is kept unless it is named here.
+// A plan's question, from which each score and what-if starts. A field is kept unless it is named here.
 // oxlint-disable no-unused-vars -- the page joins its scripts into one module, and others call these.
 
 /** These say what was to be found, and how one search went about it. */
@@ -27,54 +27,36 @@ function rulesOfScore({question = {}, only, capacity}) {
   return String(question.capacity).endsWith('x') ? {...rules, capacity} : rules;
 }
 
-/** What the form's fields were last filled with. */
-let filled = {};
-
-/**
- * Fills the form with a plan's question, and lists what it has no field for. A field stays as it was typed if this plan agrees with the last.
- * @param {HTMLFormElement} form @param {object} plan @param {Set<number>} pins
- */
-function startFrom(form, plan, pins) {
-  const field = form.elements;
+/** The form's fields as a plan's question fills them. @param {object} plan @returns {object} */
+function fieldsOfPlan(plan) {
   const question = {only: plan.only, ...plan.question};
-  const values = {
-    ...filled, ...Object.fromEntries(FORM_RULES.map((name) => [name, [question[name] ?? []].flat().join(', ')])),
+  return {
+    ...Object.fromEntries(FORM_RULES.map((name) => [name, [question[name] ?? []].flat().join(', ')])),
     cover: question.cover === undefined ? '' : `${Number((100 * question.cover).toPrecision(15))}%`,
     offMap: question.offMap === 'skip', allowPartial: Boolean(question.allowPartial),
-    ...(plan.kind !== 'score' && {goal: plan.kind === 'fewest' ? 'radius' : 'k', sites: question.sites === 'drops' ? 'drops' : 'anywhere'}),
-    ...(question.radius && {radius: question.radius + ({time: 's', geo: 'm'}[measureOf(plan)] ?? '')}),
+    goal: plan.kind === 'fewest' ? 'radius' : 'k', k: String(plan.k || plan.sites.length), sites: question.sites === 'drops' ? 'drops' : 'anywhere',
+    radius: question.radius ? question.radius + ({time: 's', geo: 'm'}[measureOf(plan)] ?? '') : '',
   };
-  for (const [name, value] of Object.entries(values)) {
-    if (value !== (filled[name] ?? '')) field[name][typeof value === 'boolean' ? 'checked' : 'value'] = value;
-  }
-  if (field.since.value) field.last.value = '';
-  filled = values;
-  showFieldsOfGoal(form);
+}
 
+/** The rules for which the form has no field, with the plan's own sites in `fixed`. @param {object} plan @param {Set<number>} pins @returns {object} */
+function otherRulesOf(plan, pins) {
   const given = plan.sites.filter((site) => isGiven(plan, site) && !pins.has(site.id));
-  const others = without({...question, fixed: given.length ? given : undefined}, [...FIELDS_OF_ONE_SEARCH, ...FORM_RULES, 'space', 'candidateCapacities']);
-  $('kept').replaceChildren(...Object.entries(others).filter(([name, rule]) => rule !== undefined && !USUAL_VALUES[name]?.includes(rule)).map(([name, rule]) =>
-    element('label', {className: 'check'}, element('input', {type: 'checkbox', checked: true, value: name, rule}), ` Keep this plan's ${KEPT_WORDS[name] ?? name}`)));
+  const others = without({...plan.question, fixed: given.length ? given : undefined}, [...FIELDS_OF_ONE_SEARCH, ...FORM_RULES, 'space', 'candidateCapacities']);
+  return Object.fromEntries(Object.entries(others).filter(([name, rule]) => rule !== undefined && !USUAL_VALUES[name]?.includes(rule)));
 }
 
 /**
- * The listed fields that are still ticked, with the plan's own sites in `fixed`.
- * @param {object} plan @param {boolean} hasCandidates whether the form has others @returns {Promise<object>}
+ * A plan's candidates, as fields of a question. It has the columns only of those that it chose, so candidates with columns are refused.
+ * @param {object} plan @returns {Promise<object>}
  */
-async function keptRules(plan, hasCandidates) {
-  const {sites, ...rules} = Object.fromEntries([...$('kept').querySelectorAll(':checked')].map(({value, rule}) => [value, rule]));
-  if (!sites || hasCandidates) return rules;
+async function candidatesOf(plan) {
+  const {candidateCapacities} = plan.question;
+  const chosen = plan.sites.filter((site) => !isGiven(plan, site));
+  if (chosen.some(({name, columns = {}}) => name || Object.keys(without(columns, candidateCapacities ? ['capacity'] : [])).length)) {
+    throw new Error(`Plan ${plan.id} has the names and columns only of the candidates that it chose. Choose their file again under “My depots, candidates and area”.`);
+  }
   const {points} = await tableIn(await call(`/v1/plans/${plan.id}/candidate-sites.csv`), plan.space);
-  return {...rules, sites: points, columns: {sites: columnsOfChosen(plan, points)}, candidateCapacities: plan.question.candidateCapacities};
-}
-
-/**
- * The candidates' names and other columns. A plan has only those of the candidates that it chose.
- * @param {object} plan @param {number[][]} points @returns {Object<string, string[]>}
- */
-function columnsOfChosen(plan, points) {
-  const rows = new Map(plan.sites.filter((site) => !isGiven(plan, site)).map(({at, id, name, columns = {}}) =>
-    [String(at), {...without(columns, plan.question.candidateCapacities ? ['capacity'] : []), id: columns.id ?? String(id), ...(name && {name})}]));
-  const names = new Set([...rows.values()].flatMap(Object.keys));
-  return Object.fromEntries([...names].map((name) => [name, points.map((at) => rows.get(String(at))?.[name] ?? '')]));
+  const ids = new Map(chosen.map(({at, id}) => [String(at), String(id)]));
+  return {sites: points, columns: {sites: {id: points.map((at) => ids.get(String(at)) ?? '')}}, candidateCapacities};
 }

@@ -6,6 +6,19 @@ const TOWNS_AT_ONCE = 5;
 /** Of the many towns whose names begin alike, only the most populous are measured. */
 const MAX_TOWNS_MEASURED = 60;
 
+const US_STATES = {
+  AL: 'Alabama', AK: 'Alaska', AZ: 'Arizona', AR: 'Arkansas', CA: 'California', CO: 'Colorado', CT: 'Connecticut',
+  DE: 'Delaware', DC: 'District of Columbia', FL: 'Florida', GA: 'Georgia', HI: 'Hawaii', ID: 'Idaho', IL: 'Illinois',
+  IN: 'Indiana', IA: 'Iowa', KS: 'Kansas', KY: 'Kentucky', LA: 'Louisiana', ME: 'Maine', MD: 'Maryland',
+  MA: 'Massachusetts', MI: 'Michigan', MN: 'Minnesota', MS: 'Mississippi', MO: 'Missouri', MT: 'Montana', NE: 'Nebraska',
+  NV: 'Nevada', NH: 'New Hampshire', NJ: 'New Jersey', NM: 'New Mexico', NY: 'New York', NC: 'North Carolina', ND: 'North Dakota',
+  OH: 'Ohio', OK: 'Oklahoma', OR: 'Oregon', PA: 'Pennsylvania', RI: 'Rhode Island', SC: 'South Carolina', SD: 'South Dakota',
+  TN: 'Tennessee', TX: 'Texas', UT: 'Utah', VT: 'Vermont', VA: 'Virginia', WA: 'Washington', WV: 'West Virginia',
+  WI: 'Wisconsin', WY: 'Wyoming',
+};
+
+const COUNTRIES = new Intl.DisplayNames('en', {type: 'region'});
+
 /** The most populous first. Empty until they are loaded. */
 let towns = [];
 let townsLoaded;
@@ -31,11 +44,11 @@ function depotOfTown(plan, town) {
   return {town, site, apart, isServed: apart <= straightRadius(plan)};
 }
 
-/** Regions are known only by their codes, so "portland maine" finds ME by its first letter and a later one. */
-function isNamedWithRegion(town, words) {
-  const name = town.words ??= townWords(town.name);
-  const [first, ...later] = town.region.split('-').at(-1).toLowerCase();
-  return words.startsWith(name + first) && later.every((letter) => words.includes(letter, name.length + 1));
+/** A town's name, followed by each way to write its state or country. */
+function spellingsOf(town) {
+  const [country, state] = town.region.split('-');
+  const regions = state ? [`${state} USA`, `${US_STATES[state]} USA`, `${US_STATES[state]} ${COUNTRIES.of(country)}`] : [COUNTRIES.of(country)];
+  return town.spellings ??= [town.region, ...regions].map((region) => townWords(`${town.name} ${region}`));
 }
 
 /** Why a town may not be served by the depot that is nearest in a straight line; empty if it is. */
@@ -47,11 +60,11 @@ function whyNotNearest(plan) {
 function matchingTowns(plan, search) {
   const words = townWords(search);
   if (plan.space !== 'geo' || words.length < 3 || search.includes('#')) return [];
-  const spellings = (town) => town.spellings ??= [town.region, town.region.split('-').at(-1)].map((region) => townWords(`${town.name} ${region}`));
-  const beginsWith = (text) => (town) => spellings(town).some((spelling) => spelling.startsWith(text));
+  const beginsWith = (text) => (town) => spellingsOf(town).some((spelling) => spelling.startsWith(text));
   const isWhole = beginsWith(words);
-  const begun = towns.filter(beginsWith(words.trim()));
-  return (begun.length ? begun : towns.filter((town) => isNamedWithRegion(town, words))).sort((a, b) => isWhole(b) - isWhole(a)).slice(0, MAX_TOWNS_MEASURED)
+  const mayMatch = (town) => (town.words ??= townWords(town.name)).startsWith(words.trim()) || words.startsWith(town.words);
+  const begun = towns.filter(mayMatch).filter(beginsWith(words.trim()));
+  return begun.sort((a, b) => isWhole(b) - isWhole(a)).slice(0, MAX_TOWNS_MEASURED)
     .map((town) => depotOfTown(plan, town))
     .sort((a, b) => isWhole(b.town) - isWhole(a.town) || b.isServed - a.isServed).slice(0, TOWNS_AT_ONCE);
 }

@@ -1,7 +1,6 @@
 package depot.web;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
-import static depot.KnownBug.expectFailure;
 import static depot.web.MapIT.ask;
 import static depot.web.MapIT.click;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -120,7 +120,11 @@ class MapRulesIT {
 
   /// TH5. Each candidate is nearest to two of the drops, so the second plan needs both.
   @Test
-  void keptCandidatesKeepTheirNamesAndCodes() throws IOException {
+  void keptCandidatesKeepTheirNamesAndCodes(@TempDir Path directory) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("plots.csv"),
+            "lat,lon,name,code\n42.5,1.525,South,DEP-1\n42.55,1.525,North,DEP-2\n");
     JsonNode first =
         plan(
             "'k': 1, 'seconds': 0, 'sites': [[42.5, 1.525], [42.55, 1.525]], 'columns': {'sites': {'name': ['South', 'North'], 'code': ['DEP-1', 'DEP-2']}}");
@@ -128,13 +132,126 @@ class MapRulesIT {
         first,
         "",
         page -> {
-          JsonNode sites = answerTo(page, first, () -> ask(page, 2, 0)).path("sites");
-          List<String> names = sites.findValuesAsString("name");
-          assertThat(sites).hasSize(2);
-          assertThat(names).contains(first.at("/sites/0/name").asString());
-          assertThat(sites.findValuesAsString("code"))
-              .contains(first.at("/sites/0/columns/code").asString());
-          expectFailure("TH5", "size: 2 but was: 1", () -> assertThat(names).hasSize(2));
+          assertThat(page.locator("#kept")).containsText("candidate sites");
+          ask(page, 2, 0);
+          assertThat(page.locator("#trouble")).containsText("Choose their file again");
+
+          page.locator("[name=candidates]").setInputFiles(file);
+          JsonNode second = answerTo(page, first, () -> ask(page, 1, 0));
+          JsonNode sites = answerTo(page, second, () -> ask(page, 2, 0)).path("sites");
+          assertThat(sites.findValuesAsString("name")).containsExactlyInAnyOrder("South", "North");
+          assertThat(sites.findValuesAsString("code")).containsExactlyInAnyOrder("DEP-1", "DEP-2");
+        });
+  }
+
+  /// MQ1.
+  @Test
+  void anEditKeepsTheGivenDepotsAndTheCandidates() throws IOException {
+    JsonNode first =
+        plan(
+            "'k': 2, 'seconds': 0, 'capacity': 60, 'perCandidate': 2, 'fixed': [[42.5, 1.5]], 'fixedCapacities': [15], 'sites': [[42.5, 1.55], [42.55, 1.55], [42.55, 1.5]]");
+    visit(
+        first,
+        "&site=" + first.at("/sites/1/id"),
+        page -> {
+          JsonNode score = answerTo(page, first, () -> click(page, "Remove"));
+          page.reload();
+          JsonNode next = answerTo(page, score, () -> ask(page, 2, 0));
+          assertThat(question(next, OF_ONE_SEARCH)).isEqualTo(question(first, OF_ONE_SEARCH));
+        });
+  }
+
+  /// MQ2.
+  @Test
+  void onlyTheDropsInTheDrawnAreaCount() throws IOException {
+    JsonNode first = plan("'k': 1, 'seconds': 0");
+    visit(
+        first,
+        "&area=42,1,42,2,43,2,43,1",
+        page -> {
+          JsonNode wide = answerTo(page, first, () -> ask(page, 1, 0));
+          assertThat(wide.path("drops").asInt()).isEqualTo(4);
+          page.evaluate(
+              "hash => { location.hash = hash; }",
+              "plan=" + wide.path("id") + "&area=42,1,42,2,42.52,2,42.52,1");
+          assertThat(page.locator("#drawn")).isVisible();
+          JsonNode narrow = answerTo(page, wide, () -> ask(page, 1, 0));
+          assertThat(narrow.path("drops").asInt()).isEqualTo(2);
+          page.getByLabel("Keep this plan's area").uncheck();
+          assertThat(answerTo(page, narrow, () -> ask(page, 1, 0)).path("drops").asInt())
+              .isEqualTo(4);
+        });
+  }
+
+  /// MQ3.
+  @Test
+  void aFileOfDepotsServesOneQuestion(@TempDir Path directory) throws IOException {
+    Path mine = Files.writeString(directory.resolve("mine.csv"), "lat,lon\n42.5,1.5\n");
+    JsonNode first = plan("'k': 1, 'seconds': 0");
+    visit(
+        first,
+        "",
+        page -> {
+          page.locator("[name=fixed]").setInputFiles(mine);
+          JsonNode given = answerTo(page, first, () -> ask(page, 1, 0));
+          assertThat(given.path("sites")).hasSize(2);
+          page.getByLabel("Keep this plan's given depots").uncheck();
+          assertThat(answerTo(page, given, () -> ask(page, 1, 0)).path("sites")).hasSize(1);
+        });
+  }
+
+  /// MQ4.
+  @Test
+  void aPlanFromTheArchiveFillsTheWholeForm() throws IOException {
+    JsonNode older = plan("'k': 1, 'seconds': 0, 'since': '2026-04-02'");
+    JsonNode newer = plan("'k': 2, 'seconds': 0, 'since': '2026-04-02'");
+    visit(
+        newer,
+        "",
+        page -> {
+          assertThat(page.locator("[name=k]")).hasValue("2");
+          page.getByText("Dates", new Page.GetByTextOptions().setExact(true)).click();
+          page.locator("[name=since]").fill("");
+          page.getByLabel("Seconds").fill("0");
+          page.locator("#archive button")
+              .getByText(Pattern.compile("^" + older.path("id") + " "))
+              .click();
+          JsonNode next = answerTo(page, older, () -> page.locator("#ask").click());
+          assertThat(question(next, List.of())).isEqualTo(question(older, List.of()));
+        });
+  }
+
+  /// MQ5.
+  @Test
+  void aReloadKeepsTheQuestion() throws IOException {
+    JsonNode first = plan("'k': 1, 'seconds': 0");
+    visit(
+        first,
+        "&area=42,1,42,1.52,42.52,1.52,42.52,1",
+        page -> {
+          page.locator("[name=drawn]").selectOption("exclude");
+          page.reload();
+          JsonNode second = answerTo(page, first, () -> ask(page, 1, 0));
+          assertThat(second.path("drops").asInt()).isEqualTo(3);
+          page.reload();
+          assertThat(answerTo(page, second, () -> ask(page, 1, 0)).path("drops").asInt())
+              .isEqualTo(3);
+        });
+  }
+
+  /// MQ6.
+  @Test
+  void aTownIsFoundInTheStateOrCountryThatIsNamed() throws IOException {
+    visit(
+        plan("'k': 1, 'seconds': 0"),
+        "&search=Jackson,%20Missouri",
+        page -> {
+          var towns = page.locator("#town-table td:first-child");
+          assertThat(towns).hasText(new String[] {"Jackson (US-MO)"});
+          page.locator("#site-search").fill("Marion, Indiana");
+          assertThat(towns).hasText(new String[] {"Marion (US-IN)"});
+          page.locator("#site-search").fill("Munich, Germany");
+          assertThat(towns).hasText(new String[] {"Munich (DE)"});
         });
   }
 
