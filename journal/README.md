@@ -20,6 +20,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [One command that founds, joins and rejoins](decisions/bootstrap-and-identity.md) | Unanimous seeds, and a name that outlives the disk |
 | [Capacities: an assignment of boxes, and prices beside the rows](decisions/capacities.md) |  |
 | [Catching up before voting](decisions/catching-up.md) | Copy from a peer's files, with no leader |
+| [The changed tests of 0.4.0, read by someone who wrote none](decisions/changed-tests-of-0-4.md) | An independent reader's verdict on each changed test, and which fixes were taken out to see a test fail |
 | [Backups by the cluster](decisions/cluster-backups.md) |  |
 | [The factors that plans reach on a cluster](decisions/cluster-factors.md) | Every target for the factor, met or missed |
 | [Which disk is foreign](decisions/cluster-identity.md) | Decide before touching the disk; a running cluster prevails, or else the later one with a quorum |
@@ -32,6 +33,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [A declared loss covers only replicas that have not run since](decisions/declared-losses.md) | It covers only replicas that have not run since, and never comes from a disk |
 | [The matrix of disk faults, and power loss at every point](decisions/disk-fault-matrix.md) | Why random faults missed the loss of data; every fault on every file, and power loss at every point |
 | [Ending on time](decisions/ending-on-time.md) | A search leaves 2.5% of its time for a repair, and is skipped if it could only be late |
+| [An erasure walks down from shard 0, and the catalog does not number it](decisions/erasures-across-shards.md) | Each receipt says whether its shard was sealed, so a repeat reaches the same shards; no counter, and no polygons in the catalog |
 | [The fault suite](decisions/fault-suite.md) | Its mechanisms, its runs, the bugs that it found and its own mistakes |
 | [Fencing](decisions/fencing.md) | Two replicas promise to ignore the silent third, and the catalog records it, so that a restart need not wait |
 | [The fewest sites for a radius](decisions/fewest-sites.md) | A search over k, in rounds that grow longer |
@@ -68,6 +70,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Merging on integer keys](decisions/merging-on-keys.md) |  |
 | [A load is named, and never recognized](decisions/named-loads.md) | Only a partition's first load may go without a name, and a dated load owns its days |
 | [Drops in new places](decisions/new-places.md) | A search leaves a few sites spare, and the coarse levels of a cached net follow every cut |
+| [The nightly plan waits for loads](decisions/nightly-plan-and-open-loads.md) | Up to an hour while they grow, and two minutes once they have stopped |
 | [A nightly plan that runs once](decisions/nightly-schedule.md) | Every planner asks, under one id |
 | [No plan is cold](decisions/no-cold-plans.md) | Planners rehearse on the real drops, data nodes keep their summaries on disk, and a removal costs only what it touched |
 | [A node's footprint](decisions/node-footprint.md) | The serial collector, one Netty arena, and a trimmed heap |
@@ -75,6 +78,8 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [One deadline for a question](decisions/one-deadline.md) | The node that is asked keeps it on its own timer; planners and the catalog derive theirs from it |
 | [One budget for a node's heap](decisions/one-heap-budget.md) |  |
 | [One loop tries a question again](decisions/one-loop-of-attempts.md) | A planner's `AttemptLoop` makes every attempt; the asker only chooses the planner. |
+| [One protocol for restores](decisions/one-restore-protocol.md) | K17. `depot restore` builds each partition's image, and the cluster installs it whole, as it does a stored backup's. |
+| [One model and one search loop](decisions/one-search-loop.md) | Rules fill a model; a loop drives engines through the same five steps |
 | [When every partition spans the whole space](decisions/overlapping-partitions.md) | Audits among neighbours, summaries from a sample of partitions, and a queue of their own for bulk queries |
 | [Small batches, floods and late refusals](decisions/overload.md) | Refuse early, let pins pass, and end every wait at one limit |
 | [The check runs side by side](decisions/parallel-check.md) | One JVM for each long test class, longest first, each in its own network; the static checks run beside them |
@@ -189,6 +194,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A catalog that had shrunk committed on two disks](bugs/catalog-of-four.md) | KL3 |
 | [The catalog stayed on one-core machines](bugs/catalog-on-a-small-machine.md) |  |
 | [After a lost reply, a client made its change twice](bugs/change-made-twice.md) | UL2 |
+| [The checker blamed true plans for an unanswered batch](bugs/checker-blamed-true-plans.md) | K70 |
 | [A checkpoint kept versions that were given up](bugs/checkpoint-kept-dropped-versions.md) | SR2 |
 | [Nothing guarded the hop from a client (KL6)](bugs/client-hop.md) | KL6 |
 | [A limit on moves did not keep depots open](bugs/closed-under-a-limit.md) |  |

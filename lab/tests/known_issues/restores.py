@@ -3,7 +3,7 @@ import json
 import os
 import shutil
 
-from cases import mended, open_bug
+from cases import mended
 from cluster import DEPOT, WORK, Node, depot, kill, places, spawn, square, start, until
 from rollbacks import verdict_on_plans, with_store
 
@@ -41,7 +41,8 @@ def add_partition_with_a_drop(node: Node, launcher: str = DEPOT) -> None:
 @mended("VO2", r"it took 1 from the added partition")
 def erasure_that_was_first_refused() -> str:
     node = alone(1)
-    node.insist("PUT", "/v1/partitions/0/loads/restore-" + "ab" * 16, {"rows": 1, "sha256": "ab" * 32, "restore": True})
+    node.insist("POST", "/v1/admin/restore/begin", {"partitions": [0]})
+    node.insist("PUT", "/v1/admin/partitions/0/restores/restore-" + "ab" * 16, {"rows": 1, "sha256": "ab" * 32, "restore": True})
     assert node.call("PUT", "/v1/partitions/0/erasures/ticket", square(*HOME[0]))[0] == 503
     depot("admin", "abandon-restore", "--accept-risk", "--url", node.url)
     add_partition_with_a_drop(node)
@@ -71,6 +72,7 @@ def erasure_after_a_restore_without_partition_0(restored_before: bool = False, l
         kill([node])
         node = alone(2)
         assert until(lambda: node.status().get("formatLevel") == 7)
+        assert until(lambda: "that is now noted" in node.log())
     assert until(lambda: node.status().get("drops") == 1, 30), "partition 1 was not restored"
     erased(node, 0)
     code, body = node.call("PUT", "/v1/partitions/1/erasures/ticket", square(*HOME[0]))
@@ -88,7 +90,7 @@ def the_same_for_an_erasure_from_before_another_restore() -> str:
     return erasure_after_a_restore_without_partition_0(restored_before=True)
 
 
-@open_bug("VG4b", r"it took 1 from the added partition")
+@mended("VG4b", r"it is refused and leaves 1; a new one leaves 0")
 def the_same_if_an_old_release_abandoned_the_restore() -> str:
     return erasure_after_a_restore_without_partition_0(launcher=os.environ["OLD"])
 

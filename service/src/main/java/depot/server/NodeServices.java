@@ -1,5 +1,6 @@
 package depot.server;
 
+import depot.cluster.archive.LostErasureIds;
 import depot.cluster.archive.PlanChain;
 import depot.cluster.archive.RecordAdministration;
 import depot.cluster.backup.Backups;
@@ -26,6 +27,7 @@ import depot.cluster.roads.RoadMapTable;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.raft.Replica;
+import depot.raft.ReplicaStatus.Phase;
 import depot.raft.StateMachine;
 import depot.raft.WitnessRecord;
 import depot.runtime.PeriodicTask;
@@ -40,6 +42,7 @@ import depot.server.api.PartitionRoutes;
 import depot.server.api.ProbeRoutes;
 import depot.server.api.RecordRoutes;
 import depot.server.api.RemovalRoutes;
+import depot.server.api.RestoreRoutes;
 import depot.server.api.RoadRoutes;
 import depot.server.http.Router;
 import java.io.IOException;
@@ -78,8 +81,10 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   private final ClusterRoads roads;
   private final PlanningServices planning;
   private final RecordRoutes recordRoutes;
+  private final RestoreRoutes restoreRoutes;
   private final GrowthRoutes growthRoutes;
   private final PeriodicTask opening;
+  private final PeriodicTask migration;
   private final Backups backups;
   private final JitWarmUp warmUp;
   private final String allowedAreaDigest;
@@ -111,8 +116,8 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             roads,
             directory.resolve("plans"),
             ARCHIVE_LIMIT_BYTES);
-    recordRoutes =
-        new RecordRoutes(topology, new RecordAdministration(planning.records(), partitions));
+    var administration = new RecordAdministration(planning.records(), partitions);
+    recordRoutes = new RecordRoutes(topology, administration);
     var exporter = new DropExporter(topology, peers, partitions);
     partitionRoutes =
         new PartitionRoutes(
@@ -129,9 +134,9 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             partitionRoutes,
             exporter,
             planning.records()::objectionTo);
+    restoreRoutes = new RestoreRoutes(topology, partitions, partitionRoutes, administration);
     allowedAreaDigest = policy.allowedAreaDigest();
-    loadRoutes =
-        new LoadRoutes(topology, partitions.leaders(), partitionRoutes, exportRoutes, recordRoutes);
+    loadRoutes = new LoadRoutes(topology, partitions.leaders(), partitionRoutes, exportRoutes);
     policy.planRetention().ifPresent(retention -> planning.expireNamedPlans(topology, retention));
     policy
         .dropRetentionMonths()
@@ -155,6 +160,19 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             Timing.Membership.RECONCILE_PERIOD,
             new PartitionOpener(topology, catalog, catalogReplica, partitions.leaders())
                 ::openIfDue);
+    var lostErasureIds = new LostErasureIds(planning.records(), partitions);
+    migration =
+        new PeriodicTask(
+            "noting-lost-erasures",
+            Timing.Membership.RECONCILE_PERIOD,
+            () -> {
+              if (catalogReplica
+                  .get()
+                  .filter(it -> it.status().phase() == Phase.LEADING)
+                  .isPresent()) {
+                lostErasureIds.migrate();
+              }
+            });
     backups =
         new Backups(
             topology.map().identity(),
@@ -182,6 +200,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     exportRoutes.addTo(router);
     loadRoutes.addTo(router);
     recordRoutes.addTo(router);
+    restoreRoutes.addTo(router);
     growthRoutes.addTo(router);
     removalRoutes.addTo(router);
     expiryRoutes.addTo(router);
@@ -200,7 +219,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
 
   Optional<NightlyScheduler> startSchedule(Optional<NightlySchedule> schedule) {
     planning.reserveName(schedule);
-    return schedule.map(planning::startSchedule);
+    return schedule.map(it -> planning.startSchedule(it, partitions.leaders()));
   }
 
   @Override
@@ -276,6 +295,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     backups.close();
     warmUp.close();
     opening.close();
+    migration.close();
     planning.close();
     roads.close();
     partitions.close();

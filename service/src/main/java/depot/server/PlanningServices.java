@@ -13,6 +13,7 @@ import depot.cluster.catalog.Topology;
 import depot.cluster.jobs.BackgroundPlanner;
 import depot.cluster.jobs.BudgetedJobs;
 import depot.cluster.jobs.ClusterCalendar;
+import depot.cluster.jobs.LoadProgress;
 import depot.cluster.jobs.NightlySchedule;
 import depot.cluster.jobs.NightlyScheduler;
 import depot.cluster.jobs.PlanJobRunner;
@@ -286,17 +287,19 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
   }
 
   /// @throws IllegalArgumentException if the schedule's question is not valid for the cluster
-  NightlyScheduler startSchedule(NightlySchedule schedule) {
+  NightlyScheduler startSchedule(NightlySchedule schedule, PartitionLeaders leaders) {
     schedule.question().requireCompatible(tree.drops().space(), tree.drops().partitions());
     // A search by road leaves no draft from which a later one could go on.
     background
         .filter(_ -> schedule.question().rules().find(ByRoad.class).isEmpty())
         .ifPresent(planner -> planner.expect(() -> schedule.upcomingQuestion(calendar.instant())));
+    List<Integer> only = schedule.question().scope().only();
     var nightly =
         new NightlyScheduler(
             schedule,
             request -> archive.trace(request, null).first(),
             records::isRestoring,
+            LoadProgress.of(leaders, () -> only.isEmpty() ? tree.drops().partitions() : only),
             (request, question) -> {
               membership.confirm();
               return requests
