@@ -11,11 +11,14 @@ const WHOLE_WORLD = [[-50, -150], [65, 150]];
 const carried = JSON.parse($('carried').textContent);
 const isServed = !carried.plan;
 
+let [address, draft] = readAddress();
+// Before anything is awaited, so that the draft misses no input.
+$('question').addEventListener('input', ({target}) => draft.take(target));
+
 // Without WebGL there is no map, but the panel still tells the whole answer.
 const chart = await Chart.open().catch((failure) => {
   $('map').textContent = `This browser cannot draw the map: ${failure.message}`;
 });
-let [address, draft] = readAddress();
 let space = carried.plan?.space;
 let shown;
 let compared;
@@ -352,10 +355,7 @@ $('clear-area').onclick = () => {
   draft.area = [];
   showDraft();
 };
-$('question').oninput = ({target}) => {
-  draft.take(target);
-  showDraft();
-};
+$('question').oninput = showDraft;
 $('question').onsubmit = attempt(whatIf);
 $('stop-comparing').onclick = () => compareWith(undefined);
 $('health-badge').onclick = async () => {
