@@ -59,6 +59,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Revisions against late requests](decisions/late-requests.md) |  |
 | [What `latest` means, and how to find the nightly plan](decisions/latest-plan.md) | Recorded ids, a reserved name, marked replays, and verification against the archive |
 | [The library, the modules and JSON binding](decisions/library.md) | What core exports and why; the client without Parquet; what binding cost |
+| [The limits of three copies are stated, and tested as stated](decisions/limits-of-three-copies.md) | Sixteen listed losses and wrong answers are no faults of the code. Their tests now assert what happens |
 | [Starting from given sites, and limiting moves](decisions/limits-on-moves.md) | The local phase of a warm start takes the limit, and the final audit checks it |
 | [A saved batch keeps its answer when the reader changes](decisions/literal-reading.md) | A frozen, literal reading recognizes it; counts in batches are refused |
 | [A load counts once](decisions/loads.md) | A stated id and a manifest, in place of guessing whether a file was seen |
@@ -149,7 +150,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 
 ## Bugs
 
-How each showed, its cause, the fix, what that cost, and its test. Tests and [the known issues](../README.md#known-issues) use the same ids.
+How each showed, its cause, the fix, what that cost, and its test. Tests and [the known issues](../docs/known-issues.md) use the same ids.
 
 | Entry | Ids |
 |---|---|

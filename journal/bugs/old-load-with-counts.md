@@ -21,7 +21,7 @@ We first held that two cases had no fix. With the real 0.2.0, 15 of 16 files cou
   A fingerprint of the whole old load would be as safe as that of a new one, but needs its rows in their order, which no message between nodes carries. Nor can the client try the old hash, since it cannot know which digits another parser changed.
 
 Looking the sample up for every load of a similar size would have needed no guesses, but would refuse each day's file of a firm whose customers return.
-What is left cannot be told from [an overlapping export](../../README.md#known-issues): a bare array, without the column that set rows aside; a file of which over half was set aside; and, through the command, rows that were both set aside and parsed otherwise.
+What is left cannot be told from [an overlapping export](../../docs/known-issues.md): a bare array, without the column that set rows aside; a file of which over half was set aside; and, through the command, rows that were both set aside and parsed otherwise.
 
 **Cost.** While a partition has loads without fingerprints or a chosen id, a new file with no `--load` is read once more for each column of numbers or dates, if such a load has from half as many rows to as many. Python lists the partition's loads, and then reads each column as text.
 

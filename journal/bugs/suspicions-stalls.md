@@ -6,7 +6,7 @@
 |---|---|
 | `RestartGate.awaitedAfterLeaving` may wait for a dead node for ever | Shown and mended: see below |
 | KL21 may have a fix after all | None that keeps a majority available: see below |
-| The schedules behind RA2, RA3, RA4, RA6, RA8 and RA9 may be missing from the fault suite | They were. `StuckMoveSchedules` has [all six](../../docs/fault-suite.md#the-faults). `unreachable-newcomer` also requires that the status names the stuck move |
+| The schedules behind RA2, RA3, RA4, RA6, RA8 and RA9 may be missing from the fault suite | They were. `StuckMoveSchedules` has [all six](../../lab/fault-suite.md#the-faults). `unreachable-newcomer` also requires that the status names the stuck move |
 | The eight tries of `ReplicationTest.followersThatBothMissTheLeaderReplaceItByAgreement` may hide a defect | None was seen. It now holds Ratis's own timeouts, so that only an agreement can elect, and tries once |
 | `RepairFaultsTest.whatARepairReplacesIsKeptUntilEveryMemberRuns` slept for 12 s, and may have checked nothing | It now waits until the replica has asked its peers twice |
 

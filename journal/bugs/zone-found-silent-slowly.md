@@ -22,6 +22,6 @@ for each of them. Ten nodes make four seconds. The run itself was not repeated, 
 | Saving a body; the commit; the earlier plan | May outlast the deadline on the planner, which delays no reply. The chain takes no plan after it |
 | A paused planner, holder of a body, or member of the catalog | 0.4 to 2.3 s each, once: it is then suspected. Several faults in a row add up, as in [most late plans](late-plans.md) |
 | A 429 in a flood | Held for up to 1.5 s more, outside the timer. A planner gives it at most 5 s after the question's seconds, so only a takeover in the last seconds could make it late |
-| The access log | **None.** A line is written before the work and before the reply, so that nothing happens unrecorded. A log that blocks stops the answer: [a known issue](../../README.md#known-issues) |
+| The access log | **None.** A line is written before the work and before the reply, so that nothing happens unrecorded. A log that blocks stops the answer: [a known issue](../../docs/known-issues.md) |
 
 A client's own clock also counts the upload, which the deadline does not, and the timer leaves only 0.08 s for a starved machine to write the reply.

@@ -3,7 +3,7 @@
 > Why random faults missed the loss of data; every fault on every file, and power loss at every point
 
 **Problem.** Thousands of random faults, flipped bits among them, and fourteen runs of the [independent check](independent-check.md) found no way to lose
-data on 8e57a56. A review that read the code then found several, three of them with one faulty disk. [docs/fault-suite.md](../../docs/fault-suite.md) says what the
+data on 8e57a56. A review that read the code then found several, three of them with one faulty disk. [lab/fault-suite.md](../../lab/fault-suite.md) says what the
 two new tests do. This is why the old ones missed the defects, and what the new ones showed.
 
 ## Why the earlier tests missed them

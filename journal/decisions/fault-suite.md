@@ -3,7 +3,7 @@
 > Its mechanisms, its runs, the bugs that it found and its own mistakes
 
 **Problem.** The promises are about failures, and a test that stops a node gracefully loses no unsynced write and delays no reply. The worst bug
-below passed such a test ([restart-gate.md](restart-gate.md)). [docs/fault-suite.md](../../docs/fault-suite.md) says what the suite does. This is why, and what it found.
+below passed such a test ([restart-gate.md](restart-gate.md)). [lab/fault-suite.md](../../lab/fault-suite.md) says what the suite does. This is why, and what it found.
 
 ## Mechanisms
 

@@ -76,4 +76,4 @@ What the first runs showed:
 - **The restarted replica usually won the election,** since its first timeout is the shortest. It then took no write for 2 to 4 s, while it replayed its log. It now leaves the election
   to a running peer for 1.5 s, and is not handed the leadership until it has applied the log.
 
-Over real processes, the four new rounds of [the fault suite](../../docs/fault-suite.md) broke no promise, and it found both planted bugs: holders that do not ignore the fenced replica, and a holder that starts alone.
+Over real processes, the four new rounds of [the fault suite](../../lab/fault-suite.md) broke no promise, and it found both planted bugs: holders that do not ignore the fenced replica, and a holder that starts alone.

@@ -473,6 +473,49 @@ With its planner killed or frozen, a ten-second plan was 0.3 to 1.0 s late in [e
 
 No change aimed at the factor, and four runs do not show a gain. One of the newer plans took 10.04 s; the older took 9.61 to 9.82 s on that seed.
 
+## The manual's figures before release 0.3.0
+
+On one machine:
+
+`lab/run reach --workload courier-dense --drops 667000000 --threads 24 --traffic 463 10 10 10:kill 1`, three runs of release 0.1.0. These drops are as hard to cover as the courier's 12 billion.
+
+| | Runs |
+|---|---|
+| Factor of the cluster's first ten-second plan | 1.073, 1.077, 1.059 |
+| The second | 1.055, 1.054, 1.055 |
+| With a node killed | 1.057, 1.059, 1.058 |
+| At one second | 1.228, 1.546, 1.189 |
+| Verifying a ten-second plan | 30 to 47 s |
+| Backfill, million drops a second | 10.8, 11.8, 11.6 |
+
+On a cluster with eight threads, two runs, all verified: `lab/run reach --workload courier-dense --drops 667000000 --threads 8 --traffic 463 45:pause 10 2 1`.
+
+| | 10 s, the cluster's first plan | 2 s | 1 s |
+|---|---|---|---|
+| Factor | 1.058, 1.065 | 1.086, 1.082 | 1.136, 1.111 |
+| The wait, s | 9.07, 9.11 | 1.97, 1.90 | 0.97, 1.04 |
+
+In three zones: 99 machines, in zones 40 to 60 ms apart, with TLS and the AOT cache. They were ready in 65 s, and took 198 s to ingest 667 million courier-dense drops; the median machine took 72 s. This is one run. Apart from the command's, all 31 plans were verified from the seed, in 314 s for the shares on 96 machines and two minutes for the joins.
+
+| Plans, in order | Factor | Wait, s |
+|---|---|---|
+| No seconds, 30 s after the backfill | 1.94 | 1.45 |
+| The first of ten seconds. The planners had rehearsed while the last machine filled | 1.064 | 9.9 |
+| The next twelve | 1.057 to 1.061 | 9.7 to 10.2, and once 10.6 |
+| Three of no seconds | 1.97 | 0.9 to 1.1 |
+| Three of two seconds; one of one | 1.097 to 1.108; 1.22 | 2.0 to 2.1; 1.2 |
+| `depot plan --url`, ten seconds, until its files are written. Not verified | | 11.8 |
+| Three of ten seconds, with a machine killed in each | 1.058 to 1.061 | 10.1 to 10.2 |
+| The planner is killed after five seconds; after seven | 1.093; 1.109 | 10.5; 10.8 |
+| The plan after each of those | 1.065; 1.064 | 10.3; 10.4 |
+| `--capacity 2x`, 60 s | Refused | 69.8 |
+| `--cover 99.9%`, 60 s | 1.141 | 59.9 |
+| A machine is destroyed meanwhile | 1.060 | 10.3 |
+| Two while a zone is cut off as well; the plan after | Refused; 1.58 | 20; 11.2 |
+| After a power cut, with five machines away | Refused for the 170 s that we waited | |
+
+Until the zone was cut off, small batches took about 115 ms at the median, and up to 495 ms at the 99th percentile. [The journal](one-core-machines.md) has the causes of the refusals.
+
 ## Estimates
 
 Everything here is **extrapolated**, from the run on 1,000 machines, to the 56 billion drops expected in three years on the same machines.

@@ -45,7 +45,7 @@ Each gain is read from the step that the change touches.
 
 ## Run 5
 
-Seed 90305. [The manual](../../docs/performance.md#three-zones) has the table. It also has the [short searches](short-searches.md), to which the two-second plans owe most of their gain.
+Seed 90305. [Another entry](measurements.md#the-manuals-figures-before-release-030) has the table. This run also had the [short searches](short-searches.md), to which the two-second plans owe most of their gain.
 
 | | Measured | The limit | Between them |
 |---|---|---|---|

@@ -6,7 +6,7 @@
 
 ## Promises
 
-The ids are those of [the known issues](../../README.md#known-issues) and of this journal's bugs.
+The ids are those of [the known issues](../../docs/known-issues.md) and of this journal's bugs.
 
 | | What was weakened | Outcome |
 |---|---|---|

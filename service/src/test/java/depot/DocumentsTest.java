@@ -47,8 +47,8 @@ class DocumentsTest {
 
   @Test
   void everyKnownIssueThatWasReproducedNamesATest() throws IOException {
-    Path readme = ROOT.resolve("README.md");
-    String issues = matches(readme, "(?s)## Known issues(.*)### Seen, but never").getFirst();
+    Path page = ROOT.resolve("docs/known-issues.md");
+    String issues = matches(page, "(?s)# Known issues(.*)## Seen, but never").getFirst();
 
     assertThat(issues.lines().filter(row -> row.matches("\\| (?!What happens).*")))
         .isNotEmpty()
@@ -59,7 +59,7 @@ class DocumentsTest {
         openCases.addAll(matches(file, "(?m)^@open_bug\\(\"(\\w+)\""));
       }
     }
-    assertThat(matches(readme, "lab: `(\\w+)`")).hasSameElementsAs(openCases);
+    assertThat(matches(page, "lab: `(\\w+)`")).hasSameElementsAs(openCases);
   }
 
   @Test
@@ -129,6 +129,7 @@ class DocumentsTest {
     for (String directory : List.of("docs", "journal", "independent-check", "lab/fleet")) {
       documents.addAll(files(ROOT.resolve(directory), ".md"));
     }
+    documents.add(ROOT.resolve("lab/fault-suite.md"));
     return documents;
   }
 

@@ -2,7 +2,7 @@ package depot;
 
 import org.junit.jupiter.api.function.Executable;
 
-/// Marks a check as expected to fail, because it shows one of the README's known issues.
+/// Marks a check as expected to fail, because it shows a bug of `docs/known-issues.md`.
 ///
 /// The check states the right behaviour. The build fails once it passes, or if it fails for another
 /// reason, so that neither a fix nor a broken set-up goes unnoticed.

@@ -113,14 +113,14 @@ class ClusterIdentityTest {
     }
   }
 
-  /// An expected failure, K5 of the README's known issues. Nothing tells these from the right URLs.
+  /// With no identity given, nothing tells these from the right URLs.
   @ParameterizedTest
   @ValueSource(strings = {"stale", "stale dead"})
-  void aStaleUrlAloneSavesNothing(String kinds) throws IOException {
+  void aStaleUrlAloneSavesInTheClusterThatItLeadsTo(String kinds) throws IOException {
     try (var connection = connect(PATIENCE, urls(kinds))) {
       new PartitionClient(connection).save(0, "a", DROP);
     }
-    assertThat(saved).as("K5: once this is empty, the bug is mended").containsOnly(OTHER);
+    assertThat(saved).containsOnly(OTHER);
   }
 
   @Test

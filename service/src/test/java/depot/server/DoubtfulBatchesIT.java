@@ -144,6 +144,17 @@ class DoubtfulBatchesIT {
   }
 
   @Test
+  void onLoopbackOnlyADigestShowsThatABodyWasDamaged() {
+    String digest = RequestIntegrity.digest("[[1,2]]".getBytes(UTF_8));
+    String damaged = "[[1,3]]";
+
+    assertThat(put("batches/bare", damaged, RequestIntegrity.DIGEST_HEADER, digest).statusCode())
+        .isEqualTo(408);
+    assertThat(put("batches/bare", damaged).statusCode()).isEqualTo(200);
+    assertThat(put("batches/bare", "[[1,2]]").statusCode()).isEqualTo(409);
+  }
+
+  @Test
   void aReplyCarriesItsDigestIfThatIsWanted() {
     HttpResponse<String> reply =
         put("batches/wanted", "[[8,8]]", "Want-Content-Digest", "sha-256=1");

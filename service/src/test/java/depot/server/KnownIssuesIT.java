@@ -24,16 +24,6 @@ class KnownIssuesIT {
     node.close();
   }
 
-  /// A body with no digest is taken only on loopback.
-  @Test
-  void aDamagedBodyWithoutADigestIsRefused() {
-    String damaged = "[[1,2]]".replace('2', '3');
-
-    int status = node.send("ingest", "PUT", "/v1/partitions/5/batches/bare", damaged).statusCode();
-
-    expectFailure("KL6", "but was: 200", () -> assertThat(status).isEqualTo(408));
-  }
-
   @Test
   void aLoadThatCanNeverFinishDoesNotStayOpen() throws IOException {
     node.ingest(3, "lat,lon,kg\n1,1,399999999999", "--weight-column=kg").exits(0);

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/// `lab/run simulate`: see docs/fault-suite.md.
+/// `lab/run simulate`: see lab/fault-suite.md.
 @Command(
     name = "simulate",
     description =

@@ -1,4 +1,4 @@
-/// A deterministic simulation of whole nodes, above Ratis: see docs/fault-suite.md.
+/// A deterministic simulation of whole nodes, above Ratis: see lab/fault-suite.md.
 ///
 /// [SimulationLauncher] starts a JVM whose threads and clocks belong to an [EventLoop]. In it a
 /// [SimulatedTrial] runs real nodes and the fault suite's clients and checker, while a

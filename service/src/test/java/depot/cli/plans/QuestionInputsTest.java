@@ -291,7 +291,7 @@ class QuestionInputsTest {
     assertThat(PlanFiles.read(out()).radius()).isZero();
   }
 
-  /// A known issue: a map from tables has no water, so the drop gets a leg of 890 m.
+  /// A map from tables has no water, so the drop gets a leg of 890 m.
   @Test
   void aDropOnAnIslandWithoutRoadsSnapsAcrossTheWater() throws IOException {
     Path map = directory.resolve("shore.roads");

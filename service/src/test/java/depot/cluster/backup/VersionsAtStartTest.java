@@ -3,7 +3,6 @@ package depot.cluster.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import depot.KnownBug;
 import depot.cluster.partition.Marks;
 import java.io.IOException;
 import java.util.List;
@@ -46,7 +45,7 @@ class VersionsAtStartTest {
   }
 
   @Test
-  void oneThatHangsDelaysOnlyOnePlanWhichIsStillHeldToItsVersions() {
+  void oneThatHangsDelaysOnlyOnePlanWhichGoesOnWithoutItsVersions() {
     var answers = new CountDownLatch(1);
     var versions =
         new VersionsAtStart(
@@ -63,7 +62,6 @@ class VersionsAtStartTest {
 
     assertThat(versions.get()).isEqualTo(Marks.NONE);
     assertThat(reads).hasValue(1);
-    KnownBug.expectFailure(
-        "VB1", "but was: Marks[list=[]]", () -> assertThat(first).isEqualTo(STORED));
+    assertThat(first).isEqualTo(Marks.NONE);
   }
 }

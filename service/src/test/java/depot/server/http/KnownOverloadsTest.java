@@ -25,7 +25,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
-/// Where a lack of processor time is not handled. See "Known issues" in the README.
+/// Where a lack of processor time is not handled. See `docs/known-issues.md`.
 class KnownOverloadsTest {
   @Test
   void aStarvedClusterIssuesItsFirstPlan() {

@@ -1,3 +1,3 @@
 /// The matrix of disk faults: every kind of file, with every fault, in every situation, on real
-/// processes. `docs/fault-suite.md` describes it.
+/// processes. `lab/fault-suite.md` describes it.
 package depot.lab.faults.matrix;

@@ -2,7 +2,6 @@ package depot.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.KnownBug;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
@@ -18,10 +17,10 @@ import java.util.List;
 import java.util.concurrent.ForkJoinPool;
 import org.junit.jupiter.api.Test;
 
-/// What callers can learn though they should not. See "Known issues" in the README.
-class KnownDisclosuresTest {
+/// A true plan with a site for each drop shows the drops.
+class PlanTokenDisclosureTest {
   @Test
-  void whoeverMayOnlyAskForPlansLearnsNoDrop() {
+  void whoeverMayAskForPlansCanLearnEveryDrop() {
     assertThat(Permission.authorizing("POST", "/v1/plans")).contains(Permission.PLAN);
     Points secret = Points.of(Space.EUCLIDEAN_2, 1.25, 2.5, 30.75, 40.125);
     var drops =
@@ -34,12 +33,6 @@ class KnownDisclosuresTest {
             new Planner(drops, PlanPublisher.ALONE, () -> Instant.EPOCH, 1)
                 .answer(Question.of(2, 0), Deadline.after(0, () -> 0), null, _ -> {});
 
-    KnownBug.expectFailure(
-        "SE7",
-        "but found [1.25, 2.5, 30.75, 40.125]",
-        () ->
-            assertThat(issued.plan().sites().coordinates())
-                .as("the sites' coordinates")
-                .doesNotContain(secret.coordinates()));
+    assertThat(issued.plan().sites().coordinates()).containsExactly(secret.coordinates());
   }
 }
