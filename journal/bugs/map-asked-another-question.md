@@ -18,4 +18,4 @@
 
 **Left.** The page sees columns only on the chosen candidates. If a file's only column is a numeric id, or the chosen rows are blank, it does not ask for the file, and the others lose theirs.
 
-**Tests.** One for each id in `MapRulesIT`.
+**Tests.** One for each id in `MapRulesIT`; all seven fail on the old page. The first draft listened for input only once the map had opened, and missed a file that an older test chose earlier. The test of MQ1 at first failed for a wrong reason: its capacities could not hold the drops once a site was removed.

@@ -149,7 +149,7 @@ class MapRulesIT {
   void anEditKeepsTheGivenDepotsAndTheCandidates() throws IOException {
     JsonNode first =
         plan(
-            "'k': 2, 'seconds': 0, 'capacity': 60, 'perCandidate': 2, 'fixed': [[42.5, 1.5]], 'fixedCapacities': [15], 'sites': [[42.5, 1.55], [42.55, 1.55], [42.55, 1.5]]");
+            "'k': 2, 'seconds': 0, 'capacity': 90, 'perCandidate': 2, 'fixed': [[42.5, 1.5]], 'fixedCapacities': [15], 'sites': [[42.5, 1.55], [42.55, 1.55], [42.55, 1.5]]");
     visit(
         first,
         "&site=" + first.at("/sites/1/id"),
