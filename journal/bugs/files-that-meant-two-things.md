@@ -11,6 +11,7 @@
 | CSV beside a `.prj` | 91,436 for 55,598 m | Refused unless it agrees, or `--columns` is given | Converting: ESRI's text has no code, and only verified codes are converted |
 | No header, and `--columns lat=53.0,lon=5.0` | 1 drop of 2 | Refused, as a number names no coordinate column | Columns by position: a second way to name them |
 | `12.000` beside whole coordinates or WKT | 12 | A bad row, unless another number shows the mark | Trusting commas between fields: spreadsheets write those in any locale |
+| The same as text in GeoJSON or Parquet | 12 | A bad row, since those formats have numbers | Mending CSV alone, as we first did |
 | An edge from 177° to −178° | The other 355° | Refused where polygons come in | Refusing in `Polygon` or `Scope`, which stored plans and logs also pass through |
 
 A table that lists both directions may also say `oneway` false in each, with different times. So a way back is added for every such row only where most have none.

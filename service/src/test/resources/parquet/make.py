@@ -80,3 +80,5 @@ noted = pa.Table.from_pandas(zoned.select(["lat", "lon", "at"]).to_pandas())
 with pq.ParquetWriter("zoned-pandas.parquet", noted.schema, store_schema=False) as writer:
     writer.write_table(noted)
     writer.add_key_value_metadata(noted.schema.metadata)
+
+pq.write_table(pa.table({"lat": [49, 49], "lon": [8, 9], "amount": ["12.000", "850"]}), "grouped-text.parquet")

@@ -220,6 +220,15 @@ public record ColumnHeader(
     return slot < space.axes() && (space == Space.GEO || separator() == ';');
   }
 
+  /// Why a count or a weight that a typed format holds as text, such as `12.000`, cannot be read.
+  public Optional<String> ambiguityOfText(int slot, String text) {
+    return (slot == countSlot || slot == weightSlot) && WeightText.mayGroupThousands(text)
+        ? Optional.of(
+            "the text %s may have three decimals or a thousands separator; store the column as numbers"
+                .formatted(quote(text)))
+        : Optional.empty();
+  }
+
   /// The count of a row whose slots are allowed.
   long count(double[] slots) {
     return countSlot < 0 ? 1 : (long) slots[countSlot];

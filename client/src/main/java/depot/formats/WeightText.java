@@ -55,6 +55,10 @@ final class WeightText {
         && markFor(field.strip(), layout) == CsvLayout.UNKNOWN_MARK;
   }
 
+  static boolean mayGroupThousands(String field) {
+    return AMBIGUOUS.matcher(field.strip()).matches();
+  }
+
   private static double parse(String field, char mark) {
     if (CsvGeometryColumns.isNull(field)) {
       return ColumnHeader.NO_WEIGHT;

@@ -300,7 +300,12 @@ final class GeoJsonChunkReader implements ChunkReader {
       if (slot >= header.space().axes() && !value.isMissingNode()) {
         unseen.remove(nameOf(column));
       }
-      if (slot == header.dateSlot()) {
+      Optional<String> ambiguity =
+          value.isString() ? header.ambiguityOfText(slot, value.asString()) : Optional.empty();
+      if (ambiguity.isPresent()) {
+        rows.reject(line, ambiguity.get(), feature.toString());
+        return;
+      } else if (slot == header.dateSlot()) {
         slots[slot] =
             value.isMissingNode() || value.isNull()
                 ? Days.NONE

@@ -215,7 +215,12 @@ final class ParquetChunkReader implements ChunkReader {
   private void add(RowReader row, double[] slots, ParsedRows parsed, PositionResolver positions) {
     for (int slot = 0; slot < slots.length; slot++) {
       Object value = schema.fields().get(slot).valueIn(row);
-      if (slot == header().dateSlot()) {
+      Optional<String> ambiguity =
+          value instanceof String text ? header().ambiguityOfText(slot, text) : Optional.empty();
+      if (ambiguity.isPresent()) {
+        reject(row, ambiguity.get(), parsed);
+        return;
+      } else if (slot == header().dateSlot()) {
         slots[slot] = day(value);
       } else {
         slots[slot] = slot == header().weightSlot() ? weight(value) : ParquetField.number(value);

@@ -42,6 +42,33 @@ class AmbiguousFilesTest {
   }
 
   @Test
+  void anAmountThatGeoJsonOrParquetHoldsAsTextIsNotGuessed() throws IOException {
+    String feature =
+        "{\"type\": \"Feature\", \"properties\": {\"amount\": %s}, \"geometry\": {\"type\": \"Point\", \"coordinates\": [8, 49]}}";
+    String collection = "{\"type\": \"FeatureCollection\", \"features\": [" + feature + "]}";
+    Path text =
+        Files.writeString(directory.resolve("text.geojson"), collection.formatted("\"12.000\""));
+    Path number =
+        Files.writeString(directory.resolve("number.geojson"), collection.formatted("12.000"));
+    Path parquet =
+        Path.of(
+            System.getProperty("depot.root"),
+            "service/src/test/resources/parquet/grouped-text.parquet");
+
+    for (ColumnMapping columns :
+        List.of(
+            ColumnMapping.DEFAULT.withWeight(Optional.of("amount")),
+            ColumnMapping.DEFAULT.withCount(Optional.of("amount")))) {
+      for (Path file : List.of(text, parquet)) {
+        assertThatThrownBy(() -> DropFiles.of(List.of(file), columns).read(1, _ -> {}, _ -> {}))
+            .hasMessageContaining("thousands separator");
+      }
+      assertThat(DropFiles.of(List.of(number), columns).read(1, _ -> {}, _ -> {}))
+          .isEqualTo(Space.GEO);
+    }
+  }
+
+  @Test
   void aBatchsWeightIsNotGuessed() {
     byte[] csv = "lat,lon,kg\n49,8,12.000\n49,9,850\n".getBytes(UTF_8);
     ColumnMapping weighed = ColumnMapping.DEFAULT.withWeight(Optional.of("kg"));
