@@ -146,7 +146,8 @@ class LayersTest {
         "membership",
         "catalog",
         "rpc",
-        "tls");
+        "tls",
+        "shard");
     oneWay("raft", "replica", "ratis", "recovery", "transport", "storage");
     oneWay(
         "solver",

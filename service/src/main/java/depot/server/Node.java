@@ -3,7 +3,6 @@ package depot.server;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogState;
 import depot.cluster.catalog.FormatLevels;
-import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
@@ -13,6 +12,7 @@ import depot.cluster.membership.LocalReplicas;
 import depot.cluster.membership.MembershipTasks;
 import depot.cluster.rpc.HttpRpcTransport;
 import depot.cluster.rpc.Peers;
+import depot.cluster.shard.GroupId;
 import depot.cluster.tls.NodeTls;
 import depot.raft.Replication;
 import depot.raft.replica.RatisReplication;
@@ -122,7 +122,7 @@ public final class Node implements AutoCloseable {
                 parts.peers(),
                 transport::url,
                 parts.catalog(),
-                () -> parts.replicas().get(GroupAssignment.CATALOG),
+                () -> parts.replicas().get(GroupId.CATALOG),
                 settings.directory(),
                 settings.policy()));
 
@@ -201,7 +201,7 @@ public final class Node implements AutoCloseable {
     UUID cluster = bootstrap.identify();
     directory.claim(cluster, settings.seeds());
     transport.setIdentity(cluster);
-    if (Files.exists(directory.groups().resolve(LocalReplicas.name(GroupAssignment.CATALOG)))) {
+    if (Files.exists(directory.groups().resolve(LocalReplicas.name(GroupId.CATALOG)))) {
       bootstrap.noteStoredCatalog();
     }
 
@@ -224,11 +224,7 @@ public final class Node implements AutoCloseable {
             System::nanoTime);
     var catalog =
         new CatalogClient(
-            peers,
-            cache,
-            announcements::endpoint,
-            state,
-            () -> replicas.get(GroupAssignment.CATALOG));
+            peers, cache, announcements::endpoint, state, () -> replicas.get(GroupId.CATALOG));
     return new MembershipTasks.Parts(
         transport, peers, cache, replicas, state, catalog, announcements);
   }

@@ -26,6 +26,7 @@ import depot.cluster.roads.ClusterRoads;
 import depot.cluster.roads.RoadMapTable;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcEndpoint;
+import depot.cluster.shard.ShardId;
 import depot.raft.Replica;
 import depot.raft.ReplicaStatus.Phase;
 import depot.raft.StateMachine;
@@ -54,7 +55,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /// A node's partition and plan services. Created once the node has a map, which may be before the
@@ -254,37 +255,38 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   }
 
   @Override
-  public List<MissingPartitions> missing(IntPredicate hasLeader) throws IOException {
-    return planning.records().missing(hasLeader);
+  public List<MissingPartitions> missing(Predicate<ShardId> hasLeader) throws IOException {
+    return planning.records().missing(partition -> hasLeader.test(ShardId.only(partition)));
   }
 
   @Override
-  public boolean recordLoss(int partition, WitnessRecord witness) {
-    return planning.records().recordLoss(partition, witness);
+  public boolean recordLoss(ShardId shard, WitnessRecord witness) {
+    return planning.records().recordLoss(shard.asPartition(), witness);
   }
 
   @Override
-  public void host(int partition, Function<StateMachine, Replica> replicate) {
-    partitions.host(partition, replicate);
+  public void host(ShardId shard, Function<StateMachine, Replica> replicate) {
+    partitions.host(shard.asPartition(), replicate);
   }
 
   @Override
-  public void release(int partition) throws IOException {
-    partitions.release(partition);
+  public void release(ShardId shard) throws IOException {
+    partitions.release(shard.asPartition());
   }
 
   @Override
-  public StoredLoads storedLoads(int partition, Replica waiting) throws IOException {
+  public StoredLoads storedLoads(ShardId shard, Replica waiting) throws IOException {
     var end =
-        ReplayedPartition.read(partition, waiting, topology.map().space(), scratch, steadyClock());
+        ReplayedPartition.read(
+            shard.asPartition(), waiting, topology.map().space(), scratch, steadyClock());
     return new StoredLoads(
-        partition, end.contents().version(), end.lastIndex(), end.contents().openLoads());
+        shard.asPartition(), end.contents().version(), end.lastIndex(), end.contents().openLoads());
   }
 
   @Override
-  public Optional<Contents> contents(int partition) {
+  public Optional<Contents> contents(ShardId shard) {
     return partitions
-        .statistics(partition)
+        .statistics(shard.asPartition())
         .map(it ->
             new Contents(
                 it.version(), it.drops(), it.liveBytes() + it.retainedBytes(), it.openLoads()));

@@ -6,7 +6,6 @@ import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.RecordCheck;
 import depot.cluster.archive.Requester;
 import depot.cluster.catalog.Catalog;
-import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
@@ -29,6 +28,7 @@ import depot.cluster.purge.DropRetention;
 import depot.cluster.purge.NodePurge;
 import depot.cluster.roads.ClusterRoads;
 import depot.cluster.rpc.Peers;
+import depot.cluster.shard.GroupId;
 import depot.cluster.tree.AggregationTree;
 import depot.cluster.tree.Reach;
 import depot.plan.ByRoad;
@@ -175,7 +175,7 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
   /// Every member of the catalog does it, so one does whenever the catalog can take it.
   private void recordVersions(Topology topology) {
     try {
-      if (topology.map().replicas(GroupAssignment.CATALOG).stream()
+      if (topology.map().replicas(GroupId.CATALOG).stream()
           .anyMatch(member -> member.id().equals(topology.self().id()))) {
         records.recordAll();
       }

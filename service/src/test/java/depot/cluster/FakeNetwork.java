@@ -11,6 +11,7 @@ import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcTransport;
 import depot.cluster.rpc.Timeouts;
+import depot.cluster.shard.GroupId;
 import depot.geometry.Space;
 import depot.search.Deadline;
 import java.time.Duration;
@@ -273,7 +274,8 @@ public final class FakeNetwork implements ClusterMap {
   }
 
   @Override
-  public List<Member> replicas(int partition) {
+  public List<Member> replicas(GroupId group) {
+    int partition = group.number();
     if (unplaced.contains(partition)) {
       unplacedLookups.incrementAndGet();
       return List.of();

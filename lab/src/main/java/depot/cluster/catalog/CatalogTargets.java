@@ -1,6 +1,7 @@
 package depot.cluster.catalog;
 
 import depot.cluster.rpc.JsonCodec;
+import depot.cluster.shard.GroupId;
 import depot.geometry.Space;
 import depot.lab.fuzz.FuzzSeeds;
 import depot.lab.fuzz.FuzzTarget;
@@ -73,21 +74,21 @@ public final class CatalogTargets {
   }
 
   private static List<byte[]> logs() {
-    var move = new MapChange.PlaceGroups.Step(0, 2, List.of("n3", "n1", "n2"));
+    var move = new MapChange.PlaceGroups.Step(GroupId.of(0), 2, List.of("n3", "n1", "n2"));
     var first = new MapChange.PlaceGroups(PlacementPolicy.next(FOUNDING.firstMap()));
     return List.of(
         log(
             FOUNDING,
             first,
-            new MapChange.Founded(List.of(0, 1)),
+            new MapChange.Founded(List.of(GroupId.of(0), GroupId.of(1))),
             new MapChange.MarkAway("n1", 1),
-            new MapChange.Confirm(0, 3)),
+            new MapChange.Confirm(GroupId.of(0), 3)),
         log(
             FOUNDING,
             first,
             new MapChange.Join(NODES.getLast()),
             new MapChange.PlaceGroups(List.of(move)),
-            new MapChange.Moved(0, 4),
+            new MapChange.Moved(GroupId.of(0), 4),
             new MapChange.Outrank(9),
             new MapChange.SetNodeState("n0", NodeState.DRAINING, 1),
             new MapChange.SetNodeState("n2", NodeState.LOST, 1)),

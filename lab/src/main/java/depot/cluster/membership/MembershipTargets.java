@@ -5,6 +5,7 @@ import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.rpc.JsonCodec;
+import depot.cluster.shard.GroupId;
 import depot.geometry.Space;
 import depot.lab.fuzz.FuzzSeeds;
 import depot.lab.fuzz.FuzzTarget;
@@ -67,7 +68,7 @@ public final class MembershipTargets {
             Optional.of("full"),
             1,
             2,
-            List.of(new NodeReport.Held(1, status, Optional.empty())),
+            List.of(new NodeReport.Held(GroupId.of(1), status, Optional.empty())),
             Optional.of("0.1.0"),
             Optional.of(List.of("n1")),
             Optional.of(true)));

@@ -7,6 +7,7 @@ import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionAccess;
 import depot.cluster.rpc.Peers;
+import depot.cluster.shard.GroupId;
 import depot.cluster.tree.AggregationTree;
 import depot.geometry.Space;
 import depot.plan.Coverage;
@@ -126,7 +127,8 @@ final class ModelCluster implements ClusterMap, PartitionAccess {
   }
 
   @Override
-  public List<Member> replicas(int partition) {
+  public List<Member> replicas(GroupId group) {
+    int partition = group.number();
     return IntStream.range(partition, partition + replicas)
         .mapToObj(node -> members.get(node % partitions()))
         .toList();

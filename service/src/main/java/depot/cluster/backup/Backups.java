@@ -6,7 +6,6 @@ import depot.cluster.archive.RecordCheck;
 import depot.cluster.catalog.BackupStoreMark;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.ExpectedRevision;
-import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.LeaderTime;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
@@ -21,6 +20,7 @@ import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
+import depot.cluster.shard.GroupId;
 import depot.runtime.PeriodicTask;
 import depot.runtime.Threads;
 import depot.runtime.Timing;
@@ -307,10 +307,7 @@ public final class Backups implements AutoCloseable {
   }
 
   private List<String> candidates() {
-    return topology.map().replicas(GroupAssignment.CATALOG).stream()
-        .map(Member::id)
-        .sorted()
-        .toList();
+    return topology.map().replicas(GroupId.CATALOG).stream().map(Member::id).sorted().toList();
   }
 
   @Override

@@ -1,7 +1,6 @@
 package depot.cluster.backup;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.objectstore.ObjectStore;
@@ -12,6 +11,8 @@ import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.ReplicaSelector;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
+import depot.cluster.shard.GroupId;
+import depot.cluster.shard.ShardId;
 import depot.runtime.Timing;
 import depot.store.ImageChunk;
 import java.io.IOException;
@@ -105,7 +106,7 @@ final class PartitionTransfers {
   /// Checks that no other member of the catalog sees another store. An empty one may be a mount
   /// point.
   void requireShared(Claim claim) throws IOException {
-    for (String node : peers.detector().unsuspected(replicas(GroupAssignment.CATALOG, ""))) {
+    for (String node : peers.detector().unsuspected(hosts(GroupId.CATALOG, ""))) {
       if (peers.tryCall(node, LACKS_CLAIM, claim, BackupTiming.POLL_TIMEOUT).orElse(false)) {
         throw new IOException(
             "%s does not see what %s writes to the backup store; give every node the same store"
@@ -125,7 +126,7 @@ final class PartitionTransfers {
   }
 
   private <Q> long greatestAmongReplicas(int partition, RpcMethod<Q, Long> method, Q request) {
-    return peers.detector().unsuspected(replicas(partition, "")).stream()
+    return peers.detector().unsuspected(replicas(ShardId.only(partition), "")).stream()
         .flatMap(node -> peers.tryCall(node, method, request, Timeouts.CALL).stream())
         .reduce(0L, Math::max);
   }
@@ -133,7 +134,7 @@ final class PartitionTransfers {
   /// Whether the partition is known to have reached the mark's version by another history.
   boolean hasPartedFrom(Marks.Mark mark) {
     return peers
-        .select(() -> replicas(mark.partition(), ""))
+        .select(() -> replicas(ShardId.only(mark.partition()), ""))
         .firstAnswer(node -> peers.tryCall(node, HAS_PARTED, mark, Timeouts.CALL))
         .orElse(false);
   }
@@ -149,7 +150,7 @@ final class PartitionTransfers {
     for (int round = 0; round < BackupTiming.TRANSFER_ROUNDS; round++) {
       Optional<Long> index =
           peers
-              .select(() -> replicas(partition, ""))
+              .select(() -> replicas(ShardId.only(partition), ""))
               .firstAnswer(node ->
                   peers
                       .tryCall(node, READ_INDEX, partition, BackupTiming.POLL_TIMEOUT)
@@ -171,7 +172,7 @@ final class PartitionTransfers {
   private <Q> TaskState run(
       int partition, String preferred, RpcMethod<Q, TaskState> method, Q request)
       throws IOException, InterruptedException {
-    ReplicaSelector selector = peers.select(() -> replicas(partition, preferred));
+    ReplicaSelector selector = peers.select(() -> replicas(ShardId.only(partition), preferred));
     String reason = "none of its replicas answers; see 'depot status'";
     for (int round = 0; round < BackupTiming.TRANSFER_ROUNDS; round++) {
       for (String node : selector) {
@@ -195,10 +196,13 @@ final class PartitionTransfers {
     throw new IOException("partition %s: %s".formatted(partition, reason));
   }
 
-  private List<String> replicas(int partition, String preferred) {
-    var nodes =
-        new ArrayList<>(topology.map().replicas(partition).stream().map(Member::id).toList());
-    Collections.shuffle(nodes, new SplittableRandom(partition));
+  private List<String> replicas(ShardId shard, String preferred) {
+    return hosts(topology.map().groupOf(shard), preferred);
+  }
+
+  private List<String> hosts(GroupId group, String preferred) {
+    var nodes = new ArrayList<>(topology.map().replicas(group).stream().map(Member::id).toList());
+    Collections.shuffle(nodes, new SplittableRandom(group.number()));
     nodes.sort(Comparator.comparing(node -> !node.equals(preferred)));
     return nodes;
   }

@@ -10,6 +10,7 @@ import depot.cluster.rpc.ReplicaSelector;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
+import depot.cluster.shard.GroupId;
 import depot.raft.RaftMember;
 import depot.raft.RaftReply;
 import depot.raft.Replica;
@@ -250,7 +251,7 @@ public final class CatalogClient implements Catalog {
       throws InterruptedException {
     ReplicaSelector selector = peers.select(this::likeliestFirst);
     LeaderSearches searches = peers.leaderSearches();
-    while (searches.awaitTurn(LeaderSearches.CATALOG, false, deadline)) {
+    while (searches.awaitTurn(GroupId.CATALOG, false, deadline)) {
       for (String member : selector) {
         if (deadline.passed() || Thread.currentThread().isInterrupted()) {
           break;
@@ -259,7 +260,7 @@ public final class CatalogClient implements Catalog {
         Optional<byte[]> verdict = answer.flatMap(Answer::verdict);
         if (verdict.isPresent()) {
           likelyLeader = member;
-          searches.noteAnswer(LeaderSearches.CATALOG);
+          searches.noteAnswer(GroupId.CATALOG);
           return verdict;
         }
         if (answer.isEmpty() && likelyLeader.equals(member)) {
@@ -270,7 +271,7 @@ public final class CatalogClient implements Catalog {
           verdict =
               relay.flatMap(it -> ask(member, it, request, deadline)).flatMap(Answer::verdict);
           if (verdict.isPresent()) {
-            searches.noteAnswer(LeaderSearches.CATALOG);
+            searches.noteAnswer(GroupId.CATALOG);
             return verdict;
           }
         }
@@ -279,7 +280,7 @@ public final class CatalogClient implements Catalog {
       if (Thread.interrupted()) {
         throw new InterruptedException();
       }
-      searches.noteFailure(LeaderSearches.CATALOG);
+      searches.noteFailure(GroupId.CATALOG);
     }
     return Optional.empty();
   }
@@ -352,7 +353,7 @@ public final class CatalogClient implements Catalog {
     List<String> members =
         Stream.of(
                 cache.map().member(likelyLeader).stream(),
-                cache.map().replicas(GroupAssignment.CATALOG).stream(),
+                cache.map().replicas(GroupId.CATALOG).stream(),
                 local.get().stream()
                     .filter(replica -> replica.status().phase() == ReplicaStatus.Phase.LEADING)
                     .map(_ -> cache.self()))

@@ -1,6 +1,7 @@
 package depot.cluster.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import depot.cluster.shard.GroupId;
 import depot.geometry.Space;
 import java.util.Collection;
 import java.util.Collections;
@@ -62,7 +63,7 @@ public final class CatalogMap implements ClusterMap {
   private final int formatLevel;
   private final long epoch;
   private final SortedMap<String, NodeRecord> nodeRecords;
-  private final SortedMap<Integer, GroupAssignment> assignments;
+  private final SortedMap<GroupId, GroupAssignment> assignments;
 
   /// 0 until it is first asked for.
   private volatile int digest;
@@ -70,7 +71,7 @@ public final class CatalogMap implements ClusterMap {
   private CatalogMap(
       Update update,
       SortedMap<String, NodeRecord> nodeRecords,
-      SortedMap<Integer, GroupAssignment> assignments) {
+      SortedMap<GroupId, GroupAssignment> assignments) {
     this.identity = update.identity();
     this.config = update.charter();
     this.growth = update.growth();
@@ -82,8 +83,7 @@ public final class CatalogMap implements ClusterMap {
     update.enrolments().forEach(record -> this.nodeRecords.put(record.member().id(), record));
     update.assignments().forEach(record -> this.assignments.put(record.group(), record));
     for (GroupAssignment record : update.assignments()) {
-      if (record.group() >= plannedPartitions()
-          || !this.nodeRecords.keySet().containsAll(record.hosts())) {
+      if (!isPlanned(record.group()) || !this.nodeRecords.keySet().containsAll(record.hosts())) {
         throw new IllegalArgumentException(
             "%s names a group or a node that is not on the map".formatted(record));
       }
@@ -148,7 +148,7 @@ public final class CatalogMap implements ClusterMap {
 
   /// The groups of an earlier map that the catalog has forgotten: this one lacks them, or has
   /// placed them anew.
-  public List<Integer> groupsForgottenSince(CatalogMap earlier) {
+  public List<GroupId> groupsForgottenSince(CatalogMap earlier) {
     if (earlier.generation() >= generation()) {
       return List.of();
     }
@@ -291,12 +291,19 @@ public final class CatalogMap implements ClusterMap {
     return assignments.size() > config.partitions();
   }
 
-  /// The planned partitions that have not had a leader yet, whether placed or not.
-  public List<Integer> unfoundedAdditions() {
+  /// The groups of planned partitions that have not had a leader yet, whether placed or not.
+  public List<GroupId> unfoundedAdditions() {
     return IntStream.range(partitions(), plannedPartitions())
-        .filter(partition -> assignment(partition).filter(GroupAssignment::founded).isEmpty())
-        .boxed()
+        .mapToObj(this::shards)
+        .flatMap(List::stream)
+        .map(this::groupOf)
+        .filter(group -> assignment(group).filter(GroupAssignment::founded).isEmpty())
         .toList();
+  }
+
+  /// Whether the group is the catalog's, or that of a shard of a planned or open partition.
+  boolean isPlanned(GroupId group) {
+    return shardOf(group).map(shard -> shard.partition() < plannedPartitions()).orElse(true);
   }
 
   /// The records of all nodes, including removed ones.
@@ -313,7 +320,7 @@ public final class CatalogMap implements ClusterMap {
     return Collections.unmodifiableCollection(assignments.values());
   }
 
-  public Optional<GroupAssignment> assignment(int group) {
+  public Optional<GroupAssignment> assignment(GroupId group) {
     return Optional.ofNullable(assignments.get(group));
   }
 
@@ -394,8 +401,8 @@ public final class CatalogMap implements ClusterMap {
   }
 
   @Override
-  public List<Member> replicas(int partition) {
-    return assignment(partition).map(GroupAssignment::hosts).orElse(List.of()).stream()
+  public List<Member> replicas(GroupId group) {
+    return assignment(group).map(GroupAssignment::hosts).orElse(List.of()).stream()
         .map(id -> requireNode(id).member())
         .toList();
   }

@@ -1,9 +1,12 @@
 package depot.cluster.catalog;
 
+import depot.cluster.shard.GroupId;
+import depot.cluster.shard.ShardId;
 import depot.geometry.Space;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.IntStream;
 
 /// The cluster's nodes and the placement of its replicas, at one epoch. Immutable. A node's copy
 /// may be behind the catalog's, so use it for routing only. Only the space never changes.
@@ -60,9 +63,40 @@ public interface ClusterMap {
   /// Whether the operator has drained or removed a node, or declared it lost.
   boolean isLeaving(String id);
 
-  /// The nodes that hold a partition, its preferred leader first. Empty until the cluster has
-  /// formed; one more than usual while a replica moves.
-  List<Member> replicas(int partition);
+  /// A partition's shards, the root first.
+  default List<ShardId> shards(int partition) {
+    return List.of(ShardId.only(partition));
+  }
+
+  /// The shards of all partitions, also of those that are being added.
+  default List<ShardId> plannedShards() {
+    return IntStream.range(0, plannedPartitions())
+        .mapToObj(this::shards)
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  default GroupId groupOf(ShardId shard) {
+    return GroupId.of(shard.asPartition());
+  }
+
+  /// Empty for the catalog's group.
+  default Optional<ShardId> shardOf(GroupId group) {
+    return group.isCatalog() ? Optional.empty() : Optional.of(ShardId.only(group.number()));
+  }
+
+  /// Whether the group is the catalog's, or that of a shard of an open partition.
+  default boolean isOpen(GroupId group) {
+    return shardOf(group).map(shard -> shard.partition() < partitions()).orElse(true);
+  }
+
+  /// The nodes that hold a group, its preferred leader first. Empty until the cluster has formed;
+  /// one more than usual while a replica moves.
+  List<Member> replicas(GroupId group);
+
+  default List<Member> replicasOf(ShardId shard) {
+    return replicas(groupOf(shard));
+  }
 
   default BackupStoreMark backupStore() {
     return BackupStoreMark.NONE;

@@ -1,6 +1,7 @@
 package depot.cluster.catalog;
 
 import depot.cluster.rpc.JsonCodec;
+import depot.cluster.shard.GroupId;
 import depot.raft.FenceCommand;
 import depot.raft.FenceRecord;
 import java.util.ArrayList;
@@ -31,8 +32,9 @@ public final class FenceClient {
   }
 
   /// The record after the command, or empty if the catalog did not answer in time.
-  public Optional<FenceRecord> submit(int partition, FenceCommand command) {
-    var pending = new Pending(new FenceTable.Item(partition, command), new CompletableFuture<>());
+  public Optional<FenceRecord> submit(GroupId group, FenceCommand command) {
+    var pending =
+        new Pending(new FenceTable.Item(group.number(), command), new CompletableFuture<>());
     add(pending);
     return pending.answer.join();
   }

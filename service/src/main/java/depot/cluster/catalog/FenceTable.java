@@ -14,6 +14,7 @@ import java.util.TreeMap;
 public final class FenceTable implements CatalogTable {
   public static final String NAME = "fences";
 
+  /// @param partition the number of a shard's group
   record Item(int partition, FenceCommand command) {}
 
   /// An entry of the log: what one node has to say about any of its partitions.

@@ -1,5 +1,6 @@
 package depot.cluster.catalog;
 
+import depot.cluster.shard.GroupId;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -35,8 +36,7 @@ public final class GossipPartners {
 
   /// Call it about once a second, from one thread.
   public void round() {
-    if (cache.takeRefreshRequest()
-        && !exchangeWithOneOf(cache.map().replicas(GroupAssignment.CATALOG))) {
+    if (cache.takeRefreshRequest() && !exchangeWithOneOf(cache.map().replicas(GroupId.CATALOG))) {
       exchangeWithOneOf(cache.map().members());
     }
     CatalogMap map = cache.map();

@@ -1,26 +1,25 @@
 package depot.cluster.catalog;
 
+import depot.cluster.shard.GroupId;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /// Which nodes hold a group.
 ///
-/// @param group a partition, or [#CATALOG]
 /// @param replicas those known to hold it
 /// @param target those that should, the preferred leader first; differs from `replicas` during a
 ///   move
 /// @param founded the group has had a leader, so empty disks must never found it again
 /// @param epoch when this record last changed
 public record GroupAssignment(
-    int group, List<String> replicas, List<String> target, boolean founded, long epoch) {
-  public static final int CATALOG = -1;
+    GroupId group, List<String> replicas, List<String> target, boolean founded, long epoch) {
 
   public GroupAssignment {
     replicas = List.copyOf(replicas);
     target = List.copyOf(target);
-    boolean sized = group == CATALOG ? !target.isEmpty() : target.size() == replicas.size();
-    if (group < CATALOG
+    boolean sized = group.isCatalog() ? !target.isEmpty() : target.size() == replicas.size();
+    if (group.compareTo(GroupId.CATALOG) < 0
         || replicas.isEmpty()
         || !sized
         || Set.copyOf(target).size() < target.size()) {

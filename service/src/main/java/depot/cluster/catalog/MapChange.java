@@ -2,6 +2,7 @@ package depot.cluster.catalog;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import depot.cluster.shard.GroupId;
 import depot.legacy.OldLevels;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +34,7 @@ public sealed interface MapChange {
           founders.stream()
               .map(node -> new NodeRecord(node, NodeState.ACTIVE, false, DiskLevel.AMPLE, 1))
               .toList();
-      var catalog = new GroupAssignment(GroupAssignment.CATALOG, ids, ids, true, 1);
+      var catalog = new GroupAssignment(GroupId.CATALOG, ids, ids, true, 1);
       int level = FormatLevels.newestCommonTo(founders);
       return CatalogMap.of(
           new CatalogMap.Update(identity, charter, level, 0, 1, records, List.of(catalog), null));
@@ -123,7 +124,7 @@ public sealed interface MapChange {
   @JsonTypeName("place-groups")
   record PlaceGroups(List<Step> steps) implements MapChange {
     /// @param seenEpoch of the group's record; 0 if it has none
-    public record Step(int group, long seenEpoch, List<String> target) {}
+    public record Step(GroupId group, long seenEpoch, List<String> target) {}
 
     @Override
     public CatalogMap applyTo(CatalogMap map) {
@@ -136,7 +137,7 @@ public sealed interface MapChange {
             .anyMatch(node -> !known(map, node).standing().member() && !hosts.contains(node))) {
           continue;
         }
-        if (current.isEmpty() && step.group() < map.plannedPartitions()) {
+        if (current.isEmpty() && map.isPlanned(step.group())) {
           assigned.add(new GroupAssignment(step.group(), step.target(), step.target(), false, now));
         } else if (current.isPresent() && current.get().epoch() == step.seenEpoch()) {
           assigned.add(current.get().withTarget(step.target(), now));
@@ -148,7 +149,7 @@ public sealed interface MapChange {
 
   /// A leader reports that these groups have elected their first leader.
   @JsonTypeName("groups-founded")
-  record Founded(List<Integer> groups) implements MapChange {
+  record Founded(List<GroupId> groups) implements MapChange {
     @Override
     public CatalogMap applyTo(CatalogMap map) {
       long now = map.epoch() + 1;
@@ -165,7 +166,7 @@ public sealed interface MapChange {
 
   /// Changes nothing, and is refused unless the group's record is still the one seen.
   @JsonTypeName("confirm-placement")
-  record Confirm(int group, long seenEpoch) implements MapChange {
+  record Confirm(GroupId group, long seenEpoch) implements MapChange {
     @Override
     public CatalogMap applyTo(CatalogMap map) {
       if (map.assignment(group).filter(held -> held.epoch() == seenEpoch).isEmpty()) {
@@ -190,7 +191,7 @@ public sealed interface MapChange {
 
   /// A leader reports that its group now consists of the target in the record seen.
   @JsonTypeName("group-moved")
-  record Moved(int group, long seenEpoch) implements MapChange {
+  record Moved(GroupId group, long seenEpoch) implements MapChange {
     @Override
     public CatalogMap applyTo(CatalogMap map) {
       return map.with(

@@ -1,15 +1,16 @@
 package depot.cluster.catalog;
 
+import depot.cluster.shard.GroupId;
 import java.util.HashMap;
 import java.util.Map;
 
-/// What each partition counts for in placement: one for being a replica, and one more for each
+/// What each shard counts for in placement: one for being a replica, and one more for each
 /// [#BYTES_PER_UNIT]. So small partitions are spread by number, and large ones by bytes.
 ///
-/// @param measured by partition. Any other counts for one
+/// @param measured by group. Any other counts for one
 /// @param complete whether every partition that could move has been measured. Until then, a
 ///   placement that is even by bytes would look uneven
-public record PartitionWeights(Map<Integer, Integer> measured, boolean complete) {
+public record PartitionWeights(Map<GroupId, Integer> measured, boolean complete) {
   public static final PartitionWeights UNKNOWN = new PartitionWeights(Map.of(), false);
 
   public static final PartitionWeights EQUAL = new PartitionWeights(Map.of(), true);
@@ -23,28 +24,28 @@ public record PartitionWeights(Map<Integer, Integer> measured, boolean complete)
   }
 
   /// These weights after a survey, which may have missed some partitions.
-  public PartitionWeights updatedBy(Map<Integer, Long> bytes, CatalogMap map) {
+  public PartitionWeights updatedBy(Map<GroupId, Long> bytes, CatalogMap map) {
     var next = new HashMap<>(measured);
-    bytes.forEach((partition, size) ->
+    bytes.forEach((group, size) ->
         next.merge(
-            partition,
+            group,
             1 + (int) (size / BYTES_PER_UNIT),
             (old, now) -> Math.abs(now - old) * TOLERANCE_DIVISOR < old ? old : now));
     return new PartitionWeights(
         next,
         map.assignments().stream()
-            .filter(it -> it.group() != GroupAssignment.CATALOG && it.group() < map.partitions())
+            .filter(it -> !it.group().isCatalog() && map.isOpen(it.group()))
             .allMatch(
                 it -> next.containsKey(it.group()) || !ReplicaMovePlanner.hasMajority(map, it)));
   }
 
-  int of(int partition) {
-    return measured.getOrDefault(partition, 1);
+  int of(GroupId group) {
+    return measured.getOrDefault(group, 1);
   }
 
   /// By how much two nodes must differ for the partition to move between them. It is more than its
   /// weight, so the sum of the nodes' squared weights falls, and rebalancing ends.
-  int differenceToMove(int partition) {
-    return of(partition) + 1 + of(partition) / TOLERANCE_DIVISOR;
+  int differenceToMove(GroupId group) {
+    return of(group) + 1 + of(group) / TOLERANCE_DIVISOR;
   }
 }

@@ -1,6 +1,8 @@
 package depot.cluster.catalog;
 
 import depot.cluster.catalog.MapChange.PlaceGroups.Step;
+import depot.cluster.shard.GroupId;
+import depot.cluster.shard.ShardId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -68,7 +70,7 @@ public final class PlacementPolicy {
   /// @param silent nodes that are left out, though they are not marked away
   public static List<Step> ofAdded(CatalogMap map, Set<String> silent, PartitionWeights weights) {
     var counts = new ReplicaCounts(map, silent, weights);
-    long machines = counts.candidates(0).stream().map(Member::machine).distinct().count();
+    long machines = counts.shardCandidates().stream().map(Member::machine).distinct().count();
     return machines >= map.config().replicas() ? initialPlacement(map, counts) : List.of();
   }
 
@@ -76,13 +78,13 @@ public final class PlacementPolicy {
   /// to its spread over the zones.
   public static Optional<String> catalogSubstitute(
       CatalogMap map, String dropped, Set<String> avoided) {
-    List<String> members = map.assignment(GroupAssignment.CATALOG).orElseThrow().replicas();
+    List<String> members = map.assignment(GroupId.CATALOG).orElseThrow().replicas();
     List<String> staying = members.stream().filter(node -> !node.equals(dropped)).toList();
     Member leaving = map.requireNode(dropped).member();
     List<Member> beside = map.requireMembers(staying);
     return new ReplicaCounts(map, avoided)
         .choose(
-            GroupAssignment.CATALOG,
+            GroupId.CATALOG,
             staying,
             node -> !map.requireNode(node).member().machine().equals(leaving.machine()))
         .filter(node ->
@@ -137,10 +139,11 @@ public final class PlacementPolicy {
   /// as replicas. In each round the partitions with home nodes are assigned first, so that the
   /// others can restore the balance.
   private static List<Step> initialPlacement(CatalogMap map, ReplicaCounts counts) {
-    Map<Integer, List<String>> assigned = new TreeMap<>();
-    for (int partition = 0; partition < map.plannedPartitions(); partition++) {
-      if (map.assignment(partition).isEmpty()) {
-        assigned.put(partition, new ArrayList<>());
+    Map<GroupId, List<String>> assigned = new TreeMap<>();
+    for (ShardId shard : map.plannedShards()) {
+      GroupId group = map.groupOf(shard);
+      if (map.assignment(group).isEmpty()) {
+        assigned.put(group, new ArrayList<>());
       }
     }
     var order = new ArrayList<>(assigned.entrySet());
@@ -153,22 +156,21 @@ public final class PlacementPolicy {
         counts.count(entry.getKey(), nodes, 1);
       }
     }
-    assigned.forEach((partition, nodes) -> evenOut(counts, partition, nodes));
+    assigned.forEach((group, nodes) -> evenOut(counts, group, nodes));
     return assigned.entrySet().stream().map(it -> new Step(it.getKey(), 0, it.getValue())).toList();
   }
 
   /// The last partitions to be assigned may already have the emptiest nodes as members, which
   /// leaves an imbalance. Reassigning a follower now is free; later it would require a copy.
-  private static void evenOut(ReplicaCounts counts, int partition, List<String> nodes) {
+  private static void evenOut(ReplicaCounts counts, GroupId group, List<String> nodes) {
     for (int place = 1; place < nodes.size(); place++) {
       String holder = nodes.get(place);
       List<String> others = nodes.stream().filter(node -> !node.equals(holder)).toList();
-      Optional<String> emptier =
-          counts.choose(partition, others, counts.held(holder) - 2, _ -> true);
-      if (emptier.isPresent() && !counts.isHome(partition, holder)) {
-        counts.count(partition, nodes, -1);
+      Optional<String> emptier = counts.choose(group, others, counts.held(holder) - 2, _ -> true);
+      if (emptier.isPresent() && !counts.isHome(group, holder)) {
+        counts.count(group, nodes, -1);
         nodes.set(place, emptier.get());
-        counts.count(partition, nodes, 1);
+        counts.count(group, nodes, 1);
       }
     }
   }

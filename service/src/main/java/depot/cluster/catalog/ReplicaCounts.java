@@ -1,5 +1,6 @@
 package depot.cluster.catalog;
 
+import depot.cluster.shard.GroupId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,7 +11,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /// The [weight][PartitionWeights] that each node is meant to hold, and how many partitions it is
@@ -88,7 +88,7 @@ final class ReplicaCounts {
       }
     }
     List<Member> usable = map.membersWith(NodeRole.DATA);
-    int total = IntStream.range(0, map.plannedPartitions()).map(weights::of).sum();
+    int total = map.plannedShards().stream().map(map::groupOf).mapToInt(weights::of).sum();
     int mean = Math.ceilDiv(total * map.config().replicas(), Math.max(1, usable.size()));
     this.maxHeld = Math.max(ALWAYS_ALLOWED_REPLICAS, MAX_TIMES_MEAN_HELD * mean);
     for (Member node : usable) {
@@ -102,8 +102,8 @@ final class ReplicaCounts {
   }
 
   /// Adds a group's nodes to the counts, or with a sign of -1 takes them off.
-  void count(int group, List<String> nodes, int sign) {
-    if (group != GroupAssignment.CATALOG && !nodes.isEmpty()) {
+  void count(GroupId group, List<String> nodes, int sign) {
+    if (!group.isCatalog() && !nodes.isEmpty()) {
       for (String node : nodes) {
         slot(node).held += sign * weights.of(group);
         heldByMachine[slot(node).machine] += sign * weights.of(group);
@@ -127,12 +127,17 @@ final class ReplicaCounts {
   }
 
   /// The nodes that may be given a replica of the group.
-  List<Member> candidates(int group) {
+  List<Member> candidates(GroupId group) {
     return slotsFor(group).stream().map(node -> node.member).toList();
   }
 
-  private List<Slot> slotsFor(int group) {
-    return group == GroupAssignment.CATALOG ? catalogNodes : dataNodes;
+  /// The nodes that may take a replica of any shard.
+  List<Member> shardCandidates() {
+    return dataNodes.stream().map(node -> node.member).toList();
+  }
+
+  private List<Slot> slotsFor(GroupId group) {
+    return group.isCatalog() ? catalogNodes : dataNodes;
   }
 
   /// The first placement copies nothing, and must not wait for room.
@@ -141,11 +146,11 @@ final class ReplicaCounts {
   }
 
   /// The usable nodes that are home to a partition.
-  List<Member> homes(int group) {
-    return homes.getOrDefault(group, List.of());
+  List<Member> homes(GroupId group) {
+    return map.shardOf(group).map(shard -> homes.get(shard.asPartition())).orElse(List.of());
   }
 
-  boolean isHome(int group, String node) {
+  boolean isHome(GroupId group, String node) {
     return homes(group).stream().anyMatch(home -> home.id().equals(node));
   }
 
@@ -156,7 +161,7 @@ final class ReplicaCounts {
   }
 
   /// The nodes that may be given the group, on machines that none of `staying` is on.
-  Stream<Member> fitting(int group, List<String> staying) {
+  Stream<Member> fitting(GroupId group, List<String> staying) {
     Set<String> taken = machinesOf(staying);
     return candidates(group).stream().filter(node -> !taken.contains(node.machine()));
   }
@@ -168,13 +173,13 @@ final class ReplicaCounts {
   ///
   /// Empty if no node in such a zone is `allowed`: it is better to wait for a busy node than to
   /// copy the group to the wrong zone first.
-  Optional<String> choose(int group, List<String> staying, Predicate<String> allowed) {
+  Optional<String> choose(GroupId group, List<String> staying, Predicate<String> allowed) {
     return choose(group, staying, Integer.MAX_VALUE, allowed);
   }
 
   /// @param heldLimit a node that holds more is not allowed either
   Optional<String> choose(
-      int group, List<String> staying, int heldLimit, Predicate<String> allowed) {
+      GroupId group, List<String> staying, int heldLimit, Predicate<String> allowed) {
     Slot[] beside = staying.stream().map(this::slot).toArray(Slot[]::new);
     List<Slot> homeNodes = homes(group).stream().map(home -> slot(home.id())).toList();
     int bestRank = Integer.MAX_VALUE;
@@ -187,7 +192,7 @@ final class ReplicaCounts {
         fits &= other.machine != node.machine;
       }
       int rank =
-          group == GroupAssignment.CATALOG || node.held < maxHeld || homeNodes.contains(node)
+          group.isCatalog() || node.held < maxHeld || homeNodes.contains(node)
               ? inZone
               : Integer.MAX_VALUE;
       if (!fits || rank > bestRank) {
@@ -206,7 +211,7 @@ final class ReplicaCounts {
     return Optional.ofNullable(best).map(node -> node.member.id());
   }
 
-  private boolean isBetter(Slot one, Slot other, int group, List<Slot> homeNodes) {
+  private boolean isBetter(Slot one, Slot other, GroupId group, List<Slot> homeNodes) {
     if (isPreferred(one, group, homeNodes) != isPreferred(other, group, homeNodes)) {
       return isPreferred(one, group, homeNodes);
     } else if (suspectMachines[one.machine] != suspectMachines[other.machine]) {
@@ -216,12 +221,10 @@ final class ReplicaCounts {
     } else if (heldByMachine[one.machine] != heldByMachine[other.machine]) {
       return heldByMachine[one.machine] < heldByMachine[other.machine];
     }
-    return one.member.saltedHash(group) < other.member.saltedHash(group);
+    return one.member.saltedHash(group.number()) < other.member.saltedHash(group.number());
   }
 
-  private static boolean isPreferred(Slot node, int group, List<Slot> homeNodes) {
-    return group == GroupAssignment.CATALOG
-        ? node.member.has(NodeRole.CATALOG)
-        : homeNodes.contains(node);
+  private static boolean isPreferred(Slot node, GroupId group, List<Slot> homeNodes) {
+    return group.isCatalog() ? node.member.has(NodeRole.CATALOG) : homeNodes.contains(node);
   }
 }

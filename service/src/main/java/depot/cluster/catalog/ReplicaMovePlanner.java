@@ -1,6 +1,7 @@
 package depot.cluster.catalog;
 
 import depot.cluster.catalog.MapChange.PlaceGroups.Step;
+import depot.cluster.shard.GroupId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -47,7 +48,7 @@ final class ReplicaMovePlanner {
   private final Map<String, Integer> leastHeldByZone;
   private final ZoneSpread dataZones;
   private final Map<String, Integer> copying = new HashMap<>();
-  private final Map<Integer, Step> steps = new HashMap<>();
+  private final Map<GroupId, Step> steps = new HashMap<>();
   private int spreadChanges;
 
   ReplicaMovePlanner(
@@ -66,11 +67,11 @@ final class ReplicaMovePlanner {
     avoided.addAll(stuckNewcomers);
     this.counts = new ReplicaCounts(map, avoided, weights);
     this.leastHeldByZone = counts.leastHeldByZone();
-    this.dataZones = new ZoneSpread(counts.candidates(0));
+    this.dataZones = new ZoneSpread(counts.shardCandidates());
     this.spreadLimit =
         Math.max(
             MIN_SPREAD_LIMIT,
-            counts.candidates(0).stream().map(Member::machine).distinct().count() / 2);
+            counts.shardCandidates().stream().map(Member::machine).distinct().count() / 2);
   }
 
   List<Step> plan() {
@@ -88,12 +89,11 @@ final class ReplicaMovePlanner {
         withQuorum.stream().filter(group -> !group.moving()).toList();
     forEach(stationary, this::repair);
     forEach(
-        stationary.stream().filter(group -> group.group() == GroupAssignment.CATALOG).toList(),
+        stationary.stream().filter(group -> group.group().isCatalog()).toList(),
         this::resizeCatalog);
     List<GroupAssignment> healthy =
         stationary.stream()
-            .filter(group ->
-                group.group() != GroupAssignment.CATALOG && unusableReplica(group).isEmpty())
+            .filter(group -> !group.group().isCatalog() && unusableReplica(group).isEmpty())
             .toList();
     forEach(healthy, this::leaveFullDisk);
     forEach(
@@ -105,7 +105,7 @@ final class ReplicaMovePlanner {
       forEach(healthy, this::rebalance);
     }
     forEach(healthy, this::spreadLeaders);
-    return steps.values().stream().sorted(Comparator.comparingInt(Step::group)).toList();
+    return steps.values().stream().sorted(Comparator.comparing(Step::group)).toList();
   }
 
   private void forEach(
@@ -121,7 +121,7 @@ final class ReplicaMovePlanner {
 
   private boolean withinSpreadLimit(GroupAssignment group, List<String> target) {
     return spreadChanges < spreadLimit
-        || group.group() == GroupAssignment.CATALOG
+        || group.group().isCatalog()
         || addedCrowding(group.replicas(), target) == 0;
   }
 
@@ -156,7 +156,7 @@ final class ReplicaMovePlanner {
   /// The catalog has one whenever a step can be committed, since it drops silent members itself.
   static boolean hasMajority(CatalogMap map, GroupAssignment group) {
     long present = group.replicas().stream().filter(node -> !map.requireNode(node).away()).count();
-    return group.group() == GroupAssignment.CATALOG || 2 * present > group.replicas().size();
+    return group.group().isCatalog() || 2 * present > group.replicas().size();
   }
 
   /// Cancels a move whose joining node is no longer usable or is stuck, since it would never
@@ -167,7 +167,7 @@ final class ReplicaMovePlanner {
         group.joining().stream()
             .anyMatch(node -> !map.requireNode(node).usable() || stuckNewcomers.contains(node));
     boolean premature =
-        group.group() == GroupAssignment.CATALOG
+        group.group().isCatalog()
             && group.leaving().stream().anyMatch(node -> !map.requireNode(node).away())
             && group.target().stream().anyMatch(node -> map.requireNode(node).away());
     return stuck || premature ? Optional.of(group.replicas()) : Optional.empty();
@@ -204,13 +204,13 @@ final class ReplicaMovePlanner {
     return group.replicas().reversed().stream()
         .filter(node ->
             !map.requireNode(node).usable()
-                || (group.group() != GroupAssignment.CATALOG && !member(node).has(NodeRole.DATA)))
+                || (!group.group().isCatalog() && !member(node).has(NodeRole.DATA)))
         .min(Comparator.comparing(node -> !map.requireNode(node).away()));
   }
 
   private Optional<List<String>> repair(GroupAssignment group) {
     return unusableReplica(group)
-        .filter(leaving -> group.group() == GroupAssignment.CATALOG || !awaited.contains(leaving))
+        .filter(leaving -> group.group().isCatalog() || !awaited.contains(leaving))
         .flatMap(leaving ->
             chooseReplacement(group, leaving, MAX_REPAIRS_PER_NODE)
                 .map(joining -> replace(group, leaving, joining)));
@@ -245,10 +245,7 @@ final class ReplicaMovePlanner {
       return Optional.empty();
     }
     return counts
-        .choose(
-            GroupAssignment.CATALOG,
-            catalog.replicas(),
-            node -> canCopy(node, MAX_REPAIRS_PER_NODE))
+        .choose(GroupId.CATALOG, catalog.replicas(), node -> canCopy(node, MAX_REPAIRS_PER_NODE))
         .map(joining -> Stream.concat(catalog.replicas().stream(), Stream.of(joining)).toList());
   }
 
@@ -296,7 +293,7 @@ final class ReplicaMovePlanner {
   /// Moves a replica out of the zone that has the most.
   private Optional<List<String>> spreadOverZones(GroupAssignment group) {
     List<Member> holders = map.requireMembers(group.replicas());
-    boolean catalog = group.group() == GroupAssignment.CATALOG;
+    boolean catalog = group.group().isCatalog();
     ZoneSpread zones = catalog ? new ZoneSpread(counts.candidates(group.group())) : dataZones;
     if (!zones.canImprove(holders) || (!catalog && spreadChanges >= spreadLimit)) {
       return Optional.empty();
@@ -319,7 +316,7 @@ final class ReplicaMovePlanner {
   }
 
   private Optional<List<String>> moveCatalogToReservedNode(GroupAssignment group) {
-    if (group.group() != GroupAssignment.CATALOG || unusableReplica(group).isPresent()) {
+    if (!group.group().isCatalog() || unusableReplica(group).isPresent()) {
       return Optional.empty();
     }
     return moveToOneOf(

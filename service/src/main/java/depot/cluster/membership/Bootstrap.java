@@ -6,7 +6,6 @@ import depot.cluster.catalog.CatalogState;
 import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.FormatLevels;
-import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
@@ -17,6 +16,7 @@ import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.RpcTransport;
 import depot.cluster.rpc.Timeouts;
+import depot.cluster.shard.GroupId;
 import depot.raft.Replica;
 import depot.raft.ReplicaStatus.Phase;
 import depot.runtime.Timing;
@@ -205,7 +205,7 @@ public final class Bootstrap {
   private static BootstrapMessage.MapSummary summary(
       CatalogMap map, Function<Member, RpcEndpoint> endpoints, Optional<RpcEndpoint> caller) {
     List<RpcEndpoint> catalog =
-        map.assignment(GroupAssignment.CATALOG).stream()
+        map.assignment(GroupId.CATALOG).stream()
             .flatMap(group -> group.replicas().stream())
             .map(node -> endpoints.apply(map.requireNode(node).member()))
             .toList();
@@ -353,7 +353,7 @@ public final class Bootstrap {
                 Optional.of(cluster),
                 cache.known().map(map -> summary(map, announcements::endpoint, caller)),
                 replicas
-                    .get(GroupAssignment.CATALOG)
+                    .get(GroupId.CATALOG)
                     .filter(it -> it.status().phase() == Phase.LEADING)
                     .isPresent(),
                 replicas.declaredLost());
@@ -504,7 +504,7 @@ public final class Bootstrap {
     if (unfit.isPresent()) {
       return unfit.get();
     }
-    if (replicas.get(GroupAssignment.CATALOG).isEmpty()) {
+    if (replicas.get(GroupId.CATALOG).isEmpty()) {
       // The group elects nobody until all its founders run it, so the first seed decides for all.
       Optional<String> obstacle =
           poll.isFirstSeed() && !hadCatalog ? obstacleToFounding() : survivorsObjection();
@@ -514,8 +514,7 @@ public final class Bootstrap {
       if (obstacle.isPresent()) {
         return obstacle.get();
       }
-      replicas.host(
-          GroupAssignment.CATALOG, founders.stream().map(LocalReplicas::peer).toList(), catalog);
+      replicas.host(GroupId.CATALOG, founders.stream().map(LocalReplicas::peer).toList(), catalog);
     }
     founding = Optional.of(new MapChange.Found(cluster.toString(), config.orElseThrow(), founders));
     submitFounding(replicas);
@@ -528,7 +527,7 @@ public final class Bootstrap {
   /// Only the leader's submission has an effect. The resulting map ends the wait.
   private void submitFounding(LocalReplicas replicas) {
     if (founding.isPresent()) {
-      Replica replica = replicas.get(GroupAssignment.CATALOG).orElseThrow();
+      Replica replica = replicas.get(GroupId.CATALOG).orElseThrow();
       replica.submit(CatalogState.founding(founding.get()), Timeouts.CALL).join();
     }
   }

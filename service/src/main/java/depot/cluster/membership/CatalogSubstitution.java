@@ -5,6 +5,7 @@ import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.PlacementPolicy;
+import depot.cluster.shard.GroupId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -35,7 +36,7 @@ record CatalogSubstitution(
 
   /// @param stuck nodes to which no move can finish
   Optional<MapChange.PlaceGroups.Step> next(Set<String> stuck) {
-    GroupAssignment catalog = map.assignment(GroupAssignment.CATALOG).orElseThrow();
+    GroupAssignment catalog = map.assignment(GroupId.CATALOG).orElseThrow();
     boolean dropsNone =
         catalog.replicas().size() == map.config().replicas()
             && PartitionFences.hasMachinesEnough(map);

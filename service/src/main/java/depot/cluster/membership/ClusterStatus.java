@@ -14,6 +14,8 @@ import depot.cluster.catalog.ZoneSpread;
 import depot.cluster.membership.NodeReport.Held;
 import depot.cluster.membership.PartitionLifecycle.Contents;
 import depot.cluster.rpc.RpcEndpoint;
+import depot.cluster.shard.GroupId;
+import depot.cluster.shard.ShardId;
 import depot.plan.OpenLoad;
 import depot.raft.ReplicaStatus;
 import depot.raft.ReplicaStatus.Phase;
@@ -211,7 +213,7 @@ public record ClusterStatus(
       Records records,
       Optional<String> clockProblem,
       Function<RpcEndpoint, String> urls) {
-    List<Group> groups = map.assignments().stream().map(it -> group(it, copies)).toList();
+    List<Group> groups = map.assignments().stream().map(it -> group(map, it, copies)).toList();
     List<Node> nodes =
         map.nodeRecords().stream()
             .filter(record -> record.standing().member())
@@ -373,11 +375,10 @@ public record ClusterStatus(
     String awaited =
         map.unfoundedAdditions().stream()
             .findFirst()
-            .map(partition ->
-                map.assignment(partition)
+            .map(id ->
+                map.assignment(id)
                     .map(group ->
-                        "partition %s needs all of %s to start"
-                            .formatted(partition, group.replicas()))
+                        "partition %s needs all of %s to start".formatted(id, group.replicas()))
                     .orElse(
                         "they need %s running machines with free disk space"
                             .formatted(map.config().replicas())))
@@ -395,7 +396,7 @@ public record ClusterStatus(
 
   private static Stream<String> stuckNewcomers(ReplicaCopies copies) {
     return copies
-        .leader(GroupAssignment.CATALOG)
+        .leader(GroupId.CATALOG)
         .flatMap(copies::report)
         .flatMap(NodeReport::stuckNewcomers)
         .map(nodes ->
@@ -414,7 +415,7 @@ public record ClusterStatus(
     for (GroupAssignment group : map.assignments()) {
       List<Member> holders = map.requireMembers(group.replicas());
       List<String> zones = holders.stream().map(Member::zone).sorted().toList();
-      if (group.group() != GroupAssignment.CATALOG) {
+      if (!group.group().isCatalog()) {
         if (dataNodes.canImprove(holders)) {
           partitions.add("partition %s, in %s".formatted(group.group(), zones));
         }
@@ -452,8 +453,7 @@ public record ClusterStatus(
 
   private static String state(CatalogMap map, List<Group> groups, List<String> problems) {
     if (!map.formed()
-        || map.assignments().stream()
-            .anyMatch(it -> it.group() < map.partitions() && !it.founded())) {
+        || map.assignments().stream().anyMatch(it -> map.isOpen(it.group()) && !it.founded())) {
       return "forming";
     }
     // The catalog comes first, and the partitions that are being added last.
@@ -480,7 +480,7 @@ public record ClusterStatus(
     Member member = record.member();
     List<Held> held =
         report.map(NodeReport::replicas).orElse(List.of()).stream()
-            .filter(replica -> replica.group() != GroupAssignment.CATALOG)
+            .filter(replica -> !replica.group().isCatalog())
             .toList();
     String state =
         report.map(it -> it.problem().isEmpty() ? "ready" : "unready").orElse("unreachable");
@@ -507,14 +507,14 @@ public record ClusterStatus(
         report.flatMap(NodeReport::version));
   }
 
-  private static Group group(GroupAssignment assignment, ReplicaCopies copies) {
+  private static Group group(CatalogMap map, GroupAssignment assignment, ReplicaCopies copies) {
     Optional<String> leader = copies.leader(assignment.group());
     Optional<Held> leaders = leader.flatMap(node -> copies.held(assignment.group(), node));
     long missing = copies.missing(assignment);
     String state = assignment.moving() || copies.strayMember(assignment) ? "moving" : HEALTHY;
     Optional<Contents> contents = leaders.flatMap(Held::contents);
     return new Group(
-        Optional.of(assignment.group()).filter(group -> group != GroupAssignment.CATALOG),
+        map.shardOf(assignment.group()).map(ShardId::asPartition),
         leader.isEmpty() ? UNAVAILABLE : missing > 0 ? DEGRADED : state,
         leader,
         contents.map(Contents::version),

@@ -2,9 +2,10 @@ package depot.cluster.membership;
 
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogMap;
-import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
+import depot.cluster.shard.GroupId;
+import depot.cluster.shard.ShardId;
 import depot.raft.ReplicaStatus.Phase;
 import depot.raft.WitnessRecord;
 import depot.runtime.Timing;
@@ -48,7 +49,7 @@ final class ForgottenMaps {
 
   private boolean leadsCatalog() {
     return replicas
-        .get(GroupAssignment.CATALOG)
+        .get(GroupId.CATALOG)
         .filter(replica -> replica.status().phase() == Phase.LEADING)
         .isPresent();
   }
@@ -63,11 +64,14 @@ final class ForgottenMaps {
   /// until an operator accepts that.
   private boolean recordLostPartitions(CatalogMap map) {
     int open = accountedFor.partitions();
-    List<Integer> lost =
-        map.groupsForgottenSince(accountedFor).stream().filter(group -> group < open).toList();
+    List<ShardId> lost =
+        map.groupsForgottenSince(accountedFor).stream()
+            .flatMap(group -> accountedFor.shardOf(group).stream())
+            .filter(shard -> shard.partition() < open)
+            .toList();
     WitnessRecord occasion = WitnessRecord.marking(map.generation(), 0);
     return lost.isEmpty()
-        || (lost.stream().allMatch(partition -> partitions.recordLoss(partition, occasion))
+        || (lost.stream().allMatch(shard -> partitions.recordLoss(shard, occasion))
             && (open <= map.plannedPartitions() || commit(new MapChange.PlanPartitions(open))));
   }
 

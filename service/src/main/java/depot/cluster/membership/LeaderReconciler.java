@@ -8,6 +8,7 @@ import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.PlacementPolicy;
+import depot.cluster.shard.GroupId;
 import depot.raft.RaftMember;
 import depot.raft.RaftReply;
 import depot.raft.Replica;
@@ -53,9 +54,9 @@ final class LeaderReconciler {
   private final Function<ReplicaStatus, List<String>> betterLeaders;
   private final ReplacementTimer replacementTimer;
   private final LongSupplier nanoClock;
-  private final Set<Integer> busy = ConcurrentHashMap.newKeySet();
+  private final Set<GroupId> busy = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean dropping = new AtomicBoolean();
-  private final Map<Integer, Long> lastTransferNanos = new ConcurrentHashMap<>();
+  private final Map<GroupId, Long> lastTransferNanos = new ConcurrentHashMap<>();
 
   /// Joining and dropped nodes that do not answer. They are not members, so their groups cannot
   /// report them silent.
@@ -104,8 +105,7 @@ final class LeaderReconciler {
     /// Two moves were called off after their newcomers had joined. Such a partition can outlive a
     /// majority of its target.
     boolean hasTwoTooMany() {
-      return group.group() != GroupAssignment.CATALOG
-          && members().size() >= group.target().size() + 2;
+      return !group.group().isCatalog() && members().size() >= group.target().size() + 2;
     }
 
     /// A replica that has just started may hold the whole log, and still be replaying it.
@@ -136,7 +136,7 @@ final class LeaderReconciler {
     }
     for (LedGroup one : led) {
       String preferred = one.group().target().getFirst();
-      boolean partition = one.group().group() != GroupAssignment.CATALOG;
+      boolean partition = !one.group().group().isCatalog();
       if (!partition) {
         dropSilentMember(map, one);
       }
@@ -157,7 +157,7 @@ final class LeaderReconciler {
             .ifPresent(node -> inBackground(one, () -> transferLeadership(map, one, node)));
       }
     }
-    List<Integer> unfounded =
+    List<GroupId> unfounded =
         led.stream()
             .map(LedGroup::group)
             .filter(it -> !it.founded())
@@ -180,7 +180,7 @@ final class LeaderReconciler {
   /// The member to hand over to at once, if this leader takes no commands: few can call it, or its
   /// full disk refuses batches. The choice is random, since the first may turn out unfit.
   private Optional<String> relief(CatalogMap map, LedGroup led) {
-    boolean full = led.group().group() != GroupAssignment.CATALOG && isFull(map, cache.self().id());
+    boolean full = !led.group().group().isCatalog() && isFull(map, cache.self().id());
     List<String> better =
         led.group().replicas().stream()
             .filter(node ->
@@ -215,7 +215,7 @@ final class LeaderReconciler {
   }
 
   private void inBackground(LedGroup led, Runnable step) {
-    int group = led.group().group();
+    GroupId group = led.group().group();
     if (busy.size() < MAX_GROUPS_AT_ONCE && busy.add(group)) {
       Threads.virtual("reconcile-" + LocalReplicas.name(group))
           .start(() -> {
@@ -235,8 +235,7 @@ final class LeaderReconciler {
   /// the map would otherwise see no majority for good, and replace nobody.
   private void move(CatalogMap map, LedGroup led) {
     GroupAssignment group = led.group();
-    List<String> wanted =
-        group.group() == GroupAssignment.CATALOG ? reachableTarget(map, led) : group.target();
+    List<String> wanted = group.group().isCatalog() ? reachableTarget(map, led) : group.target();
     var confirm = new MapChange.Confirm(group.group(), group.epoch());
     if (led.isSettledAs(wanted)
         || !(catalog.change(confirm, Timing.Membership.BACKGROUND_COMMIT)
@@ -274,7 +273,7 @@ final class LeaderReconciler {
         group.hosts().stream().filter(node -> map.requireNode(node).away()).toList();
     boolean lacksMajority =
         2 * group.replicas().stream().filter(away::contains).count() > group.replicas().size();
-    return group.group() != GroupAssignment.CATALOG
+    return !group.group().isCatalog()
         && led.absent().stream()
             .filter(away::contains)
             .anyMatch(node -> lacksMajority || (group.moving() && group.replicas().contains(node)))
@@ -351,7 +350,7 @@ final class LeaderReconciler {
   private boolean canRejoinCatalog(Member dropped) {
     return notifyJoiningNode(dropped)
         && reports
-            .of(dropped, GroupAssignment.CATALOG)
+            .of(dropped, GroupId.CATALOG)
             .filter(status -> status.phase() != Phase.FAILED)
             .isPresent();
   }
@@ -359,7 +358,7 @@ final class LeaderReconciler {
   /// After a move was called off, one of a partition's recorded replicas may have to join again.
   private boolean notifyJoiningNodes(CatalogMap map, LedGroup led) {
     GroupAssignment group = led.group();
-    List<String> returning = group.group() == GroupAssignment.CATALOG ? List.of() : led.absent();
+    List<String> returning = group.group().isCatalog() ? List.of() : led.absent();
     return Stream.concat(group.joining().stream(), returning.stream())
         .distinct()
         .allMatch(node -> notifyJoiningNode(map.requireNode(node).member()));
@@ -385,7 +384,7 @@ final class LeaderReconciler {
 
   /// The two nodes exchange maps first, so that they do not transfer leadership back and forth.
   private void transferLeadership(CatalogMap map, LedGroup led, String node) {
-    int group = led.group().group();
+    GroupId group = led.group().group();
     Member successor = map.requireNode(node).member();
     boolean fit =
         cache.exchange(successor.endpoint())

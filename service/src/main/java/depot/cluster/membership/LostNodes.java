@@ -14,6 +14,7 @@ import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.RpcTransport;
 import depot.cluster.rpc.Timeouts;
+import depot.cluster.shard.GroupId;
 import depot.raft.RaftMember;
 import depot.raft.ReplicaStatus;
 import depot.runtime.Timing;
@@ -55,7 +56,7 @@ final class LostNodes {
       @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<List<UnlistedMember>> unlisted) {}
 
   /// A node that may be a member of a group, though not on the map.
-  record UnlistedMember(int group, String node) {}
+  record UnlistedMember(GroupId group, String node) {}
 
   /// @param recordEpoch of the record that has the node as lost, so that a delayed message cannot
   ///   undo a later declaration
@@ -93,9 +94,9 @@ final class LostNodes {
 
   /// A start may skip a lost node, so nothing may be committed with its help. To ignore a peer is
   /// always safe, so here the cached map will do.
-  private boolean isOut(int group, String node) {
+  private boolean isOut(GroupId group, String node) {
     return lostRecord(node)
-        .filter(record -> group != GroupAssignment.CATALOG || !isBeingActivated(record))
+        .filter(record -> !group.isCatalog() || !isBeingActivated(record))
         .isPresent();
   }
 
@@ -115,8 +116,7 @@ final class LostNodes {
           var activation = new Activation(node, record.epoch());
           List<Member> told =
               Stream.concat(
-                      cache.map().replicas(GroupAssignment.CATALOG).stream(),
-                      Stream.of(record.member()))
+                      cache.map().replicas(GroupId.CATALOG).stream(), Stream.of(record.member()))
                   .distinct()
                   .toList();
           BoundedFanOut.map(
@@ -164,12 +164,12 @@ final class LostNodes {
 
   /// Once the lost node has been replaced, the map has the group's members again.
   private static List<RaftMember> stillUnlisted(
-      CatalogMap map, int group, String lost, List<UnlistedMember> unlisted) {
+      CatalogMap map, GroupId group, String lost, List<UnlistedMember> unlisted) {
     if (map.assignment(group).filter(held -> !held.hosts().contains(lost)).isPresent()) {
       return List.of();
     }
     return unlisted.stream()
-        .filter(it -> it.group() == group)
+        .filter(it -> it.group().equals(group))
         .flatMap(it -> map.nodeRecord(it.node()).stream())
         .filter(record -> record.standing().member())
         .map(record -> LocalReplicas.peer(record.member()))
@@ -205,7 +205,7 @@ final class LostNodes {
     if (report.flatMap(it -> it.replica(group.group())).isPresent()) {
       return true;
     }
-    boolean catalog = group.group() == GroupAssignment.CATALOG;
+    boolean catalog = group.group().isCatalog();
     boolean listsAll =
         report
             .filter(it -> it.starting().isEmpty())
@@ -218,7 +218,7 @@ final class LostNodes {
   /// answer in its place. Until it has been replaced, the others that are leaving need not: they
   /// may have left already, and only a leader can record that. So a newcomer may be a member
   /// already, and the only sound one that knows.
-  static List<RaftMember> witnesses(CatalogMap map, int group, String lost) {
+  static List<RaftMember> witnesses(CatalogMap map, GroupId group, String lost) {
     List<String> nodes =
         map.assignment(group).stream()
             .flatMap(held ->
@@ -235,8 +235,7 @@ final class LostNodes {
     Map<String, NodeReport> answers = collectReports(map, lost);
     List<UnlistedMember> unlisted = findUnlisted(map, lost, answers);
     Stream<String> listed =
-        Stream.concat(
-                map.assignment(GroupAssignment.CATALOG).stream(), map.assignmentsOf(lost).stream())
+        Stream.concat(map.assignment(GroupId.CATALOG).stream(), map.assignmentsOf(lost).stream())
             .flatMap(group -> group.hosts().stream());
     List<Member> peers =
         Stream.concat(

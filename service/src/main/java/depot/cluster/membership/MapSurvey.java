@@ -5,6 +5,7 @@ import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
+import depot.cluster.shard.GroupId;
 import depot.raft.RecordedMembers;
 import depot.runtime.Threads;
 import java.util.List;
@@ -39,12 +40,12 @@ final class MapSurvey {
   }
 
   /// Never blocks. While any node is unheard, each call has it asked again.
-  RecordedMembers membersOf(int number) {
+  RecordedMembers membersOf(GroupId id) {
     // Read before the map, which then has all that they told.
     Set<String> answered = Set.copyOf(heard);
     boolean current = confirmed;
     CatalogMap map = cache.map();
-    GroupAssignment group = map.assignment(number).orElseThrow();
+    GroupAssignment group = map.assignment(id).orElseThrow();
     List<String> lost = declaredLost.get();
     List<String> unheard =
         current || group.replicas().size() != GROUP_SIZE
@@ -59,7 +60,7 @@ final class MapSurvey {
       inBackground(confirming, this::confirm);
     }
     // The catalog drops a dead member before it records that.
-    List<String> gone = number == GroupAssignment.CATALOG ? group.leaving() : List.of();
+    List<String> gone = id.isCatalog() ? group.leaving() : List.of();
     List<String> members = group.replicas().stream().filter(it -> !gone.contains(it)).toList();
     return new RecordedMembers(LocalReplicas.peers(map, members), unheard);
   }
@@ -68,8 +69,7 @@ final class MapSurvey {
   /// must any that has replaced or drained it. The start itself decides about the group's members.
   private static boolean isAwaited(CatalogMap map, GroupAssignment group, Member node) {
     return !group.replicas().contains(node.id())
-        && (node.has(NodeRole.DATA)
-            || (group.group() == GroupAssignment.CATALOG && node.has(NodeRole.CATALOG)))
+        && (node.has(NodeRole.DATA) || (group.group().isCatalog() && node.has(NodeRole.CATALOG)))
         && map.requireNode(node.id()).usable()
         && !PartitionFences.hasMachinesEnough(map);
   }

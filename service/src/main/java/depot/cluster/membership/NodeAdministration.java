@@ -4,12 +4,12 @@ import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogClient.Outcome;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.ExpectedRevision;
-import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeState;
 import depot.cluster.membership.ClusterStatus.Group;
+import depot.cluster.shard.GroupId;
 import depot.runtime.Timing;
 import java.util.List;
 import java.util.Optional;
@@ -154,9 +154,7 @@ public final class NodeAdministration {
   private CatalogMap freshMap(List<Member> nodes) {
     if (!cache.confirmPartitions()) {
       BoundedFanOut.map(
-          cache.map().replicas(GroupAssignment.CATALOG).stream()
-              .filter(it -> !nodes.contains(it))
-              .toList(),
+          cache.map().replicas(GroupId.CATALOG).stream().filter(it -> !nodes.contains(it)).toList(),
           member -> cache.exchange(member.endpoint()));
     }
     return cache.map();

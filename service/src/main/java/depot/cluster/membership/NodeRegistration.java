@@ -6,6 +6,7 @@ import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRecord;
+import depot.cluster.shard.GroupId;
 import depot.raft.FailureStreak;
 import depot.raft.ReplicaStatus.Phase;
 import depot.runtime.Timing;
@@ -30,7 +31,7 @@ final class NodeRegistration {
   private final Supplier<DiskLevel> disk;
   private final Duration repairDelay;
   private final LongSupplier nanoClock;
-  private final Map<Integer, FailureStreak> failures = new HashMap<>();
+  private final Map<GroupId, FailureStreak> failures = new HashMap<>();
 
   /// Since when the catalog has refused this node's machine.
   private OptionalLong refusedAtNanos = OptionalLong.empty();

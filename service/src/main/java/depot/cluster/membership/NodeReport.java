@@ -1,6 +1,7 @@
 package depot.cluster.membership;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import depot.cluster.shard.GroupId;
 import depot.raft.ReplicaStatus;
 import java.util.List;
 import java.util.Optional;
@@ -25,9 +26,9 @@ public record NodeReport(
     @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Boolean> starting) {
   /// One of its replicas. The catalog's has no contents.
   public record Held(
-      int group, ReplicaStatus status, Optional<PartitionLifecycle.Contents> contents) {}
+      GroupId group, ReplicaStatus status, Optional<PartitionLifecycle.Contents> contents) {}
 
-  Optional<Held> replica(int group) {
-    return replicas.stream().filter(held -> held.group() == group).findFirst();
+  Optional<Held> replica(GroupId group) {
+    return replicas.stream().filter(held -> held.group().equals(group)).findFirst();
   }
 }

@@ -2,7 +2,6 @@ package depot.cluster.membership;
 
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.FormatLevels;
-import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRecord;
@@ -11,6 +10,7 @@ import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.RpcTransport;
 import depot.cluster.rpc.Timeouts;
+import depot.cluster.shard.GroupId;
 import depot.plan.OpenLoad;
 import depot.raft.ReplicaStatus;
 import depot.runtime.Release;
@@ -32,8 +32,8 @@ import java.util.concurrent.locks.LockSupport;
 
 /// Produces this node's report and collects those of others. Reports are sent only on request.
 public final class NodeReporter {
-  static final RpcMethod<Integer, OneReplica> REPLICA_STATUS =
-      RpcMethod.of("node.replica", Integer.class, OneReplica.class);
+  static final RpcMethod<GroupId, OneReplica> REPLICA_STATUS =
+      RpcMethod.of("node.replica", GroupId.class, OneReplica.class);
 
   private static final long FIRST_RECOUNT_MILLIS = 60;
   private static final long LAST_RECOUNT_MILLIS = 960;
@@ -51,8 +51,8 @@ public final class NodeReporter {
   private final Path directory;
   private final StatusCollector collector;
   private final StoredLoadSurvey storedLoads;
-  private final Map<Integer, Long> leaderlessSinceNanos = new HashMap<>();
-  private volatile List<Integer> longLeaderless = List.of();
+  private final Map<GroupId, Long> leaderlessSinceNanos = new HashMap<>();
+  private volatile List<GroupId> longLeaderless = List.of();
   private volatile List<String> stuckNewcomers = List.of();
   private volatile boolean started;
 
@@ -70,11 +70,11 @@ public final class NodeReporter {
     this.partitions = partitions;
     this.directory = directory;
     this.collector = new StatusCollector(transport, this::own);
-    this.storedLoads = new StoredLoadSurvey(transport, replicas, partitions);
+    this.storedLoads = new StoredLoadSurvey(transport, cache, replicas, partitions);
     transport.serve(REPLICA_STATUS, (group, _) -> new OneReplica(status(group)));
   }
 
-  private Optional<ReplicaStatus> status(int group) {
+  private Optional<ReplicaStatus> status(GroupId group) {
     return replicas.get(group).map(replica -> replica.status());
   }
 
@@ -107,8 +107,8 @@ public final class NodeReporter {
     stuckNewcomers = List.copyOf(nodes);
   }
 
-  private Optional<PartitionLifecycle.Contents> contents(int group) {
-    return group == GroupAssignment.CATALOG ? Optional.empty() : partitions.contents(group);
+  private Optional<PartitionLifecycle.Contents> contents(GroupId group) {
+    return cache.map().shardOf(group).flatMap(partitions::contents);
   }
 
   /// Why this node is not ready, if it is not. It is ready once it is a member, all its replicas
@@ -169,7 +169,7 @@ public final class NodeReporter {
         .filter(it -> !it.equals(self.machine()));
   }
 
-  private Optional<String> problem(int group) {
+  private Optional<String> problem(GroupId group) {
     String name = LocalReplicas.name(group);
     Optional<ReplicaStatus> status = status(group);
     if (longLeaderless.contains(group) && status.filter(NodeReporter::lacksLeader).isPresent()) {
@@ -185,7 +185,7 @@ public final class NodeReporter {
   /// A replica that runs has caught up once. Only a leader shows that it still keeps up. Call this
   /// about once a second, from one thread.
   void watchLeaders(long nowNanos) {
-    List<Integer> leaderless =
+    List<GroupId> leaderless =
         replicas.all().entrySet().stream()
             .filter(it -> lacksLeader(it.getValue().status()))
             .map(Map.Entry::getKey)
@@ -245,8 +245,9 @@ public final class NodeReporter {
           within(
               limit,
               () ->
-                  partitions.missing(partition ->
-                      partition >= map.partitions() || copies.leader(partition).isPresent())),
+                  partitions.missing(shard ->
+                      shard.partition() >= map.partitions()
+                          || copies.leader(map.groupOf(shard)).isPresent())),
           Optional.empty());
     } catch (IOException silent) {
       return new ClusterStatus.Records(
@@ -256,7 +257,7 @@ public final class NodeReporter {
 
   private Optional<PlanCopies> planCopies(ReplicaCopies copies, Deadline limit) {
     try {
-      return copies.leader(GroupAssignment.CATALOG).isPresent()
+      return copies.leader(GroupId.CATALOG).isPresent()
           ? Optional.of(within(limit, () -> partitions.countPlanCopies(copies.answering())))
           : Optional.empty();
     } catch (IOException catalogSilent) {
@@ -285,7 +286,7 @@ public final class NodeReporter {
   }
 
   /// Empty if the node is silent or does not host the group.
-  Optional<ReplicaStatus> of(Member node, int group) {
+  Optional<ReplicaStatus> of(Member node, GroupId group) {
     return transport
         .tryCall(endpointOf(node), REPLICA_STATUS, group, Timeouts.CALL)
         .flatMap(OneReplica::status);

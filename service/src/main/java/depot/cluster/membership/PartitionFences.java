@@ -10,6 +10,7 @@ import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRecord;
 import depot.cluster.catalog.NodeState;
 import depot.cluster.catalog.PlacementPolicy;
+import depot.cluster.shard.GroupId;
 import depot.legacy.OldLevels;
 import depot.raft.FenceCommand;
 import depot.raft.FenceRecord;
@@ -30,7 +31,7 @@ import org.slf4j.LoggerFactory;
 /// @param repairDelay how long a node may be silent before it is replaced
 /// @param lossRecorder see [PartitionLifecycle#recordLoss]
 record PartitionFences(
-    int partition,
+    GroupId id,
     FenceClient fences,
     MapCache cache,
     CatalogClient catalog,
@@ -52,9 +53,9 @@ record PartitionFences(
 
   /// Whether a group should switch to quorums of three disks. For the catalog that must stay true
   /// once it is, so former members count.
-  static boolean switchIsDue(CatalogMap map, int group) {
+  static boolean switchIsDue(CatalogMap map, GroupId group) {
     return OldLevels.hasWitnesses(map.formatLevel())
-        && (group == GroupAssignment.CATALOG
+        && (group.isCatalog()
             ? map.nodeRecords().size() >= MIN_MACHINES
             : map.config().replicas() > 1 && hasMachinesEnough(map));
   }
@@ -67,25 +68,24 @@ record PartitionFences(
 
   @Override
   public Optional<FenceRecord> submit(FenceCommand command) {
-    return fences.submit(partition, OldLevels.asOf(cache.map().formatLevel(), command));
+    return fences.submit(id, OldLevels.asOf(cache.map().formatLevel(), command));
   }
 
   @Override
   public boolean isFounded() {
-    return cache.map().assignment(partition).filter(GroupAssignment::founded).isPresent();
+    return cache.map().assignment(id).filter(GroupAssignment::founded).isPresent();
   }
 
   /// Leaders of a lower format level take commands before they report the founding.
   @Override
   public boolean confirmsUnfounded(Duration waited) {
     CatalogMap map = cache.map();
-    GroupAssignment group = map.assignment(partition).orElseThrow();
+    GroupAssignment group = map.assignment(id).orElseThrow();
     return !group.founded()
         && waited.compareTo(repairDelay) >= 0
         && OldLevels.recordsFoundings(map.formatLevel())
         && catalog.change(
-                new MapChange.Confirm(partition, group.epoch()),
-                Timing.Membership.BACKGROUND_COMMIT)
+                new MapChange.Confirm(id, group.epoch()), Timing.Membership.BACKGROUND_COMMIT)
             instanceof CatalogClient.Outcome.Accepted;
   }
 
@@ -98,8 +98,8 @@ record PartitionFences(
   @Override
   public Optional<List<RaftMember>> confirmedHosts() {
     CatalogMap map = cache.map();
-    return map.assignment(partition)
-        .filter(group -> change(new MapChange.Confirm(partition, group.epoch())))
+    return map.assignment(id)
+        .filter(group -> change(new MapChange.Confirm(id, group.epoch())))
         .map(group -> LocalReplicas.peers(map, group.hosts()));
   }
 
@@ -121,12 +121,11 @@ record PartitionFences(
       records.stream().filter(record -> !record.away()).forEach(this::reportSilent);
     }
     CatalogMap map = cache.map();
-    GroupAssignment group = map.assignment(partition).orElseThrow();
+    GroupAssignment group = map.assignment(id).orElseThrow();
     Optional<List<String>> target = answeringTarget(map, group, silent);
     if (target.isPresent() && !target.get().equals(group.target())) {
-      log.warn(
-          "only this node still holds partition {}: rebuilding it on {}", partition, target.get());
-      var step = new MapChange.PlaceGroups.Step(partition, group.epoch(), target.get());
+      log.warn("only this node still holds partition {}: rebuilding it on {}", id, target.get());
+      var step = new MapChange.PlaceGroups.Step(id, group.epoch(), target.get());
       change(new MapChange.PlaceGroups(List.of(step)));
       return Optional.empty();
     }

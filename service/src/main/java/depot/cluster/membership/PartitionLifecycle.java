@@ -1,6 +1,7 @@
 package depot.cluster.membership;
 
 import depot.cluster.catalog.DiskLevel;
+import depot.cluster.shard.ShardId;
 import depot.plan.OpenLoad;
 import depot.raft.Replica;
 import depot.raft.StateMachine;
@@ -10,7 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /// What this node stores: the partitions that [ReplicaReconciler] gives it, and its copies of
 /// plans.
@@ -20,17 +21,17 @@ public interface PartitionLifecycle {
 
   /// Starts hosting a replica.
   ///
-  /// @param replicate starts the partition's group over a state machine
-  void host(int partition, Function<StateMachine, Replica> replicate);
+  /// @param replicate starts the shard's group over a state machine
+  void host(ShardId shard, Function<StateMachine, Replica> replicate);
 
   /// The replica has been replaced and has stopped: deletes whatever is left of it.
-  void release(int partition) throws IOException;
+  void release(ShardId shard) throws IOException;
 
-  /// What this node's replica of a partition holds. Never blocks.
-  Optional<Contents> contents(int partition);
+  /// What this node's replica of a shard holds. Never blocks.
+  Optional<Contents> contents(ShardId shard);
 
   /// For a replica that has no [#contents] yet. It may take seconds.
-  StoredLoads storedLoads(int partition, Replica waiting) throws IOException;
+  StoredLoads storedLoads(ShardId shard, Replica waiting) throws IOException;
 
   /// A hash of the area in which this node takes drops, which all nodes should share.
   String allowedAreaDigest();
@@ -53,10 +54,10 @@ public interface PartitionLifecycle {
 
   /// Compares the partitions with the catalog's records of them.
   ///
-  /// @param hasLeader a partition without one is passed over
-  List<MissingPartitions> missing(IntPredicate hasLeader) throws IOException;
+  /// @param hasLeader a shard without one is passed over
+  List<MissingPartitions> missing(Predicate<ShardId> hasLeader) throws IOException;
 
   /// Makes a partition missing until an operator accepts the loss of what its witness has seen.
   /// Returns whether the catalog has confirmed that.
-  boolean recordLoss(int partition, WitnessRecord witness);
+  boolean recordLoss(ShardId shard, WitnessRecord witness);
 }

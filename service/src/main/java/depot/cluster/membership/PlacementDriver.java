@@ -3,7 +3,6 @@ package depot.cluster.membership;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.FormatLevels;
-import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.MapChange.PlaceGroups.Step;
@@ -14,6 +13,7 @@ import depot.cluster.catalog.PartitionWeights;
 import depot.cluster.catalog.PlacementPolicy;
 import depot.cluster.catalog.ZoneSpread;
 import depot.cluster.rpc.RpcEndpoint;
+import depot.cluster.shard.GroupId;
 import depot.raft.RaftMember;
 import depot.raft.ReplicaStatus;
 import depot.raft.ReplicaStatus.Phase;
@@ -91,7 +91,7 @@ final class PlacementDriver {
     CatalogMap map = cache.map();
     Optional<ReplicaStatus> leading =
         replicas
-            .get(GroupAssignment.CATALOG)
+            .get(GroupId.CATALOG)
             .map(it -> it.status())
             .filter(it -> it.phase() == Phase.LEADING);
     if (leading.isEmpty()) {
@@ -151,7 +151,7 @@ final class PlacementDriver {
 
   /// Returns whether it has taken a step.
   private boolean substituteInCatalog(CatalogMap map, ReplicaStatus leader, Set<String> stuck) {
-    boolean moving = map.assignment(GroupAssignment.CATALOG).orElseThrow().moving();
+    boolean moving = map.assignment(GroupId.CATALOG).orElseThrow().moving();
     if (!moving && nanoClock.getAsLong() - nextSubstitutionNanos < 0) {
       return false;
     }

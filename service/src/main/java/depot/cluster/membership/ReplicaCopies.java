@@ -4,6 +4,8 @@ import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Member;
 import depot.cluster.membership.NodeReport.Held;
+import depot.cluster.shard.GroupId;
+import depot.cluster.shard.ShardId;
 import depot.raft.RaftMember;
 import depot.raft.ReplicaStatus;
 import depot.raft.ReplicaStatus.Phase;
@@ -24,8 +26,8 @@ import java.util.Set;
 final class ReplicaCopies {
   private final CatalogMap map;
   private final Map<String, NodeReport> reports;
-  private final Map<Integer, Long> requiredIndexes = new HashMap<>();
-  private final Map<Integer, String> leaders = new HashMap<>();
+  private final Map<GroupId, Long> requiredIndexes = new HashMap<>();
+  private final Map<GroupId, String> leaders = new HashMap<>();
 
   ReplicaCopies(CatalogMap map, Map<String, NodeReport> firstReports) {
     this.map = map;
@@ -56,17 +58,21 @@ final class ReplicaCopies {
     return reports.keySet();
   }
 
+  GroupId groupOf(ShardId shard) {
+    return map.groupOf(shard);
+  }
+
   Optional<NodeReport> report(String node) {
     return Optional.ofNullable(reports.get(node));
   }
 
-  Optional<Held> held(int group, String node) {
+  Optional<Held> held(GroupId group, String node) {
     return report(node).flatMap(it -> it.replica(group));
   }
 
   /// The replica with the newest contents. Opening or closing a load makes no version, so among
   /// those of one version it is the leader, or else the one with the most entries.
-  Optional<Held> furthestApplied(int group) {
+  Optional<Held> furthestApplied(GroupId group) {
     return map.assignment(group).stream()
         .flatMap(assignment -> assignment.hosts().stream())
         .flatMap(node -> held(group, node).stream())
@@ -77,7 +83,7 @@ final class ReplicaCopies {
                 .thenComparingLong(held -> held.status().appliedIndex()));
   }
 
-  Optional<String> leader(int group) {
+  Optional<String> leader(GroupId group) {
     return Optional.ofNullable(leaders.get(group));
   }
 
@@ -93,7 +99,7 @@ final class ReplicaCopies {
         .toList();
   }
 
-  boolean caughtUp(int group, String node) {
+  boolean caughtUp(GroupId group, String node) {
     return running(group, node).isPresent() && !lags(group, node);
   }
 
@@ -110,7 +116,7 @@ final class ReplicaCopies {
   }
 
   /// Why a replica does not count as a copy, if its phase does not already explain that.
-  Optional<String> whyNotCounted(int group, String node) {
+  Optional<String> whyNotCounted(GroupId group, String node) {
     if (!map.requireNode(node).standing().member()) {
       return Optional.of(
           "declared %s: add a machine, or start and activate it"
@@ -127,7 +133,7 @@ final class ReplicaCopies {
       return Optional.of("its leader does not count it as a member");
     }
     return Optional.of("dropped until it answers again")
-        .filter(_ -> unlisted && group == GroupAssignment.CATALOG && report(node).isEmpty());
+        .filter(_ -> unlisted && group.isCatalog() && report(node).isEmpty());
   }
 
   /// Whom a running replica needs for an election, if it has no leader and its members are not the
@@ -147,14 +153,14 @@ final class ReplicaCopies {
         .isPresent();
   }
 
-  private Optional<List<String>> members(int group) {
+  private Optional<List<String>> members(GroupId group) {
     return leader(group)
         .flatMap(leader -> status(group, leader))
         .map(status -> status.members().stream().map(RaftMember::id).toList());
   }
 
   /// At rest it lacks no entry, and yet the group would not outlive the loss of another replica.
-  private boolean isSilentToLeader(int group, String node) {
+  private boolean isSilentToLeader(GroupId group, String node) {
     return leader(group).flatMap(leader -> status(group, leader)).stream()
         .flatMap(status -> status.followers().stream())
         .anyMatch(follower ->
@@ -162,17 +168,17 @@ final class ReplicaCopies {
                 && follower.silence().compareTo(Timing.Raft.QUORUM_TIMEOUT) > 0);
   }
 
-  private boolean lags(int group, String node) {
+  private boolean lags(GroupId group, String node) {
     return running(group, node)
         .filter(it -> it.appliedIndex() < requiredIndexes.getOrDefault(group, 0L))
         .isPresent();
   }
 
-  private Optional<ReplicaStatus> running(int group, String node) {
+  private Optional<ReplicaStatus> running(GroupId group, String node) {
     return status(group, node).filter(it -> it.phase().running());
   }
 
-  private Optional<ReplicaStatus> status(int group, String node) {
+  private Optional<ReplicaStatus> status(GroupId group, String node) {
     return held(group, node).map(Held::status);
   }
 }

@@ -1,11 +1,11 @@
 package depot.cluster.membership;
 
 import depot.cluster.catalog.CatalogMap;
-import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcTransport;
 import depot.cluster.rpc.Timeouts;
+import depot.cluster.shard.GroupId;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -57,7 +57,7 @@ final class SeedGreeter {
   void round() {
     CatalogMap map = cache.map();
     int rounds = Math.ceilDiv(map.nodeRecords().size(), GREETERS_PER_ROUND);
-    if (map.replicas(GroupAssignment.CATALOG).contains(cache.self())
+    if (map.replicas(GroupId.CATALOG).contains(cache.self())
         || random.nextInt(confirmed ? rounds : Math.min(rounds, MAX_ROUNDS_UNCONFIRMED)) == 0) {
       boolean inTurn = confirmed && starved.getAsBoolean();
       confirmed = false;

@@ -4,6 +4,7 @@ import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.PartitionWeights;
+import depot.cluster.shard.GroupId;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +26,7 @@ final class SizeSurvey {
   private final Function<List<Member>, Map<String, NodeReport>> reports;
   private final LongSupplier nanoClock;
   private PartitionWeights weights = PartitionWeights.UNKNOWN;
-  private @Nullable CompletableFuture<Map<Integer, Long>> running;
+  private @Nullable CompletableFuture<Map<GroupId, Long>> running;
   private long lastEndNanos;
   private long lastCallNanos;
 
@@ -44,7 +45,7 @@ final class SizeSurvey {
       running = null;
     }
     lastCallNanos = nanoClock.getAsLong();
-    CompletableFuture<Map<Integer, Long>> survey = running;
+    CompletableFuture<Map<GroupId, Long>> survey = running;
     Duration period = weights.complete() ? PERIOD : PERIOD_WHILE_INCOMPLETE;
     long periods = 1L + map.nodeRecords().size() / NODES_PER_PERIOD;
     if (survey != null && survey.isDone()) {
@@ -54,15 +55,14 @@ final class SizeSurvey {
     } else if (survey == null
         && map.formed()
         && nanoClock.getAsLong() - lastEndNanos >= periods * period.toNanos()) {
-      running =
-          CompletableFuture.supplyAsync(() -> bytesByPartition(map), Thread::startVirtualThread);
+      running = CompletableFuture.supplyAsync(() -> bytesByGroup(map), Thread::startVirtualThread);
     }
     return weights;
   }
 
   /// The least of the running replicas, since each may also keep the files of old versions.
-  private Map<Integer, Long> bytesByPartition(CatalogMap map) {
-    var bytes = new HashMap<Integer, Long>();
+  private Map<GroupId, Long> bytesByGroup(CatalogMap map) {
+    var bytes = new HashMap<GroupId, Long>();
     reports
         .apply(map.membersWith(NodeRole.DATA))
         .forEach((node, report) -> {

@@ -1,12 +1,14 @@
 package depot.cluster.membership;
 
 import depot.cluster.catalog.CatalogMap;
-import depot.cluster.catalog.GroupAssignment;
+import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.Member;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.RpcTransport;
 import depot.cluster.rpc.Timeouts;
+import depot.cluster.shard.GroupId;
+import depot.cluster.shard.ShardId;
 import depot.plan.OpenLoad;
 import depot.raft.Replica;
 import depot.runtime.Threads;
@@ -47,12 +49,11 @@ final class StoredLoadSurvey {
 
   /// What one replica has.
   private record Log(NodeReport.Held replica, StoredLoads loads) {
-    static Log appliedBy(NodeReport.Held replica) {
+    static Log appliedBy(int partition, NodeReport.Held replica) {
       PartitionLifecycle.Contents contents = replica.contents().orElseThrow();
       long index = replica.status().appliedIndex();
       return new Log(
-          replica,
-          new StoredLoads(replica.group(), contents.version(), index, contents.openLoads()));
+          replica, new StoredLoads(partition, contents.version(), index, contents.openLoads()));
     }
 
     long term() {
@@ -61,6 +62,7 @@ final class StoredLoadSurvey {
   }
 
   private final RpcTransport transport;
+  private final MapCache cache;
   private final LocalReplicas replicas;
   private final PartitionLifecycle partitions;
   private final Map<Replica, StoredLoads> replayed = new ConcurrentHashMap<>();
@@ -68,7 +70,12 @@ final class StoredLoadSurvey {
   /// One log at a time, so that the recovery keeps the other cores.
   private final Lock replaying = new ReentrantLock();
 
-  StoredLoadSurvey(RpcTransport transport, LocalReplicas replicas, PartitionLifecycle partitions) {
+  StoredLoadSurvey(
+      RpcTransport transport,
+      MapCache cache,
+      LocalReplicas replicas,
+      PartitionLifecycle partitions) {
+    this.cache = cache;
     this.transport = transport;
     this.replicas = replicas;
     this.partitions = partitions;
@@ -96,10 +103,18 @@ final class StoredLoadSurvey {
     byNode.forEach((node, all) ->
         all.forEach(loads ->
             logs.computeIfAbsent(loads.partition(), _ -> new ArrayList<>())
-                .add(new Log(copies.held(loads.partition(), node).orElseThrow(), loads))));
+                .add(
+                    new Log(
+                        copies
+                            .held(copies.groupOf(ShardId.only(loads.partition())), node)
+                            .orElseThrow(),
+                        loads))));
     var chosen = new TreeMap<Integer, List<OpenLoad>>();
     logs.forEach((partition, ofPartition) -> {
-      copies.furthestApplied(partition).map(Log::appliedBy).ifPresent(ofPartition::add);
+      copies
+          .furthestApplied(copies.groupOf(ShardId.only(partition)))
+          .map(held -> Log.appliedBy(partition, held))
+          .ifPresent(ofPartition::add);
       var byId = new LinkedHashMap<String, OpenLoad>();
       Stream.of(Comparator.comparingLong(Log::term).thenComparing(BY_LENGTH), BY_LENGTH)
           .flatMap(order -> Collections.max(ofPartition, order).loads().openLoads().stream())
@@ -113,8 +128,9 @@ final class StoredLoadSurvey {
     return copies.report(node.id()).stream()
         .flatMap(report -> report.replicas().stream())
         .filter(held -> held.contents().isEmpty())
-        .mapToInt(NodeReport.Held::group)
-        .filter(group -> group != GroupAssignment.CATALOG && copies.leader(group).isEmpty())
+        .map(NodeReport.Held::group)
+        .filter(group -> !group.isCatalog() && copies.leader(group).isEmpty())
+        .mapToInt(GroupId::number)
         .toArray();
   }
 
@@ -124,39 +140,44 @@ final class StoredLoadSurvey {
         : transport.tryCall(node, READ, wanted, Timeouts.CALL).map(List::of).orElse(List.of());
   }
 
-  private StoredLoads[] own(int[] wanted) throws InterruptedException {
+  private StoredLoads[] own(int[] numbers) throws InterruptedException {
+    List<GroupId> wanted = IntStream.of(numbers).mapToObj(GroupId::of).toList();
     Thread reader = Threads.daemon("replaying-loads").start(() -> replay(wanted));
     var _ = reader.join(REPLAY_WAIT);
-    return IntStream.of(wanted)
-        .mapToObj(partition -> replicas.get(partition).map(replayed::get))
+    return wanted.stream()
+        .map(group -> replicas.get(group).map(replayed::get))
         .flatMap(Optional::stream)
         .toArray(StoredLoads[]::new);
   }
 
-  private void replay(int[] wanted) {
+  private void replay(List<GroupId> wanted) {
     if (!replaying.tryLock()) {
       return;
     }
     try {
       replayed.keySet().retainAll(replicas.all().values());
-      for (int partition : wanted) {
-        replicas
-            .get(partition)
-            .filter(replica ->
-                !replayed.containsKey(replica) && partitions.contents(partition).isEmpty())
-            .ifPresent(replica -> replay(partition, replica));
+      for (GroupId group : wanted) {
+        cache
+            .map()
+            .shardOf(group)
+            .ifPresent(shard ->
+                replicas
+                    .get(group)
+                    .filter(replica ->
+                        !replayed.containsKey(replica) && partitions.contents(shard).isEmpty())
+                    .ifPresent(replica -> replay(shard, replica)));
       }
     } finally {
       replaying.unlock();
     }
   }
 
-  private void replay(int partition, Replica replica) {
+  private void replay(ShardId shard, Replica replica) {
     try {
-      replayed.put(replica, partitions.storedLoads(partition, replica));
+      replayed.put(replica, partitions.storedLoads(shard, replica));
     } catch (IOException | RuntimeException unreadable) {
       // Its own recovery finds out why, and reports that.
-      log.debug("The loads of partition {} cannot be read: {}", partition, unreadable.toString());
+      log.debug("The loads of partition {} cannot be read: {}", shard, unreadable.toString());
     }
   }
 }

@@ -5,6 +5,7 @@ import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRecord;
+import depot.cluster.shard.GroupId;
 import depot.raft.ReplicaStatus.Phase;
 import java.time.Duration;
 import java.util.Collection;
@@ -58,8 +59,8 @@ final class StuckNewcomers {
             .filter(it -> it.getValue().status().phase() == Phase.LEADING)
             .flatMap(it -> map.assignment(it.getKey()).stream())
             .toList();
-    boolean leadsCatalog = led.stream().anyMatch(it -> it.group() == GroupAssignment.CATALOG);
-    var joining = new TreeMap<String, Integer>();
+    boolean leadsCatalog = led.stream().anyMatch(it -> it.group().isCatalog());
+    var joining = new TreeMap<String, GroupId>();
     (leadsCatalog ? map.assignments() : led)
         .forEach(group -> group.joining().forEach(node -> joining.put(node, group.group())));
     joining.remove(cache.self().id());
@@ -106,7 +107,7 @@ final class StuckNewcomers {
   }
 
   /// A node whose API is silent too is left to the leaders, who report it.
-  private boolean probe(Member node, int group) {
+  private boolean probe(Member node, GroupId group) {
     long askedNanos = nanoClock.getAsLong();
     if (replicas.answers(node, List.of(group)) || reports.of(node).isEmpty()) {
       silentSinceNanos.remove(node.id());

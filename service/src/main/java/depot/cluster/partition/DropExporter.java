@@ -10,6 +10,7 @@ import depot.cluster.rpc.MessageCodec;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
+import depot.cluster.shard.ShardId;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.index.SkippedDrops;
@@ -274,7 +275,7 @@ public final class DropExporter {
   }
 
   private List<String> replicasOf(int partition) {
-    return topology.map().replicas(partition).stream()
+    return topology.map().replicasOf(ShardId.only(partition)).stream()
         .map(Member::id)
         .sorted(Comparator.comparing(node -> !topology.isNear(node)))
         .toList();

@@ -11,6 +11,8 @@ import depot.cluster.rpc.ReplicaSelector;
 import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
+import depot.cluster.shard.GroupId;
+import depot.cluster.shard.ShardId;
 import depot.search.Deadline;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -74,8 +76,9 @@ final class LeaderForwarder {
     String reason = "it has no leader";
     boolean mayHaveApplied = false;
     ReplicaSelector selector = peers.select(() -> likeliestFirst(partition));
+    GroupId group = topology.map().groupOf(ShardId.only(partition));
     LeaderSearches searches = peers.leaderSearches();
-    while (searches.awaitTurn(partition, believedLeader(partition).isPresent(), deadline)) {
+    while (searches.awaitTurn(group, believedLeader(partition).isPresent(), deadline)) {
       for (String node : selector) {
         if (deadline.passed()) {
           break;
@@ -89,12 +92,12 @@ final class LeaderForwarder {
         } else {
           lastLeader.put(partition, node);
           leaderless.remove(partition);
-          searches.noteAnswer(partition);
+          searches.noteAnswer(group);
           return reply.withLeader(node);
         }
       }
       leaderless.add(partition);
-      searches.noteFailure(partition);
+      searches.noteFailure(group);
     }
     return PartitionReply.of(Kind.UNKNOWN, reason);
   }
@@ -134,7 +137,7 @@ final class LeaderForwarder {
   }
 
   private boolean hasLostMajority(int partition) {
-    List<Member> replicas = topology.map().replicas(partition);
+    List<Member> replicas = topology.map().replicasOf(ShardId.only(partition));
     return 2 * replicas.stream().map(Member::id).filter(peers.detector()::hasFailed).count()
         > replicas.size();
   }
@@ -143,7 +146,7 @@ final class LeaderForwarder {
     var nodes = new ArrayList<String>();
     believedLeader(partition).ifPresent(nodes::add);
     Optional.ofNullable(lastLeader.get(partition)).ifPresent(nodes::add);
-    topology.map().replicas(partition).forEach(replica -> nodes.add(replica.id()));
+    topology.map().replicasOf(ShardId.only(partition)).forEach(replica -> nodes.add(replica.id()));
     return nodes;
   }
 
@@ -174,7 +177,8 @@ final class LeaderForwarder {
 
   /// Whether this node's replica knows a leader, and neither that nor most replicas are suspected.
   boolean hasAnsweringLeader(int partition) {
-    List<String> replicas = topology.map().replicas(partition).stream().map(Member::id).toList();
+    List<String> replicas =
+        topology.map().replicasOf(ShardId.only(partition)).stream().map(Member::id).toList();
     List<String> answering = peers.detector().unsuspected(replicas);
     return 2 * answering.size() > replicas.size()
         && believedLeader(partition).filter(answering::contains).isPresent();
@@ -230,7 +234,7 @@ final class LeaderForwarder {
 
   /// Another replica that says that it leads.
   private Optional<String> successorOf(String node, int partition, Deadline deadline) {
-    return topology.map().replicas(partition).stream()
+    return topology.map().replicasOf(ShardId.only(partition)).stream()
         .map(Member::id)
         .filter(other -> !other.equals(node) && !deadline.passed())
         .filter(other -> hints.from(other, partition).filter(it -> it.names(other)).isPresent())

@@ -5,6 +5,7 @@ import depot.cluster.catalog.Topology;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
+import depot.cluster.shard.ShardId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +56,7 @@ final class LoadRoom {
 
   boolean onEveryReplicaOf(int partition) {
     List<String> others =
-        topology.map().replicas(partition).stream()
+        topology.map().replicasOf(ShardId.only(partition)).stream()
             .map(Member::id)
             .filter(node -> !node.equals(topology.self().id()))
             .toList();

@@ -3,6 +3,7 @@ package depot.cluster.partition;
 import depot.cluster.catalog.DiskLevel;
 import depot.cluster.catalog.Topology;
 import depot.cluster.rpc.Peers;
+import depot.cluster.shard.ShardId;
 import depot.plan.Coverage;
 import depot.query.CoveredResult;
 import depot.query.PartitionQuery;
@@ -232,7 +233,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
       return here.purge(point);
     }
     boolean assigned =
-        topology.map().replicas(point.partition()).stream()
+        topology.map().replicasOf(ShardId.only(point.partition())).stream()
             .anyMatch(node -> node.id().equals(topology.self().id()));
     return assigned ? Optional.of("a replica that has not started") : Optional.empty();
   }

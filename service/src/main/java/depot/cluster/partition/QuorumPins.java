@@ -6,6 +6,7 @@ import depot.cluster.rpc.Backoff;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
+import depot.cluster.shard.ShardId;
 import depot.raft.LogReport;
 import depot.runtime.Starvation;
 import java.util.Collection;
@@ -47,7 +48,7 @@ final class QuorumPins {
   /// valid however old it grows, because it was given after this call began.
   void start(int partition, BooleanSupplier done, Consumer<PartitionReply> onPinned) {
     Map<String, LocalPin> latest = new ConcurrentHashMap<>();
-    for (Member replica : topology.map().replicas(partition)) {
+    for (Member replica : topology.map().replicasOf(ShardId.only(partition))) {
       Thread.startVirtualThread(() -> {
         try {
           // On a starved machine the leader is probably only slow, and gets longer.

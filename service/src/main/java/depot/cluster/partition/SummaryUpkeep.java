@@ -1,6 +1,7 @@
 package depot.cluster.partition;
 
 import depot.cluster.catalog.Topology;
+import depot.cluster.shard.ShardId;
 import depot.index.Segment;
 import depot.query.PartitionSnapshot;
 import depot.query.PartitionSummary;
@@ -58,7 +59,7 @@ final class SummaryUpkeep implements AutoCloseable {
             .map(here -> sourceOf(here.getKey(), here.getValue()))
             .toList(),
         partition ->
-            topology.map().replicas(partition).stream()
+            topology.map().replicasOf(ShardId.only(partition)).stream()
                 .anyMatch(node -> node.id().equals(topology.self().id())));
   }
 

@@ -1,12 +1,12 @@
 package depot.cluster.purge;
 
 import depot.cluster.archive.PlanArchive;
-import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
+import depot.cluster.shard.GroupId;
 import depot.raft.Replica;
 import java.io.IOException;
 import java.util.List;
@@ -73,6 +73,6 @@ final class CatalogPurge implements PlanPurge.CatalogLog {
   }
 
   List<String> members() {
-    return topology.map().replicas(GroupAssignment.CATALOG).stream().map(Member::id).toList();
+    return topology.map().replicas(GroupId.CATALOG).stream().map(Member::id).toList();
   }
 }

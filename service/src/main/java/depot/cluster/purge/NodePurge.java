@@ -4,7 +4,6 @@ import depot.cluster.archive.CompleteCuts;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.UnlistedBodies;
 import depot.cluster.catalog.ExpectedRevision;
-import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Topology;
 import depot.cluster.jobs.RecentRequests;
 import depot.cluster.membership.BoundedFanOut;
@@ -14,6 +13,8 @@ import depot.cluster.partition.PurgePoint;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
+import depot.cluster.shard.GroupId;
+import depot.cluster.shard.ShardId;
 import depot.raft.Replica;
 import depot.raft.storage.ReplicasOnDisk;
 import depot.store.DurableFiles;
@@ -88,6 +89,7 @@ public final class NodePurge {
   private final Peers peers;
   private final PartitionHost partitions;
   private final Planning planning;
+  private final Topology topology;
   private final CatalogPurge catalog;
   private final PlanPurgeRunner plans;
   private final Path groups;
@@ -122,6 +124,7 @@ public final class NodePurge {
     this.foreign = foreign;
     this.otherDirectories = otherDirectories;
     PlanArchive archive = planning.archive();
+    this.topology = topology;
     catalog = new CatalogPurge(topology, peers, archive, catalogReplica);
     var removals = new PartitionRemovals(topology, peers, partitions);
     var planners = new PlannerWatch(topology, peers, archive, planning::recentRequests);
@@ -191,7 +194,7 @@ public final class NodePurge {
             .step(outcome.catalogIndex())
             .ifPresent(what -> remaining.add("the catalog: " + what));
         if (!catalog.runsHere()) {
-          idleReplica(GroupAssignment.CATALOG).ifPresent(it -> remaining.add("the catalog: " + it));
+          idleReplica(GroupId.CATALOG).ifPresent(it -> remaining.add("the catalog: " + it));
         }
         deleted = deleteBodies(round, outcome, remaining);
       }
@@ -241,7 +244,7 @@ public final class NodePurge {
       Optional<String> left =
           remembers ? Optional.of("a replica that is behind") : partitions.purge(point);
       if (left.isEmpty() && partitions.statistics(partition).isEmpty()) {
-        left = idleReplica(partition);
+        left = idleReplica(topology.map().groupOf(ShardId.only(partition)));
       }
       left.ifPresent(what -> remaining.add("partition %s: %s".formatted(partition, what)));
     }
@@ -251,7 +254,7 @@ public final class NodePurge {
     }
   }
 
-  private Optional<String> idleReplica(int group) throws IOException {
+  private Optional<String> idleReplica(GroupId group) throws IOException {
     return ReplicasOnDisk.withFiles(groups, LocalReplicas.name(group))
         .map(path -> "a replica that does not run, in " + path);
   }

@@ -10,6 +10,7 @@ import depot.cluster.rpc.MessageCodec;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
+import depot.cluster.shard.ShardId;
 import depot.runtime.Timing;
 import depot.store.RemovedPlaces;
 import java.io.IOException;
@@ -108,7 +109,8 @@ final class PartitionRemovals implements PlanPurge.Removals {
   private <R> R fromAnyReplica(int partition, Function<String, Optional<R>> call)
       throws IOException {
     return peers
-        .select(() -> topology.map().replicas(partition).stream().map(Member::id).toList())
+        .select(() ->
+            topology.map().replicasOf(ShardId.only(partition)).stream().map(Member::id).toList())
         .firstAnswer(call)
         .orElseThrow(() -> unavailable(partition));
   }

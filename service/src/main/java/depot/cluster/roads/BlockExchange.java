@@ -1,7 +1,6 @@
 package depot.cluster.roads;
 
 import depot.cluster.catalog.ClusterMap;
-import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
@@ -11,6 +10,7 @@ import depot.cluster.rpc.MessageCodec;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
+import depot.cluster.shard.GroupId;
 import depot.formats.RoadMapBlocks;
 import java.io.IOException;
 import java.time.Duration;
@@ -60,8 +60,7 @@ final class BlockExchange {
   List<Member> keepers() {
     ClusterMap map = topology.map();
     return Stream.concat(
-            map.replicas(GroupAssignment.CATALOG).stream(),
-            map.membersWith(NodeRole.PLANNER).stream())
+            map.replicas(GroupId.CATALOG).stream(), map.membersWith(NodeRole.PLANNER).stream())
         .distinct()
         .toList();
   }

@@ -1,5 +1,6 @@
 package depot.cluster.rpc;
 
+import depot.cluster.shard.GroupId;
 import depot.search.Deadline;
 import java.time.Duration;
 import java.util.HashMap;
@@ -18,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 /// wait. All partitions share one turn while no leader at all answers, as after a power cut, and
 /// while a starved node misses several.
 public final class LeaderSearches {
-  /// The catalog's number. Every other group is a partition.
-  public static final int CATALOG = -1;
 
   /// Longer than an election, and than the period in which each node reads the catalog's clock.
   private static final long LASTING_AFTER_NANOS = Duration.ofSeconds(3).toNanos();
@@ -49,7 +48,7 @@ public final class LeaderSearches {
   private final BooleanSupplier starved;
   private final Runnable refreshMap;
   private final LongSupplier nanoClock;
-  private final Map<Integer, Outage> byGroup = new HashMap<>();
+  private final Map<GroupId, Outage> byGroup = new HashMap<>();
   private @Nullable Outage ofAllGroups;
   private @Nullable Outage ofSeveralGroups;
 
@@ -68,14 +67,14 @@ public final class LeaderSearches {
   ///
   /// @param knowsLeader whether this node's own replica does. The group then has its own turns
   /// @return false if the deadline passed first
-  public synchronized boolean awaitTurn(int group, boolean knowsLeader, Deadline deadline)
+  public synchronized boolean awaitTurn(GroupId group, boolean knowsLeader, Deadline deadline)
       throws InterruptedException {
     while (!deadline.passed()) {
       Outage own = byGroup.get(group);
       if (own == null || own.nanosUntilForgotten() <= 0) {
         return true;
       }
-      Outage turn = group == CATALOG || knowsLeader ? own : sharedOutage().orElse(own);
+      Outage turn = group.isCatalog() || knowsLeader ? own : sharedOutage().orElse(own);
       long waitNanos = turn.nextRoundNanos - nanoClock.getAsLong();
       if (waitNanos <= 0) {
         turn.nextRoundNanos = nanoClock.getAsLong() + turn.backoff.pause().toNanos();
@@ -88,7 +87,7 @@ public final class LeaderSearches {
   }
 
   /// Notes that the group's leader has answered.
-  public synchronized void noteAnswer(int group) {
+  public synchronized void noteAnswer(GroupId group) {
     boolean isBack = byGroup.remove(group) != null;
     if (isBack && ofSeveralGroups != null) {
       // So may the next be.
@@ -102,7 +101,7 @@ public final class LeaderSearches {
   }
 
   /// Notes a round without an answer, and asks for a newer map, which may name other nodes.
-  public synchronized void noteFailure(int group) {
+  public synchronized void noteFailure(GroupId group) {
     refreshMap.run();
     byGroup.put(group, continued(byGroup.get(group)));
     byGroup.values().removeIf(outage -> outage.nanosUntilForgotten() <= 0);

@@ -8,6 +8,7 @@ import depot.cluster.partition.PartitionAccess;
 import depot.cluster.rpc.HeaderAndPayload;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.Timeouts;
+import depot.cluster.shard.ShardId;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.plan.Plan.NodeTime;
@@ -235,7 +236,8 @@ public final class AggregationTree {
 
   /// Pings tell this far more cheaply than pins.
   private boolean lacksMajority(int partition) {
-    List<String> nodes = topology.map().replicas(partition).stream().map(Member::id).toList();
+    List<String> nodes =
+        topology.map().replicasOf(ShardId.only(partition)).stream().map(Member::id).toList();
     return 2 * caller.peers().detector().unsuspected(nodes).size() <= nodes.size();
   }
 
@@ -264,7 +266,7 @@ public final class AggregationTree {
     if (!request.suspects().isEmpty()) {
       request.tasks().stream()
           .filter(task -> caller.isSelf(task.nodes().getFirst()))
-          .flatMap(task -> topology.map().replicas(task.partition()).stream())
+          .flatMap(task -> topology.map().replicasOf(ShardId.only(task.partition())).stream())
           .map(Member::id)
           .filter(request.suspects()::contains)
           .forEach(caller.peers().detector()::suspect);
@@ -497,7 +499,7 @@ public final class AggregationTree {
       var tasks = new ArrayList<PartitionTask>();
       for (Coverage.Entry entry : entries) {
         Set<String> slow = passedOver.getOrDefault(entry.partition(), Set.of());
-        var replicas = new ArrayList<>(topology.map().replicas(entry.partition()));
+        var replicas = new ArrayList<>(topology.map().replicasOf(ShardId.only(entry.partition())));
         Collections.rotate(replicas, nearFirst ? -rotation : 0);
         List<String> nodes =
             replicas.stream()

@@ -7,6 +7,7 @@ import depot.cluster.rpc.FailureDetector;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
+import depot.cluster.shard.ShardId;
 import depot.search.Deadline;
 import java.time.Duration;
 import java.util.Collection;
@@ -202,7 +203,8 @@ final class CutOffDetector {
 
   /// Whether live nodes have lately been very slow, or most of its replicas answer pings.
   private boolean mayBeOnlyLate(int partition) {
-    List<String> replicas = topology.map().replicas(partition).stream().map(Member::id).toList();
+    List<String> replicas =
+        topology.map().replicasOf(ShardId.only(partition)).stream().map(Member::id).toList();
     return failures.stretch(OWN_PIN_TIMEOUT).compareTo(MAX_OWN_PIN_TIMEOUT) > 0
         || 2 * failures.unsuspected(replicas).size() > replicas.size();
   }

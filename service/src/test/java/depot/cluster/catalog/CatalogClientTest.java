@@ -10,6 +10,7 @@ import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcTransport;
 import depot.cluster.rpc.Timeouts;
+import depot.cluster.shard.GroupId;
 import depot.geometry.Space;
 import depot.raft.FenceCommand;
 import depot.raft.Replica;
@@ -67,7 +68,7 @@ class CatalogClientTest {
   void marksAndMovesAreRelayedAroundACutLink() {
     CatalogClient client = cutOffFromTheLeader();
     byte[] fences = JsonCodec.encode(new FenceTable.Commands(List.of()));
-    var confirm = new MapChange.Confirm(GroupAssignment.CATALOG, 1);
+    var confirm = new MapChange.Confirm(GroupId.CATALOG, 1);
 
     assertThat(client.submit(FenceTable.NAME, fences, Duration.ofSeconds(30))).isPresent();
     assertThat(client.change(confirm, Duration.ofSeconds(30)))
@@ -120,7 +121,7 @@ class CatalogClientTest {
           return peers.detector().stretch(Timeouts.CALL).toSeconds() >= 7;
         });
 
-    assertThat(fences.submit(0, new FenceCommand.Read())).isPresent();
+    assertThat(fences.submit(GroupId.of(0), new FenceCommand.Read())).isPresent();
   }
 
   private CatalogClient cutOffFromTheLeader() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import depot.cluster.catalog.MapChange.OpenPartitions;
 import depot.cluster.catalog.MapChange.PlanPartitions;
 import depot.cluster.catalog.PartitionGrowth.EarlierCount;
+import depot.cluster.shard.GroupId;
 import depot.geometry.Space;
 import java.util.List;
 import java.util.Set;
@@ -36,10 +37,12 @@ class PartitionGrowthTest {
   void partitionsOpenOnlyOnceAllAreFoundedAndOnlyOnce() {
     var open = new OpenPartitions(10);
     assertThat(open.applyTo(planned).partitions()).isEqualTo(5);
-    CatalogMap most = new MapChange.Founded(List.of(5, 6, 7, 8)).applyTo(placed(Set.of()));
+    CatalogMap most =
+        new MapChange.Founded(List.of(GroupId.of(5), GroupId.of(6), GroupId.of(7), GroupId.of(8)))
+            .applyTo(placed(Set.of()));
     assertThat(open.applyTo(most).partitions()).isEqualTo(5);
 
-    CatalogMap all = new MapChange.Founded(List.of(9)).applyTo(most);
+    CatalogMap all = new MapChange.Founded(List.of(GroupId.of(9))).applyTo(most);
     assertThat(open.applyTo(new PlanPartitions(11).applyTo(all)).partitions()).isEqualTo(5);
     CatalogMap opened = open.applyTo(open.applyTo(all, 17), 18);
     assertThat(five.updatedBy(opened.since(five.epoch())).growth())

@@ -4,6 +4,7 @@ import static depot.cluster.catalog.PartitionWeights.BYTES_PER_UNIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.catalog.MapChange.PlaceGroups.Step;
+import depot.cluster.shard.GroupId;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
@@ -25,14 +26,14 @@ class PlacementByBytesTest {
     assertThat(held(byCount).getMax()).isGreaterThan(held(byCount).getMin() * 13 / 10);
     assertThat(held(settled).getMax() - held(settled).getMin()).isLessThanOrEqualTo(2);
     assertThat(IntStream.range(0, PARTITIONS))
-        .allMatch(partition -> ZoneSpread.crowding(settled.replicas(partition)) == 0);
+        .allMatch(partition -> ZoneSpread.crowding(settled.replicas(GroupId.of(partition))) == 0);
   }
 
   @Test
   void aNewLeaderUndoesNothingBeforeItHasEverySize() {
     CatalogMap settled = settled();
-    Map<Integer, Long> most = zipf(1);
-    most.remove(0);
+    Map<GroupId, Long> most = zipf(1);
+    most.remove(GroupId.of(0));
 
     assertThat(steps(settled, PartitionWeights.EQUAL)).isNotEmpty();
     assertThat(steps(settled, PartitionWeights.UNKNOWN.updatedBy(most, settled))).isEmpty();
@@ -43,14 +44,15 @@ class PlacementByBytesTest {
 
   @Test
   void aLargePartitionKeepsItsWeightThroughSmallChanges() {
-    assertThat(weights.updatedBy(zipf(1.2), byCount).of(0)).isEqualTo(61);
-    assertThat(weights.updatedBy(zipf(2), byCount).of(0)).isEqualTo(121);
+    assertThat(weights.updatedBy(zipf(1.2), byCount).of(GroupId.of(0))).isEqualTo(61);
+    assertThat(weights.updatedBy(zipf(2), byCount).of(GroupId.of(0))).isEqualTo(121);
   }
 
-  private static Map<Integer, Long> zipf(double scale) {
+  private static Map<GroupId, Long> zipf(double scale) {
     return IntStream.range(0, PARTITIONS)
         .boxed()
-        .collect(Collectors.toMap(it -> it, it -> (long) (scale * 60 * BYTES_PER_UNIT / (it + 1))));
+        .collect(
+            Collectors.toMap(GroupId::of, it -> (long) (scale * 60 * BYTES_PER_UNIT / (it + 1))));
   }
 
   private CatalogMap settled() {

@@ -8,6 +8,7 @@ import static depot.cluster.catalog.TestClusterMaps.settled;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import depot.cluster.shard.GroupId;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -28,7 +29,7 @@ class PlacementPolicyTest {
     assertApart(map);
     assertThat(spread(map, new ReplicaCounts(map)::held)).isLessThanOrEqualTo(1);
     assertThat(spread(map, new ReplicaCounts(map)::led)).isLessThanOrEqualTo(1);
-    assertThat(PlacementPolicy.next(map)).allMatch(step -> step.group() == GroupAssignment.CATALOG);
+    assertThat(PlacementPolicy.next(map)).allMatch(step -> step.group().isCatalog());
   }
 
   @Test
@@ -45,7 +46,7 @@ class PlacementPolicyTest {
     first.add(node(5, 5, 2, 3));
     CatalogMap map = settled(new MapChange.Join(node(6, 0, 4, 5)).applyTo(formed(first, 8)));
 
-    assertThat(IntStream.range(2, 6).mapToObj(p -> map.replicas(p).getFirst().id()))
+    assertThat(IntStream.range(2, 6).mapToObj(p -> map.replicas(GroupId.of(p)).getFirst().id()))
         .containsExactly("n5", "n5", "n6", "n6");
     assertApart(map);
   }
@@ -82,7 +83,8 @@ class PlacementPolicyTest {
   void theMachinesLeadEqualShares() {
     CatalogMap map = formed(IntStream.range(0, 300).mapToObj(i -> node(i, i % 100)).toList(), 100);
 
-    assertThat(IntStream.range(0, 100).mapToObj(p -> map.replicas(p).getFirst().machine()))
+    assertThat(
+            IntStream.range(0, 100).mapToObj(p -> map.replicas(GroupId.of(p)).getFirst().machine()))
         .doesNotHaveDuplicates();
   }
 
@@ -108,19 +110,18 @@ class PlacementPolicyTest {
   void aMoveIsCancelledWhenItsJoiningNodeGoesAway() {
     CatalogMap map = away(formed(nodes(5), 1), "n0");
     map = new MapChange.PlaceGroups(PlacementPolicy.next(map)).applyTo(map);
-    String newcomer = map.assignment(GroupAssignment.CATALOG).orElseThrow().joining().getFirst();
+    String newcomer = map.assignment(GroupId.CATALOG).orElseThrow().joining().getFirst();
     map = away(map, newcomer);
     map = new MapChange.PlaceGroups(PlacementPolicy.next(map)).applyTo(map);
 
-    assertThat(map.assignment(GroupAssignment.CATALOG).orElseThrow().hosts())
-        .doesNotContain(newcomer);
+    assertThat(map.assignment(GroupId.CATALOG).orElseThrow().hosts()).doesNotContain(newcomer);
   }
 
   @Test
   void theCatalogHasFiveMembersWhileThereAreFiveMachines() {
-    assertThat(settled(formed(nodes(4), 4)).replicas(GroupAssignment.CATALOG)).hasSize(3);
+    assertThat(settled(formed(nodes(4), 4)).replicas(GroupId.CATALOG)).hasSize(3);
     CatalogMap five = settled(formed(nodes(5), 4));
-    assertThat(five.replicas(GroupAssignment.CATALOG)).hasSize(5);
+    assertThat(five.replicas(GroupId.CATALOG)).hasSize(5);
 
     CatalogMap drained =
         settled(MapChange.SetNodeState.on(five, "n1", NodeState.DRAINING).applyTo(five));
@@ -129,7 +130,7 @@ class PlacementPolicyTest {
     assertThat(catalogOf(twoAway).replicas()).containsOnly("n0", "n2", "n3", "n4");
     CatalogMap three =
         settled(MapChange.SetNodeState.on(twoAway, "n2", NodeState.LOST).applyTo(twoAway));
-    assertThat(three.replicas(GroupAssignment.CATALOG))
+    assertThat(three.replicas(GroupId.CATALOG))
         .extracting(Member::id)
         .containsOnly("n0", "n3", "n4");
   }
@@ -199,10 +200,10 @@ class PlacementPolicyTest {
   @Test
   void aGroupWithoutAMajorityIsLeftAsItIs() {
     CatalogMap map = formed(nodes(8), 1);
-    List<String> replicas = map.assignment(0).orElseThrow().replicas();
+    List<String> replicas = map.assignment(GroupId.of(0)).orElseThrow().replicas();
     map = settled(away(away(map, replicas.get(0)), replicas.get(1)));
 
-    assertThat(map.assignment(0).orElseThrow().hosts()).isEqualTo(replicas);
+    assertThat(map.assignment(GroupId.of(0)).orElseThrow().hosts()).isEqualTo(replicas);
   }
 
   /// It has dropped two silent members, and two of the remaining three still run.
@@ -243,7 +244,7 @@ class PlacementPolicyTest {
   }
 
   private static GroupAssignment catalogOf(CatalogMap map) {
-    return map.assignment(GroupAssignment.CATALOG).orElseThrow();
+    return map.assignment(GroupId.CATALOG).orElseThrow();
   }
 
   @Test
@@ -325,7 +326,7 @@ class PlacementPolicyTest {
     for (GroupAssignment group : map.assignments()) {
       assertThat(map.replicas(group.group()))
           .extracting(Member::machine)
-          .hasSizeBetween(3, group.group() == GroupAssignment.CATALOG ? 5 : 3)
+          .hasSizeBetween(3, group.group().isCatalog() ? 5 : 3)
           .doesNotHaveDuplicates();
     }
   }

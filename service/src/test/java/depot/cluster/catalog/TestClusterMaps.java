@@ -3,6 +3,7 @@ package depot.cluster.catalog;
 import static org.assertj.core.api.Assertions.fail;
 
 import depot.cluster.catalog.MapChange.PlaceGroups.Step;
+import depot.cluster.shard.GroupId;
 import depot.geometry.Space;
 import java.util.List;
 import java.util.function.Consumer;
@@ -34,7 +35,8 @@ public final class TestClusterMaps {
       map = new MapChange.Join(node).applyTo(map);
     }
     map = new MapChange.PlaceGroups(PlacementPolicy.next(map)).applyTo(map);
-    return new MapChange.Founded(IntStream.range(0, partitions).boxed().toList()).applyTo(map);
+    return new MapChange.Founded(IntStream.range(0, partitions).mapToObj(GroupId::of).toList())
+        .applyTo(map);
   }
 
   /// Node `i` is in zone `i % 3`.

@@ -1,12 +1,13 @@
 package depot.cluster.catalog;
 
-import static depot.cluster.catalog.GroupAssignment.CATALOG;
 import static depot.cluster.catalog.TestClusterMaps.away;
 import static depot.cluster.catalog.TestClusterMaps.formed;
 import static depot.cluster.catalog.TestClusterMaps.node;
 import static depot.cluster.catalog.TestClusterMaps.settled;
+import static depot.cluster.shard.GroupId.CATALOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.cluster.shard.GroupId;
 import depot.geometry.Space;
 import java.util.ArrayList;
 import java.util.List;
@@ -153,7 +154,7 @@ class ZonePlacementTest {
   void silentNodesThatNobodyReportedAreGivenNothing() {
     CatalogMap map = settled(formed(zones("4 4 4"), 1));
     String holder =
-        map.replicas(0).stream()
+        map.replicas(GroupId.of(0)).stream()
             .filter(it -> it.zone().equals("z0"))
             .findFirst()
             .orElseThrow()
@@ -161,7 +162,7 @@ class ZonePlacementTest {
     Set<String> silent = Set.of("n0", "n1", "n2", "n3");
 
     assertThat(PlacementPolicy.next(away(map, holder), silent))
-        .filteredOn(step -> step.group() == 0)
+        .filteredOn(step -> step.group().equals(GroupId.of(0)))
         .singleElement()
         .matches(step -> step.target().stream().noneMatch(silent::contains));
   }
@@ -181,7 +182,7 @@ class ZonePlacementTest {
 
     CatalogMap map = settledSpread(settled(formed(nodes, 4)));
 
-    assertThat(map.replicas(0).getFirst().id()).isIn("n6", "n7");
+    assertThat(map.replicas(GroupId.of(0)).getFirst().id()).isIn("n6", "n7");
   }
 
   @Test

@@ -7,6 +7,7 @@ import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.TestClusterMaps;
+import depot.cluster.shard.GroupId;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -58,7 +59,7 @@ class CatalogMembersTest {
   private static CatalogMembers catalog(String zones, List<String> target, String members) {
     List<Member> nodes = IntStream.range(0, 5).mapToObj(i -> node(i, zones.charAt(i))).toList();
     CatalogMap map = TestClusterMaps.formed(nodes, 1);
-    var assignment = new GroupAssignment(GroupAssignment.CATALOG, FIVE, target, true, 1);
+    var assignment = new GroupAssignment(GroupId.CATALOG, FIVE, target, true, 1);
     return new CatalogMembers(map, assignment, nodes(members));
   }
 

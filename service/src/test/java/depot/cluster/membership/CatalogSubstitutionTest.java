@@ -3,10 +3,10 @@ package depot.cluster.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.catalog.CatalogMap;
-import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.MapChange.PlaceGroups.Step;
 import depot.cluster.catalog.TestClusterMaps;
+import depot.cluster.shard.GroupId;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -14,8 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class CatalogSubstitutionTest {
   private CatalogMap map = TestClusterMaps.settledInThreeZones(9, 3);
-  private final List<String> five =
-      map.assignment(GroupAssignment.CATALOG).orElseThrow().replicas();
+  private final List<String> five = map.assignment(GroupId.CATALOG).orElseThrow().replicas();
   private Set<String> slow = Set.of();
 
   @Test

@@ -7,10 +7,10 @@ import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.CatalogState;
 import depot.cluster.catalog.ClusterConfig;
-import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.PartitionWeights;
+import depot.cluster.shard.GroupId;
 import depot.geometry.Space;
 import depot.raft.RaftReply;
 import depot.raft.Replica;
@@ -57,7 +57,7 @@ class FlappingNodesTest {
       var _ = new TestNode(network, other, first, replication, Optional::empty, directory);
     }
     n0.state.apply(CatalogState.founding(found));
-    n0.replicas.host(GroupAssignment.CATALOG, List.of(), n0.state);
+    n0.replicas.host(GroupId.CATALOG, List.of(), n0.state);
     var stuck = new StuckNewcomers(n0.cache, n0.replicas, n0.reports, REPAIR_DELAY, nanos::get);
     driver =
         new PlacementDriver(
@@ -71,7 +71,8 @@ class FlappingNodesTest {
             REPAIR_DELAY,
             nanos::get);
     commitAndPlace(new MapChange.Join(network.members().getLast()));
-    commitAndPlace(new MapChange.Founded(List.of(0, 1, 2, 3)));
+    commitAndPlace(
+        new MapChange.Founded(List.of(GroupId.of(0), GroupId.of(1), GroupId.of(2), GroupId.of(3))));
   }
 
   @Test

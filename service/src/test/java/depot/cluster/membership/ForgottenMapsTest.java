@@ -1,7 +1,7 @@
 package depot.cluster.membership;
 
-import static depot.cluster.catalog.GroupAssignment.CATALOG;
 import static depot.cluster.membership.ReplicaReconcilerTest.fake;
+import static depot.cluster.shard.GroupId.CATALOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.FakeNetwork;
@@ -12,6 +12,7 @@ import depot.cluster.catalog.DiskLevel;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.MapChange.PlaceGroups;
 import depot.cluster.catalog.Member;
+import depot.cluster.shard.GroupId;
 import depot.geometry.Space;
 import depot.raft.RaftReply;
 import depot.raft.Replica;
@@ -70,7 +71,7 @@ class ForgottenMapsTest {
     leader.state.apply(CatalogState.founding(found));
     leader.replicas.host(CATALOG, List.of(), leader.state);
     commit(place(0));
-    commit(new MapChange.Founded(List.of(0)));
+    commit(new MapChange.Founded(List.of(GroupId.of(0))));
     common = leader.cache.map();
   }
 
@@ -130,7 +131,7 @@ class ForgottenMapsTest {
         returnWith(
             new MapChange.PlanPartitions(2),
             place(1),
-            new MapChange.Founded(List.of(1)),
+            new MapChange.Founded(List.of(GroupId.of(1))),
             new MapChange.OpenPartitions(2));
     commit(new MapChange.Outrank(returning.cache.map().epoch()));
     if (placedAgain) {
@@ -154,7 +155,7 @@ class ForgottenMapsTest {
   @Test
   void aPartitionWhoseFoundingAloneIsForgottenKeepsItsReplicas() {
     CatalogMap placed = place(1).applyTo(new MapChange.PlanPartitions(2).applyTo(common));
-    CatalogMap forgotten = new MapChange.Founded(List.of(1)).applyTo(placed);
+    CatalogMap forgotten = new MapChange.Founded(List.of(GroupId.of(1))).applyTo(placed);
 
     CatalogMap outranking = new MapChange.Outrank(forgotten.epoch()).applyTo(placed);
 
@@ -196,7 +197,7 @@ class ForgottenMapsTest {
   }
 
   private static MapChange place(int partition) {
-    return new PlaceGroups(List.of(new PlaceGroups.Step(partition, 0, FOUNDERS)));
+    return new PlaceGroups(List.of(new PlaceGroups.Step(GroupId.of(partition), 0, FOUNDERS)));
   }
 
   private Member member(int number) {

@@ -18,6 +18,7 @@ import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.NodeState;
 import depot.cluster.rpc.Peers;
+import depot.cluster.shard.GroupId;
 import depot.geometry.Space;
 import depot.raft.RaftMember;
 import depot.raft.RaftReply;
@@ -80,7 +81,7 @@ class ForgottenNewcomerTest {
     var founding = new MapChange.Found("identity", config, founders);
     map = founding.firstMap();
     catalog.apply(CatalogState.founding(founding));
-    var step = new MapChange.PlaceGroups.Step(0, 0, replicas);
+    var step = new MapChange.PlaceGroups.Step(GroupId.of(0), 0, replicas);
     change(new MapChange.Join(member("d")));
     change(new MapChange.PlaceGroups(List.of(step)));
   }
@@ -123,7 +124,7 @@ class ForgottenNewcomerTest {
     catalog = new CatalogState(Map.of(), next -> map = next);
     map = founding.firstMap();
     catalog.apply(CatalogState.founding(founding));
-    var step = new MapChange.PlaceGroups.Step(0, 0, List.of("a", "b", "c"));
+    var step = new MapChange.PlaceGroups.Step(GroupId.of(0), 0, List.of("a", "b", "c"));
     change(new MapChange.PlaceGroups(List.of(step)));
     List<LostNodes> nodes = List.of(start("a"), start("c"));
 
@@ -248,13 +249,13 @@ class ForgottenNewcomerTest {
                     .declareLost(
                         (String) arguments[0],
                         (long) arguments[1],
-                        _ -> witnesses.apply(LocalReplicas.name(0)),
-                        _ -> unlisted.apply(LocalReplicas.name(0)));
+                        _ -> witnesses.apply(LocalReplicas.name(GroupId.of(0))),
+                        _ -> unlisted.apply(LocalReplicas.name(GroupId.of(0))));
               }
               return node.replica();
             });
     var parts = new TestNode(network, member(id), map, replication, Optional::empty, directory);
-    parts.replicas.host(0, List.of(), parts.state);
+    parts.replicas.host(GroupId.of(0), List.of(), parts.state);
     // The first report loads many classes, and one that is late counts as that of a dead node.
     eventually(() -> parts.reports.of(member(id)).isPresent());
     return new LostNodes(

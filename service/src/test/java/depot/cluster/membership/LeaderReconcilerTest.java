@@ -1,7 +1,7 @@
 package depot.cluster.membership;
 
-import static depot.cluster.catalog.GroupAssignment.CATALOG;
 import static depot.cluster.membership.ReplicaReconcilerTest.fake;
+import static depot.cluster.shard.GroupId.CATALOG;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -17,6 +17,7 @@ import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.NodeState;
 import depot.cluster.catalog.PlacementPolicy;
+import depot.cluster.shard.GroupId;
 import depot.geometry.Space;
 import depot.raft.RaftMember;
 import depot.raft.RaftReply;
@@ -84,13 +85,13 @@ class LeaderReconcilerTest {
         peers("1234").stream()
             .map(peer -> new ReplicaStatus.Follower(peer, 0, Duration.ZERO, false))
             .toList();
-    reconcile(GroupAssignment.CATALOG, "01234");
+    reconcile(GroupId.CATALOG.number(), "01234");
     assertThat(handedTo).isEmpty();
 
     change(
         new MapChange.Join(
             new Member("n2", "nowhere", 1, 2, "m2", List.of(NodeRole.CATALOG), List.of())));
-    reconcile(GroupAssignment.CATALOG, "01234");
+    reconcile(GroupId.CATALOG.number(), "01234");
 
     assertThat(handedTo).containsExactly("n2");
   }
@@ -104,7 +105,7 @@ class LeaderReconcilerTest {
     assertThat(handedTo).isEmpty();
 
     unreachable = true;
-    reconcile(CATALOG, "01234");
+    reconcile(CATALOG.number(), "01234");
     reconcile(0, "012");
 
     assertThat(handedTo).containsExactly("n2", "n2");
@@ -136,7 +137,7 @@ class LeaderReconcilerTest {
 
     assertThat(assignment(0).replicas()).containsExactlyInAnyOrderElementsOf(nodes("013"));
     assertThat(PlacementPolicy.next(cache.map()))
-        .anyMatch(step -> step.group() == 0 && !step.target().contains("n1"));
+        .anyMatch(step -> step.group().equals(GroupId.of(0)) && !step.target().contains("n1"));
   }
 
   /// Another move has begun meanwhile, which can never end without `n2`.
@@ -267,25 +268,25 @@ class LeaderReconcilerTest {
   /// Its node could otherwise be removed, and leave the catalog with two copies.
   @Test
   void aMemberThatTheCatalogStillNeedsIsNotRecordedAsGone() {
-    place(CATALOG, "0134");
+    place(CATALOG.number(), "0134");
     network.dead.addAll(nodes("34"));
 
-    reconcile(CATALOG, "012");
+    reconcile(CATALOG.number(), "012");
 
     assertThat(askedFor.getFirst()).isEqualTo(peers("012"));
-    assertThat(assignment(CATALOG).replicas()).contains("n2");
+    assertThat(assignment(CATALOG.number()).replicas()).contains("n2");
   }
 
   /// The move must end, or the other silent members would never be replaced.
   @Test
   void aMemberThatIsAwayIsRecordedAsGoneThoughItIsStillListed() {
     change(new MapChange.MarkAway("n2", cache.map().requireNode("n2").epoch()));
-    place(CATALOG, "0134");
+    place(CATALOG.number(), "0134");
     network.dead.addAll(nodes("234"));
 
-    reconcile(CATALOG, "012");
+    reconcile(CATALOG.number(), "012");
 
-    assertThat(assignment(CATALOG).replicas()).isEqualTo(nodes("0134"));
+    assertThat(assignment(CATALOG.number()).replicas()).isEqualTo(nodes("0134"));
   }
 
   /// Members are added in turn, so one that can never run would keep out all that follow it.
@@ -293,7 +294,7 @@ class LeaderReconcilerTest {
   void aDroppedMemberWhoseDiskHasFailedDoesNotKeepOthersOut() {
     phases.put("n3", Phase.FAILED);
 
-    reconcile(CATALOG, "012");
+    reconcile(CATALOG.number(), "012");
 
     assertThat(askedFor.getFirst()).isEqualTo(peers("0124"));
   }
@@ -309,7 +310,7 @@ class LeaderReconcilerTest {
             fake(
                 Replication.class,
                 (_, method, _) -> method.getName().equals("host") ? leader : Duration.ZERO));
-    replicas.host(group, peers(members), state);
+    replicas.host(GroupId.of(group), peers(members), state);
     var partitions = fake(PartitionLifecycle.class, (_, _, _) -> Optional.empty());
     var reporter =
         new NodeReporter(
@@ -363,10 +364,10 @@ class LeaderReconcilerTest {
   }
 
   private void place(int group, String target) {
-    long epoch = cache.map().assignment(group).map(GroupAssignment::epoch).orElse(0L);
-    var step = new MapChange.PlaceGroups.Step(group, epoch, nodes(target));
+    long epoch = cache.map().assignment(GroupId.of(group)).map(GroupAssignment::epoch).orElse(0L);
+    var step = new MapChange.PlaceGroups.Step(GroupId.of(group), epoch, nodes(target));
     change(new MapChange.PlaceGroups(List.of(step)));
-    change(new MapChange.Founded(List.of(group)));
+    change(new MapChange.Founded(List.of(GroupId.of(group))));
   }
 
   private void markAway(String digits) {
@@ -382,7 +383,7 @@ class LeaderReconcilerTest {
   }
 
   private GroupAssignment assignment(int group) {
-    return cache.map().assignment(group).orElseThrow();
+    return cache.map().assignment(GroupId.of(group)).orElseThrow();
   }
 
   private List<RaftMember> peers(String digits) {

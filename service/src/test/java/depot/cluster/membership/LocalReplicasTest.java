@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import depot.cluster.catalog.CatalogState;
-import depot.cluster.catalog.GroupAssignment;
+import depot.cluster.shard.GroupId;
 import depot.raft.RaftMember;
 import depot.raft.Replica;
 import depot.raft.ReplicaStatus;
@@ -36,8 +36,8 @@ class LocalReplicasTest {
                 }));
     var machine = new CatalogState(Map.of(), _ -> {});
 
-    replicas.host(0, List.of(), machine);
-    replicas.host(GroupAssignment.CATALOG, List.of(), machine);
+    replicas.host(GroupId.of(0), List.of(), machine);
+    replicas.host(GroupId.CATALOG, List.of(), machine);
 
     assertThat(calls).containsExactly("host partition-0", "copyFirst catalog", "host catalog");
   }
@@ -53,13 +53,14 @@ class LocalReplicasTest {
       Files.deleteIfExists(groups);
       Files.writeString(groups, "a file, in which nothing can be created");
       var replicas = new LocalReplicas(replication);
-      replicas.host(0, List.of(self), new CatalogState(Map.of(), _ -> {}));
+      replicas.host(GroupId.of(0), List.of(self), new CatalogState(Map.of(), _ -> {}));
 
       assertThatIOException()
           .isThrownBy(() ->
-              replicas.discard(0, List.of(), TestNode.leaderless(ReplicaStatus.Phase.LEADING)));
+              replicas.discard(
+                  GroupId.of(0), List.of(), TestNode.leaderless(ReplicaStatus.Phase.LEADING)));
 
-      assertThat(replicas.get(0)).isEmpty();
+      assertThat(replicas.get(GroupId.of(0))).isEmpty();
     }
   }
 }

@@ -12,6 +12,7 @@ import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRecord;
 import depot.cluster.catalog.NodeState;
+import depot.cluster.shard.GroupId;
 import depot.geometry.Space;
 import depot.raft.RaftMember;
 import depot.raft.Replica;
@@ -129,13 +130,14 @@ class LostNodesTest {
                 .map(node -> new NodeRecord(node, NodeState.ACTIVE, false, DiskLevel.AMPLE, 1))
                 .toList();
     var group =
-        new GroupAssignment(0, List.of(replicas.split(" ")), List.of(target.split(" ")), true, 1);
+        new GroupAssignment(
+            GroupId.of(0), List.of(replicas.split(" ")), List.of(target.split(" ")), true, 1);
     var config = new ClusterConfig(Space.GEO, 1, 3, 3);
     var map =
         CatalogMap.of(
             new CatalogMap.Update("identity", config, 1, 0, 1, nodes, List.of(group), null));
 
-    assertThat(LostNodes.witnesses(map, 0, "n0"))
+    assertThat(LostNodes.witnesses(map, GroupId.of(0), "n0"))
         .extracting(RaftMember::id)
         .containsExactly(expected.split(" "));
   }

@@ -10,6 +10,7 @@ import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.DiskLevel;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
+import depot.cluster.shard.GroupId;
 import depot.geometry.Space;
 import depot.raft.RaftReply;
 import depot.raft.Replica;
@@ -201,7 +202,7 @@ class NodeRegistrationTest {
             directory);
     state.set(node.state);
     node.state.apply(CatalogState.founding(found));
-    node.replicas.host(0, List.of(), node.state);
+    node.replicas.host(GroupId.of(0), List.of(), node.state);
     var registration =
         new NodeRegistration(
             node.cache,

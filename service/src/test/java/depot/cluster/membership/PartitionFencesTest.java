@@ -10,9 +10,9 @@ import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.CatalogState;
 import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.FenceClient;
-import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
+import depot.cluster.shard.GroupId;
 import depot.geometry.Space;
 import depot.raft.RaftReply;
 import depot.raft.Replica;
@@ -56,7 +56,7 @@ class PartitionFencesTest {
             directory);
     state.set(node.state);
     node.state.apply(CatalogState.founding(found));
-    var step = new MapChange.PlaceGroups.Step(0, 0, List.of("n0", "n1", "n2"));
+    var step = new MapChange.PlaceGroups.Step(GroupId.of(0), 0, List.of("n0", "n1", "n2"));
     node.catalog.change(new MapChange.PlaceGroups(List.of(step)), REPAIR_DELAY);
     var stale =
         new MapCache(network.members().get(1), network.transportOf("n1"), directory.resolve("map"));
@@ -67,7 +67,7 @@ class PartitionFencesTest {
     assertThat(fences.confirmsUnfounded(REPAIR_DELAY.minusSeconds(1))).isFalse();
     assertThat(fences.confirmsUnfounded(REPAIR_DELAY)).isTrue();
 
-    node.catalog.change(new MapChange.Founded(List.of(0)), REPAIR_DELAY);
+    node.catalog.change(new MapChange.Founded(List.of(GroupId.of(0))), REPAIR_DELAY);
     assertThat(fences.isFounded()).isTrue();
     assertThat(fences.confirmsUnfounded(REPAIR_DELAY)).isFalse();
     assertThat(fencesOf(stale, node.catalog).isFounded()).isFalse();
@@ -81,12 +81,12 @@ class PartitionFencesTest {
     CatalogMap map =
         new MapChange.Found("identity", config, new FakeNetwork(nodes, 1).members()).firstMap();
 
-    assertThat(PartitionFences.switchIsDue(map, GroupAssignment.CATALOG)).isEqualTo(due);
-    assertThat(PartitionFences.switchIsDue(map, 0)).isEqualTo(due);
+    assertThat(PartitionFences.switchIsDue(map, GroupId.CATALOG)).isEqualTo(due);
+    assertThat(PartitionFences.switchIsDue(map, GroupId.of(0))).isEqualTo(due);
   }
 
   private static PartitionFences fencesOf(MapCache cache, CatalogClient catalog) {
     return new PartitionFences(
-        0, new FenceClient(catalog), cache, catalog, REPAIR_DELAY, _ -> false);
+        GroupId.of(0), new FenceClient(catalog), cache, catalog, REPAIR_DELAY, _ -> false);
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.CatalogState;
+import depot.cluster.shard.GroupId;
 import depot.raft.RaftMember;
 import depot.raft.ReplicaStatus;
 import java.time.Duration;
@@ -77,7 +78,7 @@ class ReachabilityCheckTest {
 
   private ReachabilityCheck start(String node, ReplicaStatus status) {
     var replicas = new LocalReplicas(TestNode.hosting(() -> status));
-    replicas.host(0, List.of(), new CatalogState(Map.of(), _ -> {}));
+    replicas.host(GroupId.of(0), List.of(), new CatalogState(Map.of(), _ -> {}));
     return new ReachabilityCheck(node, network.peersOf(node), replicas);
   }
 }

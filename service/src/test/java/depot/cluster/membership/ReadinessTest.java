@@ -5,9 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.CatalogMap;
-import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.TestClusterMaps;
+import depot.cluster.shard.GroupId;
 import depot.raft.RaftMember;
 import depot.raft.ReplicaStatus;
 import depot.raft.ReplicaStatus.Follower;
@@ -66,7 +66,7 @@ class ReadinessTest {
             "n1", node(1, following).reports.own(),
             "n2", node(2, following).reports.own());
 
-    assertThat(new ReplicaCopies(map, reports).missing(map.assignment(0).orElseThrow()))
+    assertThat(new ReplicaCopies(map, reports).missing(map.assignment(GroupId.of(0)).orElseThrow()))
         .isEqualTo(missing);
   }
 
@@ -93,13 +93,13 @@ class ReadinessTest {
         () -> Map.of("n0", nodes.get(0).own(), "n1", nodes.get(1).own(), "n2", nodes.get(2).own());
 
     var copies = new ReplicaCopies(map, reports.get());
-    assertThat(copies.caughtUp(GroupAssignment.CATALOG, "n1")).isTrue();
-    assertThat(copies.caughtUp(GroupAssignment.CATALOG, "n2")).as("one entry short").isFalse();
+    assertThat(copies.caughtUp(GroupId.CATALOG, "n1")).isTrue();
+    assertThat(copies.caughtUp(GroupId.CATALOG, "n2")).as("one entry short").isFalse();
 
     applied.set(0, 200);
     applied.set(2, 100);
     copies.update(reports.get());
-    assertThat(copies.caughtUp(GroupAssignment.CATALOG, "n2")).isTrue();
+    assertThat(copies.caughtUp(GroupId.CATALOG, "n2")).isTrue();
   }
 
   @Test
@@ -145,8 +145,8 @@ class ReadinessTest {
     Member self = network.members().get(number);
     var node =
         new TestNode(network, self, map, TestNode.hosting(status), Optional::empty, directory);
-    node.replicas.host(GroupAssignment.CATALOG, peers, node.state);
-    node.replicas.host(0, peers, node.state);
+    node.replicas.host(GroupId.CATALOG, peers, node.state);
+    node.replicas.host(GroupId.of(0), peers, node.state);
     return node;
   }
 }

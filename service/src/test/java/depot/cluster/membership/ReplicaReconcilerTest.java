@@ -7,10 +7,10 @@ import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.CatalogState;
 import depot.cluster.catalog.ClusterConfig;
-import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
+import depot.cluster.shard.GroupId;
 import depot.geometry.Space;
 import depot.raft.RaftMember;
 import depot.raft.RaftReply;
@@ -39,7 +39,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplicaReconcilerTest {
-  private static final int GROUP = GroupAssignment.CATALOG;
+  private static final GroupId GROUP = GroupId.CATALOG;
 
   /// The move to `n3` was called off, so the map does not list it. It has applied entry 20, in term
   /// 5. `n0` says that it leads, and that `n3` is no member. It may add `n3` just after that.

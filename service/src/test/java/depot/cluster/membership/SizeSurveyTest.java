@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.PartitionWeights;
 import depot.cluster.catalog.TestClusterMaps;
+import depot.cluster.shard.GroupId;
 import depot.raft.ReplicaStatus;
 import depot.raft.ReplicaStatus.Phase;
 import java.time.Duration;
@@ -22,7 +23,7 @@ class SizeSurveyTest {
   private static final long UNIT = 128L << 20;
 
   private final CatalogMap map = TestClusterMaps.settledInThreeZones(6, 1);
-  private final List<String> holders = map.assignment(0).orElseThrow().replicas();
+  private final List<String> holders = map.assignment(GroupId.of(0)).orElseThrow().replicas();
   private final Map<String, NodeReport> reports = new ConcurrentHashMap<>();
   private final Semaphore answers = new Semaphore(0);
   private final AtomicLong nanos = new AtomicLong();
@@ -67,13 +68,13 @@ class SizeSurveyTest {
   }
 
   private static PartitionWeights weighing(int units) {
-    return new PartitionWeights(Map.of(0, units), true);
+    return new PartitionWeights(Map.of(GroupId.of(0), units), true);
   }
 
   private void report(String node, Phase phase, long units) {
     var held =
         new NodeReport.Held(
-            0,
+            GroupId.of(0),
             new ReplicaStatus(phase, "", Optional.empty(), List.of(), 1, 1, List.of()),
             Optional.of(new PartitionLifecycle.Contents(1, 1, units * UNIT, List.of())));
     reports.put(

@@ -7,10 +7,10 @@ import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.CatalogState;
 import depot.cluster.catalog.ClusterConfig;
-import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.PartitionWeights;
+import depot.cluster.shard.GroupId;
 import depot.geometry.Space;
 import depot.raft.RaftMember;
 import depot.raft.RaftReply;
@@ -71,7 +71,7 @@ class StuckNewcomersTest {
       var _ = new TestNode(network, other, first, replication, Optional::empty, directory);
     }
     n0.state.apply(CatalogState.founding(found));
-    n0.replicas.host(GroupAssignment.CATALOG, List.of(), n0.state);
+    n0.replicas.host(GroupId.CATALOG, List.of(), n0.state);
     stuck = new StuckNewcomers(n0.cache, n0.replicas, n0.reports, REPAIR_DELAY, nanos::get);
     driver =
         new PlacementDriver(
@@ -85,7 +85,9 @@ class StuckNewcomersTest {
             REPAIR_DELAY,
             nanos::get);
     driver.place();
-    n0.catalog.change(new MapChange.Founded(List.of(0, 1, 2, 3)), TIMEOUT);
+    n0.catalog.change(
+        new MapChange.Founded(List.of(GroupId.of(0), GroupId.of(1), GroupId.of(2), GroupId.of(3))),
+        TIMEOUT);
     n0.catalog.change(new MapChange.Join(added), TIMEOUT);
     driver.place();
     assertThat(movesToN3()).isPositive();
@@ -142,7 +144,7 @@ class StuckNewcomersTest {
   @Test
   void movesToANodeThatOnlyTheirGroupCannotReachAreCalledOff(@TempDir Path directory) {
     portOpen.set(true);
-    int group = n0.cache.map().assignmentsOf("n3").getFirst().group();
+    GroupId group = n0.cache.map().assignmentsOf("n3").getFirst().group();
     Replica leading = fake(Replica.class, (_, _, _) -> TestNode.leaderless(Phase.LEADING));
     Replication cutOff =
         fake(

@@ -7,6 +7,7 @@ import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.TestClusterMaps;
+import depot.cluster.shard.GroupId;
 import depot.geometry.Space;
 import depot.plan.OpenLoad;
 import depot.raft.ReplicaStatus;
@@ -22,7 +23,7 @@ class UnknownOpenLoadsTest {
   private static final List<OpenLoad> TUESDAY = List.of(new OpenLoad(0, "tuesday", 20, 0));
 
   private final CatalogMap settled = TestClusterMaps.settledInThreeZones(3, 1);
-  private final List<String> holders = settled.assignment(0).orElseThrow().replicas();
+  private final List<String> holders = settled.assignment(GroupId.of(0)).orElseThrow().replicas();
 
   @Test
   void aPartitionWithoutALeaderIsNotSaidToHaveNoOpenLoad() {
@@ -84,7 +85,7 @@ class UnknownOpenLoadsTest {
       Optional<PartitionLifecycle.Contents> contents) {
     var status =
         new ReplicaStatus(phase, "", Optional.empty(), List.of(), term, appliedIndex, List.of());
-    var held = new NodeReport.Held(0, status, contents);
+    var held = new NodeReport.Held(GroupId.of(0), status, contents);
     return new NodeReport(
         "machine",
         Optional.empty(),

@@ -9,10 +9,10 @@ import depot.cluster.catalog.CatalogState;
 import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.FenceClient;
 import depot.cluster.catalog.FormatLevels;
-import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.PartitionWeights;
+import depot.cluster.shard.GroupId;
 import depot.geometry.Space;
 import depot.raft.RaftReply;
 import depot.raft.Replica;
@@ -60,7 +60,7 @@ class UpgradeWhileFormingTest {
             directory);
     state.set(node.state);
     node.state.apply(CatalogState.founding(found));
-    node.replicas.host(GroupAssignment.CATALOG, List.of(), node.state);
+    node.replicas.host(GroupId.CATALOG, List.of(), node.state);
     var stuck = new StuckNewcomers(node.cache, node.replicas, node.reports, DELAY, () -> 0);
     var driver =
         new PlacementDriver(
@@ -75,8 +75,13 @@ class UpgradeWhileFormingTest {
             () -> 0);
     var fences =
         new PartitionFences(
-            0, new FenceClient(node.catalog), node.cache, node.catalog, DELAY, _ -> false);
-    var step = new MapChange.PlaceGroups.Step(0, 0, List.of("n0", "n1", "n2"));
+            GroupId.of(0),
+            new FenceClient(node.catalog),
+            node.cache,
+            node.catalog,
+            DELAY,
+            _ -> false);
+    var step = new MapChange.PlaceGroups.Step(GroupId.of(0), 0, List.of("n0", "n1", "n2"));
     node.catalog.change(new MapChange.PlaceGroups(List.of(step)), DELAY);
 
     network.members().forEach(member -> node.catalog.change(new MapChange.Join(member), DELAY));
@@ -87,7 +92,7 @@ class UpgradeWhileFormingTest {
     node.catalog.change(new MapChange.RaiseFormatLevel(FormatLevels.FULLER_RECORDS), DELAY);
     assertThat(fences.confirmsUnfounded(DELAY)).isFalse();
 
-    node.catalog.change(new MapChange.Founded(List.of(0)), DELAY);
+    node.catalog.change(new MapChange.Founded(List.of(GroupId.of(0))), DELAY);
     driver.place();
     assertThat(node.cache.map().formatLevel()).isEqualTo(FormatLevels.supported().newest());
   }

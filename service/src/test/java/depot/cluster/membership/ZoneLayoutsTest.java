@@ -7,6 +7,7 @@ import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.PlacementPolicy;
 import depot.cluster.catalog.TestClusterMaps;
+import depot.cluster.shard.GroupId;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -84,6 +85,6 @@ class ZoneLayoutsTest {
   }
 
   private static GroupAssignment catalogOf(CatalogMap map) {
-    return map.assignment(GroupAssignment.CATALOG).orElseThrow();
+    return map.assignment(GroupId.CATALOG).orElseThrow();
   }
 }

@@ -3,7 +3,6 @@ package depot.cluster.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.catalog.CatalogMap;
-import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.MapChange.PlaceGroups.Step;
 import depot.cluster.catalog.PlacementPolicy;
@@ -34,7 +33,7 @@ class ZoneOutagesTest {
     map = TestClusterMaps.away(TestClusterMaps.away(map, "n3"), "n6");
     seconds = 599;
     assertThat(copies()).isZero();
-    assertThat(steps()).anyMatch(step -> step.group() == GroupAssignment.CATALOG);
+    assertThat(steps()).anyMatch(step -> step.group().isCatalog());
 
     seconds = 600;
     assertThat(copies()).isEqualTo(12);
@@ -69,7 +68,7 @@ class ZoneOutagesTest {
   private long copies() {
     return new MapChange.PlaceGroups(steps())
         .applyTo(map).assignments().stream()
-            .filter(it -> it.group() != GroupAssignment.CATALOG && it.moving())
+            .filter(it -> !it.group().isCatalog() && it.moving())
             .count();
   }
 }

@@ -16,6 +16,7 @@ import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.RpcTransport;
 import depot.cluster.rpc.Timeouts;
+import depot.cluster.shard.GroupId;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
@@ -235,7 +236,7 @@ class PartitionHostTest {
     Batch large = batch("large", 100_000);
 
     PartitionReply afterEviction = outsider().leaders().save(0, large, TIMEOUT);
-    var leader = network.replicas(0).getFirst().endpoint();
+    var leader = network.replicas(GroupId.of(0)).getFirst().endpoint();
     PartitionReply toLateRepeat =
         network
             .transportOf("n3")
@@ -270,7 +271,7 @@ class PartitionHostTest {
     var part = new BatchPart(batch("a", 5).key(), 0, 1);
     byte[] command =
         new PartitionCommand.Save(0, part, 1, Optional.empty(), ByteBuffer.allocate(30)).encode();
-    var leader = network.replicas(0).getFirst().endpoint();
+    var leader = network.replicas(GroupId.of(0)).getFirst().endpoint();
     PartitionReply reply =
         network.transportOf("n3").call(leader, LeaderForwarder.SUBMIT, command, TIMEOUT);
     assertThat(reply.kind()).isEqualTo(Kind.REFUSED);
@@ -281,7 +282,7 @@ class PartitionHostTest {
   void aCommandAboveTheClustersFormatLevelReachesNoLog() throws Exception {
     network.setFormatLevel(FormatLevels.FIRST - 1);
     assertThat(save("a", 5).text()).contains("needs format level 1");
-    var leader = network.replicas(0).getFirst().endpoint();
+    var leader = network.replicas(GroupId.of(0)).getFirst().endpoint();
     byte[] pin = new PartitionCommand.Pin(0).encode();
     PartitionReply reply =
         network.transportOf("n3").call(leader, LeaderForwarder.SUBMIT, pin, TIMEOUT);

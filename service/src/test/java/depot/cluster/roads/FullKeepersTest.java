@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import depot.cluster.FakeNetwork;
-import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Member;
 import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.Peers;
+import depot.cluster.shard.GroupId;
 import depot.formats.RoadMapListing;
 import depot.query.HeapBudget;
 import java.io.IOException;
@@ -56,7 +56,7 @@ class FullKeepersTest {
 
   @Test
   void twoMachinesInOneZoneAreTooFew() throws IOException {
-    network.unplaced.add(GroupAssignment.CATALOG);
+    network.unplaced.add(GroupId.CATALOG.number());
     BlockExchange first =
         network.members().stream()
             .map(Member::id)

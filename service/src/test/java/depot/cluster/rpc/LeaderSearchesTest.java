@@ -3,6 +3,7 @@ package depot.cluster.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import depot.cluster.shard.GroupId;
 import depot.search.Deadline;
 import java.time.Duration;
 import java.util.concurrent.FutureTask;
@@ -36,7 +37,7 @@ class LeaderSearchesTest {
 
   @Test
   void theRequestsForALeaderlessGroupTakeTurnsAndDelayNoOtherGroup() throws InterruptedException {
-    searches.noteFailure(0);
+    searches.noteFailure(GroupId.of(0));
     assertThat(hasTurn(0)).isFalse();
     assertThat(hasTurn(1)).isTrue();
 
@@ -47,13 +48,14 @@ class LeaderSearchesTest {
 
   @Test
   void anAnswerReleasesThoseWhoWait() throws Exception {
-    searches.noteFailure(0);
+    searches.noteFailure(GroupId.of(0));
     var waiting =
-        new FutureTask<>(() -> searches.awaitTurn(0, false, Timeouts.after(Duration.ofHours(1))));
+        new FutureTask<>(
+            () -> searches.awaitTurn(GroupId.of(0), false, Timeouts.after(Duration.ofHours(1))));
     Thread thread = Thread.startVirtualThread(waiting);
     await().until(() -> thread.getState() == Thread.State.TIMED_WAITING);
 
-    searches.noteAnswer(0);
+    searches.noteAnswer(GroupId.of(0));
 
     assertThat(waiting.get()).isTrue();
   }
@@ -62,16 +64,16 @@ class LeaderSearchesTest {
   void whileNoLeaderAnswersAllPartitionsShareATurnAndTheCatalogHasItsOwn()
       throws InterruptedException {
     for (int second = 0; second < 5; second++) {
-      for (int group = LeaderSearches.CATALOG; group < 2; group++) {
-        searches.noteFailure(group);
+      for (int group = GroupId.CATALOG.number(); group < 2; group++) {
+        searches.noteFailure(GroupId.of(group));
       }
       pass(1_000);
     }
     assertThat(hasTurn(0)).isTrue();
     assertThat(hasTurn(1)).isFalse();
-    assertThat(hasTurn(LeaderSearches.CATALOG)).isTrue();
+    assertThat(hasTurn(GroupId.CATALOG.number())).isTrue();
 
-    searches.noteAnswer(LeaderSearches.CATALOG);
+    searches.noteAnswer(GroupId.CATALOG);
     assertThat(hasTurn(1)).isTrue();
   }
 
@@ -81,15 +83,15 @@ class LeaderSearchesTest {
     starvation = 8;
     for (int second = 0; second < 5; second++) {
       for (int partition = 0; partition < 5; partition++) {
-        searches.noteFailure(partition);
+        searches.noteFailure(GroupId.of(partition));
       }
-      searches.noteAnswer(LeaderSearches.CATALOG);
+      searches.noteAnswer(GroupId.CATALOG);
       pass(1_000);
     }
     assertThat(hasTurn(0)).isTrue();
     assertThat(hasTurn(1)).isFalse();
 
-    searches.noteAnswer(0);
+    searches.noteAnswer(GroupId.of(0));
     assertThat(hasTurn(1)).isTrue();
     assertThat(hasTurn(2)).isFalse();
     starvation = 1;
@@ -98,10 +100,10 @@ class LeaderSearchesTest {
 
   @Test
   void anOutageThatNobodySawEndDoesNotSlowTheNextFailover() throws InterruptedException {
-    searches.noteFailure(0);
+    searches.noteFailure(GroupId.of(0));
     pass(60_000);
 
-    searches.noteFailure(0);
+    searches.noteFailure(GroupId.of(0));
     pass(100);
     assertThat(hasTurn(0)).isTrue();
     pass(100);
@@ -112,7 +114,9 @@ class LeaderSearchesTest {
   private boolean hasTurn(int group) throws InterruptedException {
     var looks = new AtomicInteger();
     return searches.awaitTurn(
-        group, false, Deadline.after(1, nanos::get).orWhen(() -> looks.getAndIncrement() > 0));
+        GroupId.of(group),
+        false,
+        Deadline.after(1, nanos::get).orWhen(() -> looks.getAndIncrement() > 0));
   }
 
   private Backoff backoff() {

@@ -13,6 +13,7 @@ import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.Member;
 import depot.cluster.partition.PartitionAccess;
 import depot.cluster.rpc.Peers;
+import depot.cluster.shard.GroupId;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
@@ -516,7 +517,7 @@ class AggregationTreeTest {
     return reading.stream()
         .anyMatch(read ->
             !read.node().equals(node)
-                && network.replicas(read.partition()).getFirst().id().equals(node));
+                && network.replicas(GroupId.of(read.partition())).getFirst().id().equals(node));
   }
 
   /// A clock which also shows that the root is still at work.
@@ -630,7 +631,7 @@ class AggregationTreeTest {
     @Override
     public <R> Optional<R> read(
         int partition, long version, Function<PartitionSnapshot, R> reader) {
-      assertThat(network.replicas(partition)).extracting(Member::id).contains(node);
+      assertThat(network.replicas(GroupId.of(partition))).extracting(Member::id).contains(node);
       reading.add(new Read(node, partition));
       if (behind.contains(node)
           || purged.contains(node)
