@@ -146,8 +146,7 @@ class LayersTest {
         "membership",
         "catalog",
         "rpc",
-        "tls",
-        "shard");
+        "tls");
     oneWay("raft", "replica", "ratis", "recovery", "transport", "storage");
     oneWay(
         "solver",

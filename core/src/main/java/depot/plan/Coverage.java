@@ -41,6 +41,10 @@ public record Coverage(List<Entry> entries, List<OpenLoad> openLoads) {
             "partition %s at version %s with %s drops".formatted(partition, version, drops));
       }
     }
+
+    public ShardId shard() {
+      return ShardId.only(partition);
+    }
   }
 
   /// A coverage without open loads.

@@ -26,7 +26,7 @@ import depot.cluster.roads.ClusterRoads;
 import depot.cluster.roads.RoadMapTable;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcEndpoint;
-import depot.cluster.shard.ShardId;
+import depot.plan.ShardId;
 import depot.raft.Replica;
 import depot.raft.ReplicaStatus.Phase;
 import depot.raft.StateMachine;
@@ -266,19 +266,18 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
 
   @Override
   public void host(ShardId shard, Function<StateMachine, Replica> replicate) {
-    partitions.host(shard.asPartition(), replicate);
+    partitions.host(shard, replicate);
   }
 
   @Override
   public void release(ShardId shard) throws IOException {
-    partitions.release(shard.asPartition());
+    partitions.release(shard);
   }
 
   @Override
   public StoredLoads storedLoads(ShardId shard, Replica waiting) throws IOException {
     var end =
-        ReplayedPartition.read(
-            shard.asPartition(), waiting, topology.map().space(), scratch, steadyClock());
+        ReplayedPartition.read(shard, waiting, topology.map().space(), scratch, steadyClock());
     return new StoredLoads(
         shard.asPartition(), end.contents().version(), end.lastIndex(), end.contents().openLoads());
   }
@@ -286,7 +285,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   @Override
   public Optional<Contents> contents(ShardId shard) {
     return partitions
-        .statistics(shard.asPartition())
+        .statistics(shard)
         .map(it ->
             new Contents(
                 it.version(), it.drops(), it.liveBytes() + it.retainedBytes(), it.openLoads()));

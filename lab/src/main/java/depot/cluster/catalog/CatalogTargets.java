@@ -1,7 +1,7 @@
 package depot.cluster.catalog;
 
+import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.JsonCodec;
-import depot.cluster.shard.GroupId;
 import depot.geometry.Space;
 import depot.lab.fuzz.FuzzSeeds;
 import depot.lab.fuzz.FuzzTarget;

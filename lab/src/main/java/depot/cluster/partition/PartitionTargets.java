@@ -7,6 +7,7 @@ import depot.lab.fuzz.FuzzSeeds;
 import depot.lab.fuzz.FuzzTarget;
 import depot.lab.fuzz.ScratchDirectory;
 import depot.load.LoadManifest;
+import depot.plan.ShardId;
 import depot.store.BatchKey;
 import depot.store.BatchPart;
 import depot.store.Digest;
@@ -45,7 +46,7 @@ public final class PartitionTargets {
     try (var scratch = ScratchDirectory.open();
         var machine =
             new PartitionStateMachine(
-                0,
+                ShardId.root(0),
                 Space.GEO,
                 scratch.root(),
                 StoreSettings.DEFAULT,
@@ -67,14 +68,15 @@ public final class PartitionTargets {
   }
 
   private static List<byte[]> logs() {
-    var pin = new PartitionCommand.Pin(0);
+    var pin = new PartitionCommand.Pin(ShardId.root(0));
     return List.of(
         log(save(1, 0, 1), pin, save(2, 0, 1), save(1, 0, 1)),
         log(
-            new PartitionCommand.OpenLoad(0, new LoadManifest("a", 3, 2, "0".repeat(64), false)),
-            new PartitionCommand.ListLoads(0, new LoadQuery("open", "", "", "")),
-            new PartitionCommand.CloseLoad(0, "a"),
-            new PartitionCommand.Restore(0, "a", List.of(), List.of()),
+            new PartitionCommand.OpenLoad(
+                ShardId.root(0), new LoadManifest("a", 3, 2, "0".repeat(64), false)),
+            new PartitionCommand.ListLoads(ShardId.root(0), new LoadQuery("open", "", "", "")),
+            new PartitionCommand.CloseLoad(ShardId.root(0), "a"),
+            new PartitionCommand.Restore(ShardId.root(0), "a", List.of(), List.of()),
             save(3, 0, 2),
             save(3, 1, 2),
             save(4, 2, 3)));
@@ -84,7 +86,7 @@ public final class PartitionTargets {
     var key = new BatchKey(new Digest(0, batch), new Digest(batch, 0));
     Points drops = batch == 2 ? FuzzSeeds.extremes(Space.GEO) : FuzzSeeds.drops(Space.GEO, 2);
     return new PartitionCommand.Save(
-        0,
+        ShardId.root(0),
         new BatchPart(key, index, count),
         batch,
         Optional.empty(),

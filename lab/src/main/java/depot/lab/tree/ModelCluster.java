@@ -6,11 +6,12 @@ import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionAccess;
+import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.Peers;
-import depot.cluster.shard.GroupId;
 import depot.cluster.tree.AggregationTree;
 import depot.geometry.Space;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.query.DropSource;
 import depot.query.PartitionSnapshot;
 import java.time.Duration;
@@ -71,14 +72,15 @@ final class ModelCluster implements ClusterMap, PartitionAccess {
   }
 
   @Override
-  public Optional<Coverage> pin(int partition, Duration deadline) {
-    return Optional.of(Coverage.of(snapshots.get(partition).entry()));
+  public Optional<Coverage> pin(ShardId shard, Duration deadline) {
+    return Optional.of(Coverage.of(snapshots.get(shard.partition()).entry()));
   }
 
   @Override
   @SuppressWarnings("unchecked")
-  public <R> Optional<R> read(int partition, long version, Function<PartitionSnapshot, R> reader) {
-    return Optional.of((R) answers.computeIfAbsent(partition, p -> reader.apply(snapshots.get(p))));
+  public <R> Optional<R> read(ShardId shard, long version, Function<PartitionSnapshot, R> reader) {
+    return Optional.of(
+        (R) answers.computeIfAbsent(shard.partition(), p -> reader.apply(snapshots.get(p))));
   }
 
   @Override

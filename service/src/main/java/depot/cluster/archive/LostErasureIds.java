@@ -3,6 +3,7 @@ package depot.cluster.archive;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PartitionReply;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.runtime.Timing;
 import depot.store.RestoreGap;
 import java.util.List;
@@ -52,7 +53,11 @@ public final class LostErasureIds {
   }
 
   private boolean isMarked() throws ArchiveUnavailableException, InterruptedException {
-    return done(0, partitions.images().findNote(0, RestoreGap.ERASURE_SCOPES, Timing.CLIENT_COMMIT))
+    return done(
+                0,
+                partitions
+                    .images()
+                    .findNote(ShardId.root(0), RestoreGap.ERASURE_SCOPES, Timing.CLIENT_COMMIT))
             .drops()
         > 0;
   }
@@ -60,7 +65,9 @@ public final class LostErasureIds {
   private void note(int partition, RestoreGap gap)
       throws ArchiveUnavailableException, InterruptedException {
     var _ =
-        done(partition, partitions.images().note(partition, List.of(gap), Timing.CLIENT_COMMIT));
+        done(
+            partition,
+            partitions.images().note(ShardId.only(partition), List.of(gap), Timing.CLIENT_COMMIT));
   }
 
   private static PartitionReply done(int partition, PartitionReply reply)

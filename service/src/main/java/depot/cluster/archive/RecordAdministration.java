@@ -6,6 +6,7 @@ import depot.cluster.partition.Marks;
 import depot.cluster.partition.Marks.Mark;
 import depot.cluster.partition.PartitionHost;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.runtime.Timing;
 import depot.store.Digest;
 import java.util.ArrayList;
@@ -100,17 +101,14 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
       boolean done = true;
       for (Mark each : disowned.list()) {
         done =
-            done
-                && partitions
-                    .leaders()
-                    .disown(each.partition(), each.version(), Timing.CLIENT_COMMIT);
+            done && partitions.leaders().disown(each.shard(), each.version(), Timing.CLIENT_COMMIT);
       }
       done =
           done
               && partitions
                   .leaders()
-                  .skipTo(mark.partition(), mark.version() + 1, Timing.CLIENT_COMMIT);
-      return done ? partitions.pin(mark.partition(), Timing.CLIENT_COMMIT) : Optional.empty();
+                  .skipTo(mark.shard(), mark.version() + 1, Timing.CLIENT_COMMIT);
+      return done ? partitions.pin(mark.shard(), Timing.CLIENT_COMMIT) : Optional.empty();
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       return Optional.empty();
@@ -160,7 +158,7 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
   public boolean finishRestore(int partition) throws ArchiveUnavailableException {
     Coverage pinned =
         partitions
-            .pin(partition, Timing.CLIENT_COMMIT)
+            .pin(ShardId.only(partition), Timing.CLIENT_COMMIT)
             .orElseThrow(() -> unavailable("partition " + partition));
     var finish = new RecordCommand.FinishRestore(Marks.of(pinned));
     return !records.submit(finish, Timing.CLIENT_COMMIT).abandoned().contains(partition);

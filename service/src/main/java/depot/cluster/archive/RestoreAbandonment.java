@@ -3,6 +3,7 @@ package depot.cluster.archive;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PartitionReply;
 import depot.plan.OpenLoad;
+import depot.plan.ShardId;
 import depot.runtime.Timing;
 import java.util.Comparator;
 import java.util.Set;
@@ -31,7 +32,9 @@ record RestoreAbandonment(RecordCheck records, PartitionHost partitions, Compari
       }
       requireDone(
           partition,
-          partitions.images().clear(partition, load.id(), dropsBeside(load), Timing.CLIENT_COMMIT));
+          partitions
+              .images()
+              .clear(ShardId.only(partition), load.id(), dropsBeside(load), Timing.CLIENT_COMMIT));
       requireDone(
           partition,
           partitions.leaders().abandonRestore(partition, load.id(), Timing.CLIENT_COMMIT));

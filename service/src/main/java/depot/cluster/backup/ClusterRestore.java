@@ -11,6 +11,7 @@ import depot.geometry.Days;
 import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.runtime.Timing;
 import depot.store.Digest;
 import depot.store.ImageManifest;
@@ -228,7 +229,7 @@ final class ClusterRestore {
           Coverage pinned =
               cluster
                   .partitions()
-                  .pin(partition, Timing.CLIENT_COMMIT)
+                  .pin(ShardId.only(partition), Timing.CLIENT_COMMIT)
                   .orElseThrow(() ->
                       new IOException(
                           "partition %s is unavailable; wait until the cluster is healthy"

@@ -7,12 +7,12 @@ import depot.cluster.objectstore.ObjectStore;
 import depot.cluster.partition.Marks;
 import depot.cluster.partition.PartitionImages;
 import depot.cluster.partition.PartitionReply;
+import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.ReplicaSelector;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
-import depot.cluster.shard.GroupId;
-import depot.cluster.shard.ShardId;
+import depot.plan.ShardId;
 import depot.runtime.Timing;
 import depot.store.ImageChunk;
 import java.io.IOException;
@@ -77,11 +77,12 @@ final class PartitionTransfers {
     this.peers = peers;
     this.images = images;
     peers.serve(LACKS_CLAIM, (claim, _) -> store.isPresent() && !claim.isIn(store.get()));
-    peers.serve(RETRACTED_LOADS, (partition, _) -> images.retractedLoads(partition));
+    peers.serve(RETRACTED_LOADS, (partition, _) -> images.retractedLoads(ShardId.only(partition)));
     peers.serve(HAS_PARTED, (mark, _) -> images.hasPartedFrom(mark));
     peers.serve(
         READ_INDEX,
-        (partition, _) -> images.readIndex(partition, BackupTiming.POLL_TIMEOUT).orElse(-1L));
+        (partition, _) ->
+            images.readIndex(ShardId.only(partition), BackupTiming.POLL_TIMEOUT).orElse(-1L));
     var tasks = new PolledTasks("backup-transfer", StoredFile.AT_ONCE);
     peers.serve(
         UPLOAD,
@@ -89,7 +90,7 @@ final class PartitionTransfers {
             store.isEmpty()
                 ? TaskState.noStore()
                 : images.hasApplied(
-                        request.pinned().partition(), request.logIndex().orElse(Long.MIN_VALUE))
+                        request.pinned().shard(), request.logIndex().orElse(Long.MIN_VALUE))
                     ? tasks.poll(request, task -> uploadHere(store.get(), request, task))
                     : TaskState.of(TaskState.Phase.FAILED, BEHIND));
     peers.serve(
@@ -99,8 +100,7 @@ final class PartitionTransfers {
                 ? TaskState.noStore()
                 : tasks.poll(request, task -> downloadHere(store.get(), request, task)));
     peers.serve(
-        LAST_REMOVAL,
-        (mark, _) -> images.lastRemoval(mark.partition(), mark.version()).orElse(-1L));
+        LAST_REMOVAL, (mark, _) -> images.lastRemoval(mark.shard(), mark.version()).orElse(-1L));
   }
 
   /// Checks that no other member of the catalog sees another store. An empty one may be a mount
@@ -134,7 +134,7 @@ final class PartitionTransfers {
   /// Whether the partition is known to have reached the mark's version by another history.
   boolean hasPartedFrom(Marks.Mark mark) {
     return peers
-        .select(() -> replicas(ShardId.only(mark.partition()), ""))
+        .select(() -> replicas(mark.shard(), ""))
         .firstAnswer(node -> peers.tryCall(node, HAS_PARTED, mark, Timeouts.CALL))
         .orElse(false);
   }
@@ -236,11 +236,14 @@ final class PartitionTransfers {
             task.requireCaller();
             return requireDone(
                     images.stage(
-                        request.partition(), request.restoreId(), chunk, Timing.CLIENT_COMMIT))
+                        ShardId.only(request.partition()),
+                        request.restoreId(),
+                        chunk,
+                        Timing.CLIENT_COMMIT))
                 .drops();
           });
     }
-    var _ = requireDone(images.install(request.partition(), request.restoreId()));
+    var _ = requireDone(images.install(ShardId.only(request.partition()), request.restoreId()));
     return TaskState.DONE;
   }
 

@@ -6,6 +6,7 @@ import depot.cluster.catalog.FormatLevels;
 import depot.cluster.objectstore.ObjectStore;
 import depot.cluster.partition.Marks;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.runtime.Timing;
 import java.io.IOException;
 import java.time.Instant;
@@ -197,7 +198,7 @@ final class StoreUpdate {
   private Coverage pin(int partition) throws IOException {
     return cluster
         .partitions()
-        .pin(partition, Timing.CLIENT_COMMIT)
+        .pin(ShardId.only(partition), Timing.CLIENT_COMMIT)
         .orElseThrow(() -> unavailable(partition));
   }
 

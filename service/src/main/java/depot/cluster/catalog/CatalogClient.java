@@ -2,6 +2,7 @@ package depot.cluster.catalog;
 
 import depot.cluster.catalog.CatalogState.Command;
 import depot.cluster.catalog.CatalogState.Verdict;
+import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.LeaderSearches;
 import depot.cluster.rpc.MessageCodec;
@@ -10,7 +11,6 @@ import depot.cluster.rpc.ReplicaSelector;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
-import depot.cluster.shard.GroupId;
 import depot.raft.RaftMember;
 import depot.raft.RaftReply;
 import depot.raft.Replica;

@@ -1,7 +1,7 @@
 package depot.cluster.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import depot.geometry.Space;
 import java.util.Collection;
 import java.util.Collections;

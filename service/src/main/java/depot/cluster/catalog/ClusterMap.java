@@ -1,8 +1,8 @@
 package depot.cluster.catalog;
 
-import depot.cluster.shard.GroupId;
-import depot.cluster.shard.ShardId;
+import depot.cluster.rpc.GroupId;
 import depot.geometry.Space;
+import depot.plan.ShardId;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;

@@ -1,7 +1,7 @@
 package depot.cluster.catalog;
 
+import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.JsonCodec;
-import depot.cluster.shard.GroupId;
 import depot.raft.FenceCommand;
 import depot.raft.FenceRecord;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package depot.cluster.catalog;
 
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;

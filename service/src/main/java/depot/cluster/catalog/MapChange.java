@@ -2,7 +2,7 @@ package depot.cluster.catalog;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import depot.legacy.OldLevels;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,8 +1,8 @@
 package depot.cluster.catalog;
 
 import depot.cluster.catalog.MapChange.PlaceGroups.Step;
-import depot.cluster.shard.GroupId;
-import depot.cluster.shard.ShardId;
+import depot.cluster.rpc.GroupId;
+import depot.plan.ShardId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

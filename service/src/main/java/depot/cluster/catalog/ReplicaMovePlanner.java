@@ -1,7 +1,7 @@
 package depot.cluster.catalog;
 
 import depot.cluster.catalog.MapChange.PlaceGroups.Step;
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -5,7 +5,7 @@ import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.PlacementPolicy;
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -8,7 +8,7 @@ import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.PlacementPolicy;
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import depot.raft.RaftMember;
 import depot.raft.RaftReply;
 import depot.raft.Replica;

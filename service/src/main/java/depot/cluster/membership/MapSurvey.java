@@ -5,7 +5,7 @@ import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import depot.raft.RecordedMembers;
 import depot.runtime.Threads;
 import java.util.List;

@@ -9,7 +9,7 @@ import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeState;
 import depot.cluster.membership.ClusterStatus.Group;
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import depot.runtime.Timing;
 import java.util.List;
 import java.util.Optional;

@@ -6,7 +6,7 @@ import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRecord;
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import depot.raft.FailureStreak;
 import depot.raft.ReplicaStatus.Phase;
 import depot.runtime.Timing;

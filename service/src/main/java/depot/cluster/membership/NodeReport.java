@@ -1,7 +1,7 @@
 package depot.cluster.membership;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import depot.raft.ReplicaStatus;
 import java.util.List;
 import java.util.Optional;

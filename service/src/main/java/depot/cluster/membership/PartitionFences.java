@@ -10,7 +10,7 @@ import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRecord;
 import depot.cluster.catalog.NodeState;
 import depot.cluster.catalog.PlacementPolicy;
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import depot.legacy.OldLevels;
 import depot.raft.FenceCommand;
 import depot.raft.FenceRecord;

@@ -1,8 +1,8 @@
 package depot.cluster.membership;
 
 import depot.cluster.catalog.DiskLevel;
-import depot.cluster.shard.ShardId;
 import depot.plan.OpenLoad;
+import depot.plan.ShardId;
 import depot.raft.Replica;
 import depot.raft.StateMachine;
 import depot.raft.WitnessRecord;

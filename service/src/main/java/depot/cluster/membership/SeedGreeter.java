@@ -2,10 +2,10 @@ package depot.cluster.membership;
 
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.MapCache;
+import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcTransport;
 import depot.cluster.rpc.Timeouts;
-import depot.cluster.shard.GroupId;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

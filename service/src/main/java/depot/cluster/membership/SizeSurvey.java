@@ -4,7 +4,7 @@ import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.PartitionWeights;
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

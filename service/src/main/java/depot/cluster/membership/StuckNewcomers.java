@@ -5,7 +5,7 @@ import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRecord;
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import depot.raft.ReplicaStatus.Phase;
 import java.time.Duration;
 import java.util.Collection;

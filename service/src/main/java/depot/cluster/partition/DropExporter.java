@@ -10,11 +10,11 @@ import depot.cluster.rpc.MessageCodec;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
-import depot.cluster.shard.ShardId;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.index.SkippedDrops;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.runtime.Threads;
 import depot.runtime.Timing;
 import depot.search.Deadline;
@@ -84,16 +84,32 @@ public final class DropExporter {
       int partition,
       long version,
       double[] after,
-      @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> digest) {}
+      @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> digest) {
+    ShardId shard() {
+      return ShardId.only(partition);
+    }
+  }
 
-  record ReceiptsRequest(int partition, long version, Optional<Digest> after) {}
+  record ReceiptsRequest(int partition, long version, Optional<Digest> after) {
+    ShardId shard() {
+      return ShardId.only(partition);
+    }
+  }
 
-  record SkipRequest(int partition, long version, long maxDrops) {}
+  record SkipRequest(int partition, long version, long maxDrops) {
+    ShardId shard() {
+      return ShardId.only(partition);
+    }
+  }
 
   /// @param skipped empty if the replica cannot serve the version
   record SkipReply(Optional<SkippedDrops> skipped) {}
 
-  record DigestRequest(int partition, long pinned, long version) {}
+  record DigestRequest(int partition, long pinned, long version) {
+    ShardId shard() {
+      return ShardId.only(partition);
+    }
+  }
 
   /// @param digest empty if the replica cannot serve the pinned version
   record DigestReply(Optional<Long> digest) {}
@@ -120,9 +136,9 @@ public final class DropExporter {
     this.host = host;
     peers.serve(READ_PAGE, (request, _) -> servePage(request));
     peers.serve(
-        READ_RECEIPTS, (it, _) -> served(host.receipts(it.partition(), it.version(), it.after())));
+        READ_RECEIPTS, (it, _) -> served(host.receipts(it.shard(), it.version(), it.after())));
     peers.serve(
-        READ_ERASURES, (it, _) -> served(host.erasures(it.partition(), it.version(), it.after())));
+        READ_ERASURES, (it, _) -> served(host.erasures(it.shard(), it.version(), it.after())));
     peers.serve(READ_DIGEST, (request, _) -> serveDigest(request));
     peers.serve(READ_UNCONFIRMED, (command, _) -> serveUnconfirmed(command));
     peers.serve(SKIP, (request, _) -> serveSkip(request));
@@ -193,7 +209,7 @@ public final class DropExporter {
   /// The same, with a page of that replica's loads.
   public Optional<PartitionReply> unconfirmedLoads(int partition, LoadQuery query) {
     List<String> replicas = replicasOf(partition);
-    byte[] command = new PartitionCommand.ListLoads(partition, query).encode();
+    byte[] command = new PartitionCommand.ListLoads(ShardId.only(partition), query).encode();
     List<PartitionReply> replies =
         ask(replicas, READ_UNCONFIRMED, command, _ -> false).stream()
             .filter(it ->
@@ -282,16 +298,14 @@ public final class DropExporter {
   }
 
   private HeaderAndPayload<ReadStatus> servePage(PageRequest request) {
-    if (host.find(request.partition())
-        .filter(it -> it.hasDisowned(request.version()))
-        .isPresent()) {
+    if (host.find(request.shard()).filter(it -> it.hasDisowned(request.version())).isPresent()) {
       return noPage(ReadStatus.COMPACTED);
     }
     Space space = topology.map().space();
     Optional<double[]> after = Optional.of(request.after()).filter(place -> place.length > 0);
     Optional<HeaderAndPayload<ReadStatus>> page =
         host.read(
-            request.partition(),
+            request.shard(),
             request.version(),
             snapshot ->
                 request.digest().filter(it -> it != snapshot.entry().digest()).isPresent()
@@ -304,7 +318,7 @@ public final class DropExporter {
     if (page.isPresent()) {
       return page.get();
     }
-    boolean compacted = host.hasCompacted(request.partition(), request.version());
+    boolean compacted = host.hasCompacted(request.shard(), request.version());
     return noPage(compacted ? ReadStatus.COMPACTED : ReadStatus.UNAVAILABLE);
   }
 
@@ -317,8 +331,8 @@ public final class DropExporter {
   private PartitionReply serveUnconfirmed(byte[] command) {
     Optional<PartitionReply> reply =
         PartitionCommand.decode(command)
-                instanceof PartitionCommand.ListLoads(int partition, LoadQuery query)
-            ? host.find(partition).flatMap(here -> here.readUnconfirmed(query))
+                instanceof PartitionCommand.ListLoads(ShardId shard, LoadQuery query)
+            ? host.find(shard).flatMap(here -> here.readUnconfirmed(query))
             : Optional.empty();
     return reply.orElse(PartitionReply.of(PartitionReply.Kind.UNKNOWN, ""));
   }
@@ -326,7 +340,7 @@ public final class DropExporter {
   private SkipReply serveSkip(SkipRequest request) {
     return new SkipReply(
         host.read(
-            request.partition(),
+            request.shard(),
             request.version(),
             snapshot -> SkippedDrops.atMost(request.maxDrops(), snapshot.segments())));
   }
@@ -334,7 +348,7 @@ public final class DropExporter {
   private DigestReply serveDigest(DigestRequest request) {
     return new DigestReply(
         host.read(
-            request.partition(),
+            request.shard(),
             request.pinned(),
             snapshot -> snapshot.digests().applyAsLong(request.version())));
   }

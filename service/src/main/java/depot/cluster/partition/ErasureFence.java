@@ -27,8 +27,7 @@ final class ErasureFence {
     }
     try {
       // Once a pin has been applied here, so has every erasure that was acknowledged before it.
-      PartitionReply pinned =
-          commit(new PartitionCommand.Pin(erasure.partition()), leader, timeout);
+      PartitionReply pinned = commit(new PartitionCommand.Pin(erasure.shard()), leader, timeout);
       if (pinned.kind() != Kind.DONE) {
         return pinned;
       }
@@ -39,7 +38,7 @@ final class ErasureFence {
         PartitionReply made =
             commit(
                 new PartitionCommand.ReadErasureScope(
-                    erase.partition(), ErasureScope.keyOf(erase.id(), erase.polygons())),
+                    erase.shard(), ErasureScope.keyOf(erase.id(), erase.polygons())),
                 leader,
                 timeout);
         if (made.drops() == 0) {

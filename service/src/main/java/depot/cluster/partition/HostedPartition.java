@@ -4,6 +4,7 @@ import depot.cluster.catalog.FormatLevels;
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.load.LoadManifest;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.query.PartitionSnapshot;
 import depot.raft.RaftMember;
 import depot.raft.RaftReply;
@@ -32,7 +33,7 @@ import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// This node's replica of one partition.
+/// This node's replica of one shard.
 ///
 /// @param hasRoomForLoads whether the node of every replica has heap for more loads
 record HostedPartition(
@@ -90,7 +91,7 @@ record HostedPartition(
       throws InterruptedException {
     PartitionCommand entry = command.unwrapped();
     if (entry instanceof PartitionCommand.Save || entry instanceof PartitionCommand.Restore) {
-      return write(salted(entry.partition(), encoded), 0, MAX_RUNS, timeout);
+      return write(salted(entry.shard(), encoded), 0, MAX_RUNS, timeout);
     }
     if (entry instanceof PartitionCommand.Skip
         || entry instanceof PartitionCommand.StageImage
@@ -99,7 +100,7 @@ record HostedPartition(
     }
     if (isDryRun(entry)) {
       // Once a pin has been applied here, so has everything that was acknowledged before it.
-      PartitionReply pinned = commit(new PartitionCommand.Pin(entry.partition()).encode(), timeout);
+      PartitionReply pinned = commit(new PartitionCommand.Pin(entry.shard()).encode(), timeout);
       return pinned.kind() == Kind.DONE ? machine.rehearse(command) : pinned;
     }
     if (entry instanceof PartitionCommand.FinishRestore) {
@@ -109,7 +110,7 @@ record HostedPartition(
     }
     if (entry instanceof PartitionCommand.InstallImage) {
       // A new leader may not have applied every chunk yet.
-      PartitionReply pinned = commit(new PartitionCommand.Pin(entry.partition()).encode(), timeout);
+      PartitionReply pinned = commit(new PartitionCommand.Pin(entry.shard()).encode(), timeout);
       if (pinned.kind() != Kind.DONE) {
         return pinned;
       }
@@ -124,12 +125,12 @@ record HostedPartition(
       return PartitionReply.of(
           Kind.REJECTED,
           "a node of partition %s keeps as many loads as its heap allows; give the nodes more memory, or send plain batches"
-              .formatted(entry.partition()));
+              .formatted(entry.shard()));
     }
     if (entry instanceof PartitionCommand.Retract || entry instanceof PartitionCommand.Erase) {
       // The partition may have to be rewritten. Batches keep half of the runs for themselves.
       long liveBytes = machine.store().map(store -> store.statistics().liveBytes()).orElse(0L);
-      return write(salted(entry.partition(), encoded), liveBytes, MAX_RUNS / 2, timeout);
+      return write(salted(entry.shard(), encoded), liveBytes, MAX_RUNS / 2, timeout);
     }
     if (entry instanceof PartitionCommand.Purge) {
       return withAppliedIndex(write(encoded, 0, MAX_RUNS, timeout));
@@ -139,9 +140,9 @@ record HostedPartition(
     return answer;
   }
 
-  private byte[] salted(int partition, byte[] entry) {
+  private byte[] salted(ShardId shard, byte[] entry) {
     return formatLevel.getAsInt() >= FormatLevels.RELEASE_0_4
-        ? PartitionCommand.Salted.encode(Salt.draw(), partition, entry)
+        ? PartitionCommand.Salted.encode(Salt.draw(), shard, entry)
         : entry;
   }
 

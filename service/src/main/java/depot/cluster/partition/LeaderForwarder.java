@@ -4,6 +4,7 @@ import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionReply.Kind;
+import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.LeaderSearches;
 import depot.cluster.rpc.MessageCodec;
 import depot.cluster.rpc.Peers;
@@ -11,8 +12,7 @@ import depot.cluster.rpc.ReplicaSelector;
 import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
-import depot.cluster.shard.GroupId;
-import depot.cluster.shard.ShardId;
+import depot.plan.ShardId;
 import depot.search.Deadline;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,10 +27,10 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 
-/// Sends a command to whichever node leads its partition, from any node. Commands are idempotent,
-/// so one whose outcome is unknown is simply sent again.
+/// Sends a command to whichever node leads its shard, from any node. Commands are idempotent, so
+/// one whose outcome is unknown is simply sent again.
 final class LeaderForwarder {
   static final RpcMethod<byte[], PartitionReply> SUBMIT =
       new RpcMethod<>(
@@ -42,18 +42,19 @@ final class LeaderForwarder {
 
   private final Topology topology;
   private final Peers peers;
-  private final IntFunction<Optional<HostedPartition>> local;
+  private final Function<ShardId, Optional<HostedPartition>> local;
   private final LeaderHints hints;
-  private final Map<Integer, String> lastLeader = new ConcurrentHashMap<>();
+  private final Map<ShardId, String> lastLeader = new ConcurrentHashMap<>();
 
-  /// Partitions in which a round of attempts found no leader, and none has answered since.
-  private final Set<Integer> leaderless = ConcurrentHashMap.newKeySet();
+  /// Shards in which a round of attempts found no leader, and none has answered since.
+  private final Set<ShardId> leaderless = ConcurrentHashMap.newKeySet();
 
-  /// The commands that [#awaitLeader] has under way, by partition. Each says if it was answered.
-  private final Map<Integer, FutureTask<Boolean>> probes = new ConcurrentHashMap<>();
+  /// The commands that [#awaitLeader] has under way, by shard. Each says if it was answered.
+  private final Map<ShardId, FutureTask<Boolean>> probes = new ConcurrentHashMap<>();
 
-  /// @param local this node's own replica of a partition
-  LeaderForwarder(Topology topology, Peers peers, IntFunction<Optional<HostedPartition>> local) {
+  /// @param local this node's own replica of a shard
+  LeaderForwarder(
+      Topology topology, Peers peers, Function<ShardId, Optional<HostedPartition>> local) {
     this.topology = topology;
     this.peers = peers;
     this.local = local;
@@ -71,52 +72,52 @@ final class LeaderForwarder {
           Kind.REFUSED,
           FormatLevels.notReached(command.formatLevel(), topology.map().formatLevel()));
     }
-    int partition = command.partition();
+    ShardId shard = command.shard();
     byte[] encoded = command.encode();
     String reason = "it has no leader";
     boolean mayHaveApplied = false;
-    ReplicaSelector selector = peers.select(() -> likeliestFirst(partition));
-    GroupId group = topology.map().groupOf(ShardId.only(partition));
+    ReplicaSelector selector = peers.select(() -> likeliestFirst(shard));
+    GroupId group = topology.map().groupOf(shard);
     LeaderSearches searches = peers.leaderSearches();
-    while (searches.awaitTurn(group, believedLeader(partition).isPresent(), deadline)) {
+    while (searches.awaitTurn(group, believedLeader(shard).isPresent(), deadline)) {
       for (String node : selector) {
         if (deadline.passed()) {
           break;
         }
-        PartitionReply reply = attempt(partition, node, encoded, deadline);
+        PartitionReply reply = attempt(shard, node, encoded, deadline);
         if (reply.kind() == Kind.NOT_LEADER) {
           reply.leader().ifPresent(selector::tryNext);
         } else if (reply.kind() == Kind.UNKNOWN || (reply.kind() == Kind.BUSY && mayHaveApplied)) {
           mayHaveApplied = true;
           reason = reply.text();
         } else {
-          lastLeader.put(partition, node);
-          leaderless.remove(partition);
+          lastLeader.put(shard, node);
+          leaderless.remove(shard);
           searches.noteAnswer(group);
           return reply.withLeader(node);
         }
       }
-      leaderless.add(partition);
+      leaderless.add(shard);
       searches.noteFailure(group);
     }
     return PartitionReply.of(Kind.UNKNOWN, reason);
   }
 
-  /// Waits until a partition that seems to have no leader answers. Those who wait share one
-  /// command, which must change nothing. It may be stuck where another would get through, so the
-  /// next is sent before it has ended.
+  /// Waits until a shard that seems to have no leader answers. Those who wait share one command,
+  /// which must change nothing. It may be stuck where another would get through, so the next is
+  /// sent before it has ended.
   ///
   /// @return false if the deadline passed first
   boolean awaitLeader(PartitionCommand probe, Deadline deadline) throws InterruptedException {
-    int partition = probe.partition();
+    ShardId shard = probe.shard();
     var joined = new ArrayList<FutureTask<Boolean>>();
-    while ((leaderless.contains(partition) || hasLostMajority(partition))
+    while ((leaderless.contains(shard) || hasLostMajority(shard))
         && joined.stream().noneMatch(it -> it.state() == Future.State.SUCCESS && it.resultNow())) {
       if (deadline.passed()) {
         return false;
       }
       var own = new FutureTask<>(() -> submit(probe, deadline).kind() != Kind.UNKNOWN);
-      FutureTask<Boolean> shared = probes.computeIfAbsent(partition, _ -> own);
+      FutureTask<Boolean> shared = probes.computeIfAbsent(shard, _ -> own);
       joined.add(shared);
       // Only the first to call this runs it.
       shared.run();
@@ -129,28 +130,28 @@ final class LeaderForwarder {
         throw new IllegalStateException(failure.getCause());
       } finally {
         if (shared.isDone() || !deadline.passed()) {
-          probes.remove(partition, shared);
+          probes.remove(shard, shared);
         }
       }
     }
     return true;
   }
 
-  private boolean hasLostMajority(int partition) {
-    List<Member> replicas = topology.map().replicasOf(ShardId.only(partition));
+  private boolean hasLostMajority(ShardId shard) {
+    List<Member> replicas = topology.map().replicasOf(shard);
     return 2 * replicas.stream().map(Member::id).filter(peers.detector()::hasFailed).count()
         > replicas.size();
   }
 
-  private List<String> likeliestFirst(int partition) {
+  private List<String> likeliestFirst(ShardId shard) {
     var nodes = new ArrayList<String>();
-    believedLeader(partition).ifPresent(nodes::add);
-    Optional.ofNullable(lastLeader.get(partition)).ifPresent(nodes::add);
-    topology.map().replicasOf(ShardId.only(partition)).forEach(replica -> nodes.add(replica.id()));
+    believedLeader(shard).ifPresent(nodes::add);
+    Optional.ofNullable(lastLeader.get(shard)).ifPresent(nodes::add);
+    topology.map().replicasOf(shard).forEach(replica -> nodes.add(replica.id()));
     return nodes;
   }
 
-  private PartitionReply attempt(int partition, String node, byte[] command, Deadline deadline)
+  private PartitionReply attempt(ShardId shard, String node, byte[] command, Deadline deadline)
       throws InterruptedException {
     if (node.equals(topology.self().id())) {
       return submitHere(command, deadline);
@@ -161,37 +162,36 @@ final class LeaderForwarder {
     // A batch may be large, so a node that probably does not lead is first asked whether it does.
     // A suspected one is not: the wait for its answer would delay the search for its successor.
     Optional<LeaderHints.Hint> elsewhere =
-        isLeaderInDoubt(partition) && !peers.detector().isSuspected(node)
-            ? hints.from(node, partition).filter(hint -> !hint.names(node))
+        isLeaderInDoubt(shard) && !peers.detector().isSuspected(node)
+            ? hints.from(node, shard).filter(hint -> !hint.names(node))
             : Optional.empty();
     return elsewhere.isPresent()
         ? PartitionReply.of(Kind.NOT_LEADER, elsewhere.get().leader().orElse(""))
-        : forward(partition, node, command, deadline);
+        : forward(shard, node, command, deadline);
   }
 
-  /// Whether the partition may have lost its leader, as opposed to having a slow one.
-  boolean mayLackLeader(int partition) {
-    return leaderless.contains(partition)
-        || likeliestFirst(partition).stream().anyMatch(peers.detector()::isSuspected);
+  /// Whether the shard may have lost its leader, as opposed to having a slow one.
+  boolean mayLackLeader(ShardId shard) {
+    return leaderless.contains(shard)
+        || likeliestFirst(shard).stream().anyMatch(peers.detector()::isSuspected);
   }
 
   /// Whether this node's replica knows a leader, and neither that nor most replicas are suspected.
-  boolean hasAnsweringLeader(int partition) {
-    List<String> replicas =
-        topology.map().replicasOf(ShardId.only(partition)).stream().map(Member::id).toList();
+  boolean hasAnsweringLeader(ShardId shard) {
+    List<String> replicas = topology.map().replicasOf(shard).stream().map(Member::id).toList();
     List<String> answering = peers.detector().unsuspected(replicas);
     return 2 * answering.size() > replicas.size()
-        && believedLeader(partition).filter(answering::contains).isPresent();
+        && believedLeader(shard).filter(answering::contains).isPresent();
   }
 
-  private boolean isLeaderInDoubt(int partition) {
-    String last = lastLeader.get(partition);
-    return leaderless.contains(partition) || (last != null && peers.detector().isSuspected(last));
+  private boolean isLeaderInDoubt(ShardId shard) {
+    String last = lastLeader.get(shard);
+    return leaderless.contains(shard) || (last != null && peers.detector().isSuspected(last));
   }
 
   private PartitionReply submitHere(byte[] encoded, Deadline deadline) throws InterruptedException {
     PartitionCommand command = PartitionCommand.decode(encoded);
-    Optional<HostedPartition> here = local.apply(command.partition());
+    Optional<HostedPartition> here = local.apply(command.shard());
     return here.isEmpty() || aboveFormatLevel(command)
         ? PartitionReply.of(Kind.NOT_LEADER, "")
         : here.get().submit(command, encoded, deadline.timeLeft());
@@ -207,18 +207,18 @@ final class LeaderForwarder {
     return above;
   }
 
-  private Optional<String> believedLeader(int partition) {
-    return local.apply(partition).flatMap(HostedPartition::leader);
+  private Optional<String> believedLeader(ShardId shard) {
+    return local.apply(shard).flatMap(HostedPartition::leader);
   }
 
   /// A slow leader and a paused one look alike. Sending again would only add to a slow one's work,
   /// so this waits for as long as the other replicas have elected nobody else.
-  private PartitionReply forward(int partition, String node, byte[] command, Deadline deadline)
+  private PartitionReply forward(ShardId shard, String node, byte[] command, Deadline deadline)
       throws InterruptedException {
     BooleanSupplier replaced =
         () -> {
-          Optional<String> successor = successorOf(node, partition, deadline);
-          successor.ifPresent(leader -> lastLeader.put(partition, leader));
+          Optional<String> successor = successorOf(node, shard, deadline);
+          successor.ifPresent(leader -> lastLeader.put(shard, leader));
           return successor.isPresent();
         };
     try {
@@ -233,11 +233,11 @@ final class LeaderForwarder {
   }
 
   /// Another replica that says that it leads.
-  private Optional<String> successorOf(String node, int partition, Deadline deadline) {
-    return topology.map().replicasOf(ShardId.only(partition)).stream()
+  private Optional<String> successorOf(String node, ShardId shard, Deadline deadline) {
+    return topology.map().replicasOf(shard).stream()
         .map(Member::id)
         .filter(other -> !other.equals(node) && !deadline.passed())
-        .filter(other -> hints.from(other, partition).filter(it -> it.names(other)).isPresent())
+        .filter(other -> hints.from(other, shard).filter(it -> it.names(other)).isPresent())
         .findFirst();
   }
 }

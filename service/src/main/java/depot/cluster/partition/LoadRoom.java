@@ -5,7 +5,7 @@ import depot.cluster.catalog.Topology;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
-import depot.cluster.shard.ShardId;
+import depot.plan.ShardId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -54,9 +54,9 @@ final class LoadRoom {
     peers.serve(ASK, (_, _) -> new Room(here.getAsBoolean()));
   }
 
-  boolean onEveryReplicaOf(int partition) {
+  boolean onEveryReplicaOf(ShardId shard) {
     List<String> others =
-        topology.map().replicasOf(ShardId.only(partition)).stream()
+        topology.map().replicasOf(shard).stream()
             .map(Member::id)
             .filter(node -> !node.equals(topology.self().id()))
             .toList();

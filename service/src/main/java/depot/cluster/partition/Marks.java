@@ -3,6 +3,7 @@ package depot.cluster.partition;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.store.UnknownFormatException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -44,6 +45,10 @@ public record Marks(List<Mark> list) {
     /// Stands for what an abandoned restore did not bring back. It is no mark of [#ofLoss].
     public static Mark ofAbandonedRestore(int partition) {
       return new Mark(partition, 0, 1);
+    }
+
+    public ShardId shard() {
+      return ShardId.only(partition);
     }
 
     public boolean standsForLoss() {

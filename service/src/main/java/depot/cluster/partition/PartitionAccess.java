@@ -1,6 +1,7 @@
 package depot.cluster.partition;
 
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.query.CoveredResult;
 import depot.query.PartitionQuery;
 import depot.query.PartitionSnapshot;
@@ -8,20 +9,20 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Function;
 
-/// What a plan needs of the partitions. Calls block; interrupt one to abandon it.
+/// What a plan needs of the shards. Calls block; interrupt one to abandon it.
 public interface PartitionAccess {
-  /// The partition's version, confirmed through its log or by [two replicas][QuorumPins], so it
+  /// The shard's version, confirmed through its log or by [two replicas][QuorumPins], so it
   /// includes every batch acknowledged before this call. Every replica then keeps that version
   /// readable for as long as it is in use, and for a while after. The coverage has that one entry,
   /// and the open loads that it holds a part of.
   ///
   /// Works from any node, though best on a replica: it finds the leader and outlasts a change of
   /// leader. Empty if none answered in time.
-  Optional<Coverage> pin(int partition, Duration timeout);
+  Optional<Coverage> pin(ShardId shard, Duration timeout);
 
   /// Whether this node's own replica has a leader, which answers calls as most replicas do. A pin
   /// then only waits for their disks. This makes no call and writes nothing.
-  default boolean isLed(int partition) {
+  default boolean isLed(ShardId shard) {
     return false;
   }
 
@@ -31,23 +32,23 @@ public interface PartitionAccess {
   /// Empty if this node cannot serve the version, and then another replica may: it holds none, is
   /// still behind after a short wait, has compacted the version away, or found its copy damaged, in
   /// which case a repair has begun.
-  <R> Optional<R> read(int partition, long version, Function<PartitionSnapshot, R> reader);
+  <R> Optional<R> read(ShardId shard, long version, Function<PartitionSnapshot, R> reader);
 
   /// The same for a query, which runs its yield point while it waits for a removal to be applied.
   /// Empty also if that cancels it.
   default <R> Optional<R> read(
-      int partition, long version, Runnable yieldPoint, Function<PartitionSnapshot, R> reader) {
-    return read(partition, version, reader);
+      ShardId shard, long version, Runnable yieldPoint, Function<PartitionSnapshot, R> reader) {
+    return read(shard, version, reader);
   }
 
-  /// Finds those of a partition's marks from which its history does not descend. The coverage is
-  /// what this node's replica now holds. It leaves no pin, unless that replica is behind a mark.
+  /// Finds those of a shard's marks from which its history does not descend. The coverage is what
+  /// this node's replica now holds. It leaves no pin, unless that replica is behind a mark.
   ///
   /// Empty if this node cannot tell, and then another replica may.
   ///
   /// @param pinned a version that the replica must have. Without one, it must be the leader
   default Optional<CoveredResult<Marks>> compare(
-      int partition, Optional<Marks.Mark> pinned, Marks marks, Duration timeout) {
+      ShardId shard, Optional<Marks.Mark> pinned, Marks marks, Duration timeout) {
     return Optional.empty();
   }
 
@@ -69,7 +70,7 @@ public interface PartitionAccess {
 
   /// After a read has failed: whether this node's replica is past the version, rather than behind
   /// or damaged.
-  default boolean hasCompacted(int partition, long version) {
+  default boolean hasCompacted(ShardId shard, long version) {
     return false;
   }
 }

@@ -7,6 +7,7 @@ import depot.geometry.Days;
 import depot.geometry.Polygon;
 import depot.load.Load;
 import depot.load.LoadManifest;
+import depot.plan.ShardId;
 import depot.query.PolygonCodec;
 import depot.store.BackupReceipt;
 import depot.store.BatchKey;
@@ -26,7 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/// An entry of a partition's log. Each kind may be applied any number of times. Big-endian:
+/// An entry of a shard's log. Each kind may be applied any number of times. Big-endian:
 ///
 /// ```
 /// command = format:1 partition:4 (pin | retain | save | open | close | list | restore
@@ -65,7 +66,7 @@ sealed interface PartitionCommand {
   byte FORMAT = 3;
   int HEADER_BYTES = 6;
 
-  int partition();
+  ShardId shard();
 
   byte[] encode();
 
@@ -85,19 +86,19 @@ sealed interface PartitionCommand {
 
   /// Changes no drop. Its answer is the version at its place in the log, and the loads of which
   /// that version holds only a part.
-  record Pin(int partition) implements PartitionCommand {
+  record Pin(ShardId shard) implements PartitionCommand {
     @Override
     public byte[] encode() {
-      return command(partition, 'P');
+      return command(shard, 'P');
     }
   }
 
   /// Keeps a version readable on every replica that still can read it, also across a restart. It
   /// follows a pin that did not go through the log.
-  record Retain(int partition, long version) implements PartitionCommand {
+  record Retain(ShardId shard, long version) implements PartitionCommand {
     @Override
     public byte[] encode() {
-      return header(partition, 'K', Long.BYTES).putLong(version).array();
+      return header(shard, 'K', Long.BYTES).putLong(version).array();
     }
   }
 
@@ -106,14 +107,13 @@ sealed interface PartitionCommand {
   /// @param request drawn at random for each request of a client. It tells a node's own retry from
   ///   a replay by the client
   record Save(
-      int partition, BatchPart part, long request, Optional<LoadBatch> inLoad, ByteBuffer block)
+      ShardId shard, BatchPart part, long request, Optional<LoadBatch> inLoad, ByteBuffer block)
       implements PartitionCommand {
     @Override
     public byte[] encode() {
       byte[] position = inLoad.map(Save::encodeLoadBatch).orElseGet(() -> new byte[1]);
       ByteBuffer bytes =
-          header(
-              partition, 'S', BatchPart.BYTES + Long.BYTES + position.length + block.remaining());
+          header(shard, 'S', BatchPart.BYTES + Long.BYTES + position.length + block.remaining());
       part.write(bytes);
       return bytes.putLong(request).put(position).put(block.duplicate()).array();
     }
@@ -123,9 +123,8 @@ sealed interface PartitionCommand {
       return DropBinary.hasColumns(block) ? FormatLevels.RELEASE_0_2 : FormatLevels.FIRST;
     }
 
-    private static Save read(int partition, ByteBuffer bytes) {
-      return new Save(
-          partition, BatchPart.read(bytes), bytes.getLong(), readLoadBatch(bytes), bytes);
+    private static Save read(ShardId shard, ByteBuffer bytes) {
+      return new Save(shard, BatchPart.read(bytes), bytes.getLong(), readLoadBatch(bytes), bytes);
     }
 
     private static byte[] encodeLoadBatch(LoadBatch batch) {
@@ -154,15 +153,15 @@ sealed interface PartitionCommand {
   /// @param dryRun only counts what this part would take
   record Retract(boolean dryRun, Save batch) implements PartitionCommand {
     @Override
-    public int partition() {
-      return batch.partition();
+    public ShardId shard() {
+      return batch.shard();
     }
 
     @Override
     public byte[] encode() {
       byte[] save = batch.encode();
       int length = save.length - HEADER_BYTES;
-      return header(partition(), 'T', 1 + length)
+      return header(shard(), 'T', 1 + length)
           .put(flag(dryRun))
           .put(save, HEADER_BYTES, length)
           .array();
@@ -177,10 +176,10 @@ sealed interface PartitionCommand {
   /// Removes the drops that are in some polygons at its place in the log.
   ///
   /// @param dryRun only counts them
-  record Erase(int partition, boolean dryRun, Digest id, List<Polygon> polygons, ErasureScope scope)
+  record Erase(ShardId shard, boolean dryRun, Digest id, List<Polygon> polygons, ErasureScope scope)
       implements PartitionCommand {
-    Erase(int partition, boolean dryRun, Digest id, List<Polygon> polygons) {
-      this(partition, dryRun, id, polygons, ErasureScope.UNKNOWN);
+    Erase(ShardId shard, boolean dryRun, Digest id, List<Polygon> polygons) {
+      this(shard, dryRun, id, polygons, ErasureScope.UNKNOWN);
     }
 
     public Erase {
@@ -194,7 +193,7 @@ sealed interface PartitionCommand {
     public byte[] encode() {
       int size = 1 + Digest.BYTES + PolygonCodec.size(polygons);
       ByteBuffer bytes =
-          hasScope() ? header(partition, 'A', size + Integer.BYTES) : header(partition, 'E', size);
+          hasScope() ? header(shard, 'A', size + Integer.BYTES) : header(shard, 'E', size);
       id.write(bytes.put(flag(dryRun)));
       PolygonCodec.put(bytes, polygons);
       return (hasScope() ? bytes.putInt(scope.encode()) : bytes).array();
@@ -212,10 +211,10 @@ sealed interface PartitionCommand {
 
   /// Changes nothing. Its answer's `drops` is an erasure's encoded [ErasureScope], or 0 if the
   /// partition has not made that erasure. It is a conflict if the id had other polygons.
-  record ReadErasureScope(int partition, BatchKey erasure) implements PartitionCommand {
+  record ReadErasureScope(ShardId shard, BatchKey erasure) implements PartitionCommand {
     @Override
     public byte[] encode() {
-      ByteBuffer bytes = header(partition, 'B', BatchKey.BYTES);
+      ByteBuffer bytes = header(shard, 'B', BatchKey.BYTES);
       erasure.write(bytes);
       return bytes.array();
     }
@@ -251,15 +250,15 @@ sealed interface PartitionCommand {
     }
 
     @Override
-    public int partition() {
-      return entry.partition();
+    public ShardId shard() {
+      return entry.shard();
     }
 
     @Override
     public byte[] encode() {
       byte[] inner = entry.encode();
       int length = inner.length - HEADER_BYTES + 1;
-      return header(partition(), 'Q', Long.BYTES + length)
+      return header(shard(), 'Q', Long.BYTES + length)
           .putLong(expected.revision())
           .put(inner, HEADER_BYTES - 1, length)
           .array();
@@ -284,7 +283,7 @@ sealed interface PartitionCommand {
   /// Removes the dated drops before a month. It names the month, so no replica reads a clock.
   ///
   /// @param dryRun only counts them
-  record Expire(int partition, boolean dryRun, int before) implements PartitionCommand {
+  record Expire(ShardId shard, boolean dryRun, int before) implements PartitionCommand {
     public Expire {
       if (before <= Days.NONE || before > Days.monthOf(Days.LAST)) {
         throw new IllegalArgumentException("an expiry before month " + before);
@@ -293,7 +292,7 @@ sealed interface PartitionCommand {
 
     @Override
     public byte[] encode() {
-      return header(partition, 'M', 1 + Integer.BYTES).put(flag(dryRun)).putInt(before).array();
+      return header(shard, 'M', 1 + Integer.BYTES).put(flag(dryRun)).putInt(before).array();
     }
 
     @Override
@@ -304,10 +303,10 @@ sealed interface PartitionCommand {
 
   /// Begins a purge; see [PartitionStore#beginPurge]. A log is trimmed by whole files, so padding
   /// fills the one that has the removed drops.
-  record Purge(int partition, int paddingBytes) implements PartitionCommand {
+  record Purge(ShardId shard, int paddingBytes) implements PartitionCommand {
     @Override
     public byte[] encode() {
-      return header(partition, 'U', Integer.BYTES + paddingBytes).putInt(paddingBytes).array();
+      return header(shard, 'U', Integer.BYTES + paddingBytes).putInt(paddingBytes).array();
     }
 
     @Override
@@ -315,22 +314,22 @@ sealed interface PartitionCommand {
       return FormatLevels.REMOVALS;
     }
 
-    private static Purge read(int partition, ByteBuffer bytes) {
+    private static Purge read(ShardId shard, ByteBuffer bytes) {
       int padding = bytes.getInt();
       if (padding != bytes.remaining()) {
         throw new IllegalArgumentException(
             "%s bytes of padding, not %s".formatted(bytes.remaining(), padding));
       }
       bytes.position(bytes.limit());
-      return new Purge(partition, padding);
+      return new Purge(shard, padding);
     }
   }
 
   /// Begins or resumes a load, which is its answer.
-  record OpenLoad(int partition, LoadManifest manifest) implements PartitionCommand {
+  record OpenLoad(ShardId shard, LoadManifest manifest) implements PartitionCommand {
     @Override
     public byte[] encode() {
-      return command(partition, 'O', LoadFormat.encode(manifest));
+      return command(shard, 'O', LoadFormat.encode(manifest));
     }
 
     @Override
@@ -347,20 +346,20 @@ sealed interface PartitionCommand {
   }
 
   /// Ends a load as it stands, which is its answer.
-  record CloseLoad(int partition, String id) implements PartitionCommand {
+  record CloseLoad(ShardId shard, String id) implements PartitionCommand {
     @Override
     public byte[] encode() {
-      return command(partition, 'C', LoadFormat.encode(id));
+      return command(shard, 'C', LoadFormat.encode(id));
     }
   }
 
   /// Changes nothing. Its answer is a page of loads, and the month of the latest expiry. Its
   /// `digest` is the [PartitionStore#leastWeight].
-  record ListLoads(int partition, LoadQuery query) implements PartitionCommand {
+  record ListLoads(ShardId shard, LoadQuery query) implements PartitionCommand {
     @Override
     public byte[] encode() {
       return command(
-          partition,
+          shard,
           'L',
           Stream.of(query.state(), query.id(), query.sha256(), query.afterId())
               .map(LoadFormat::encode)
@@ -376,12 +375,12 @@ sealed interface PartitionCommand {
 
   /// Adds the loads and receipts of the backup whose drops the load `restoreId` has saved. Only
   /// logs from before format level 7 have it, or a [FinishRestore] or a [DiscardRestore].
-  record Restore(int partition, String restoreId, List<Load> loads, List<BackupReceipt> receipts)
+  record Restore(ShardId shard, String restoreId, List<Load> loads, List<BackupReceipt> receipts)
       implements PartitionCommand {
     @Override
     public byte[] encode() {
       return command(
-          partition,
+          shard,
           'R',
           LoadFormat.encode(restoreId),
           LoadFormat.encode(loads),
@@ -407,8 +406,8 @@ sealed interface PartitionCommand {
   /// Another entry, applied by the [strict rules][EntryRules#STRICT].
   record Strict(PartitionCommand entry) implements PartitionCommand {
     @Override
-    public int partition() {
-      return entry.partition();
+    public ShardId shard() {
+      return entry.shard();
     }
 
     @Override
@@ -435,8 +434,8 @@ sealed interface PartitionCommand {
   /// The same as [Strict], after [PartitionStore#recordRemovedPlaces].
   record Recorded(PartitionCommand entry) implements PartitionCommand {
     @Override
-    public int partition() {
-      return entry.partition();
+    public ShardId shard() {
+      return entry.shard();
     }
 
     @Override
@@ -465,8 +464,8 @@ sealed interface PartitionCommand {
   /// The same as [Recorded], for a removal under [EntryRules#ORDERED].
   record Ordered(PartitionCommand entry) implements PartitionCommand {
     @Override
-    public int partition() {
-      return entry.partition();
+    public ShardId shard() {
+      return entry.shard();
     }
 
     @Override
@@ -493,21 +492,21 @@ sealed interface PartitionCommand {
   /// Another entry, with a [Salt] for its receipt.
   record Salted(Salt salt, PartitionCommand entry) implements PartitionCommand {
     /// Takes the entry as it is encoded, since a batch may be large.
-    static byte[] encode(Salt salt, int partition, byte[] entry) {
+    static byte[] encode(Salt salt, ShardId shard, byte[] entry) {
       int length = entry.length - HEADER_BYTES + 1;
-      ByteBuffer bytes = header(partition, 's', Salt.BYTES + length);
+      ByteBuffer bytes = header(shard, 's', Salt.BYTES + length);
       salt.write(bytes);
       return bytes.put(entry, HEADER_BYTES - 1, length).array();
     }
 
     @Override
-    public int partition() {
-      return entry.partition();
+    public ShardId shard() {
+      return entry.shard();
     }
 
     @Override
     public byte[] encode() {
-      return encode(salt, partition(), entry.encode());
+      return encode(salt, shard(), entry.encode());
     }
 
     @Override
@@ -527,22 +526,21 @@ sealed interface PartitionCommand {
   }
 
   /// See [PartitionStore#exemptFrom].
-  record Exempt(int partition, List<Long> erasures) implements PartitionCommand {
+  record Exempt(ShardId shard, List<Long> erasures) implements PartitionCommand {
     public Exempt {
       erasures = List.copyOf(erasures);
     }
 
-    static Exempt read(int partition, ByteBuffer bytes) {
+    static Exempt read(ShardId shard, ByteBuffer bytes) {
       return new Exempt(
-          partition,
-          Stream.generate(bytes::getLong).limit(bytes.remaining() / Long.BYTES).toList());
+          shard, Stream.generate(bytes::getLong).limit(bytes.remaining() / Long.BYTES).toList());
     }
 
     @Override
     public byte[] encode() {
       var bytes = ByteBuffer.allocate(erasures.size() * Long.BYTES);
       erasures.forEach(bytes::putLong);
-      return command(partition, 'H', bytes.array());
+      return command(shard, 'H', bytes.array());
     }
 
     @Override
@@ -552,10 +550,10 @@ sealed interface PartitionCommand {
   }
 
   /// See [PartitionStore#discardRestore].
-  record DiscardRestore(int partition, String restoreId) implements PartitionCommand {
+  record DiscardRestore(ShardId shard, String restoreId) implements PartitionCommand {
     @Override
     public byte[] encode() {
-      return command(partition, 'W', LoadFormat.encode(restoreId));
+      return command(shard, 'W', LoadFormat.encode(restoreId));
     }
 
     @Override
@@ -565,12 +563,12 @@ sealed interface PartitionCommand {
   }
 
   /// See [PartitionStore#clearRestore].
-  record ClearRestore(int partition, String restoreId, long savedDrops)
+  record ClearRestore(ShardId shard, String restoreId, long savedDrops)
       implements PartitionCommand {
     @Override
     public byte[] encode() {
       return command(
-          partition,
+          shard,
           'a',
           LoadFormat.encode(restoreId),
           ByteBuffer.allocate(Long.BYTES).putLong(savedDrops).array());
@@ -583,10 +581,10 @@ sealed interface PartitionCommand {
   }
 
   /// See [PartitionStore#sealRemovedPlaces], whose result is the version in its answer.
-  record SealPlaces(int partition) implements PartitionCommand {
+  record SealPlaces(ShardId shard) implements PartitionCommand {
     @Override
     public byte[] encode() {
-      return command(partition, 'Z');
+      return command(shard, 'Z');
     }
 
     @Override
@@ -596,10 +594,10 @@ sealed interface PartitionCommand {
   }
 
   /// See [PartitionStore#forgetRemovedPlaces].
-  record ForgetPlaces(int partition, long seal) implements PartitionCommand {
+  record ForgetPlaces(ShardId shard, long seal) implements PartitionCommand {
     @Override
     public byte[] encode() {
-      return header(partition, 'G', Long.BYTES).putLong(seal).array();
+      return header(shard, 'G', Long.BYTES).putLong(seal).array();
     }
 
     @Override
@@ -609,10 +607,10 @@ sealed interface PartitionCommand {
   }
 
   /// See [PartitionStore#endPurge].
-  record EndPurge(int partition, long seal) implements PartitionCommand {
+  record EndPurge(ShardId shard, long seal) implements PartitionCommand {
     @Override
     public byte[] encode() {
-      return header(partition, 'g', Long.BYTES).putLong(seal).array();
+      return header(shard, 'g', Long.BYTES).putLong(seal).array();
     }
 
     @Override
@@ -623,11 +621,11 @@ sealed interface PartitionCommand {
 
   /// Ends a restore, which is its answer, unless the partition has changed since the version that
   /// its leader found complete.
-  record FinishRestore(int partition, String restoreId, long version) implements PartitionCommand {
+  record FinishRestore(ShardId shard, String restoreId, long version) implements PartitionCommand {
     @Override
     public byte[] encode() {
       return command(
-          partition,
+          shard,
           'F',
           LoadFormat.encode(restoreId),
           ByteBuffer.allocate(Long.BYTES).putLong(version).array());
@@ -641,12 +639,12 @@ sealed interface PartitionCommand {
 
   /// Makes empty versions, up to the one given and at most [#MAX_VERSIONS] of them. Its answer is
   /// the version that is reached.
-  record Skip(int partition, long version) implements PartitionCommand {
+  record Skip(ShardId shard, long version) implements PartitionCommand {
     static final int MAX_VERSIONS = 4_096;
 
     @Override
     public byte[] encode() {
-      return header(partition, 'V', Long.BYTES).putLong(version).array();
+      return header(shard, 'V', Long.BYTES).putLong(version).array();
     }
 
     @Override
@@ -657,10 +655,10 @@ sealed interface PartitionCommand {
 
   /// Says that a plan means other drops by this version, since the ones that it covered were lost.
   /// The first such command for a version makes an empty one.
-  record Disown(int partition, long version) implements PartitionCommand {
+  record Disown(ShardId shard, long version) implements PartitionCommand {
     @Override
     public byte[] encode() {
-      return header(partition, 'D', Long.BYTES).putLong(version).array();
+      return header(shard, 'D', Long.BYTES).putLong(version).array();
     }
 
     @Override
@@ -671,13 +669,13 @@ sealed interface PartitionCommand {
 
   /// Brings a chunk of a backup's files. Its answer's `drops` is how many bytes of that file are
   /// here.
-  record StageImage(int partition, String restoreId, ImageChunk chunk) implements PartitionCommand {
+  record StageImage(ShardId shard, String restoreId, ImageChunk chunk) implements PartitionCommand {
     @Override
     public byte[] encode() {
       byte[] id = LoadFormat.encode(restoreId);
       byte[] file = LoadFormat.encode(chunk.file());
       return header(
-              partition, 'I', id.length + file.length + 2 * Long.BYTES + chunk.bytes().remaining())
+              shard, 'I', id.length + file.length + 2 * Long.BYTES + chunk.bytes().remaining())
           .put(id)
           .put(file)
           .putLong(chunk.fileBytes())
@@ -691,21 +689,21 @@ sealed interface PartitionCommand {
       return FormatLevels.RELEASE_0_2;
     }
 
-    private static StageImage read(int partition, ByteBuffer bytes) {
+    private static StageImage read(ShardId shard, ByteBuffer bytes) {
       String id = LoadFormat.readText(bytes);
       var chunk =
           new ImageChunk(
               LoadFormat.readText(bytes), bytes.getLong(), bytes.getLong(), bytes.slice());
       bytes.position(bytes.limit());
-      return new StageImage(partition, id, chunk);
+      return new StageImage(shard, id, chunk);
     }
   }
 
   /// Makes the staged files the partition's state, at the backup's version, and ends the restore.
-  record InstallImage(int partition, String restoreId) implements PartitionCommand {
+  record InstallImage(ShardId shard, String restoreId) implements PartitionCommand {
     @Override
     public byte[] encode() {
-      return command(partition, 'J', LoadFormat.encode(restoreId));
+      return command(shard, 'J', LoadFormat.encode(restoreId));
     }
 
     @Override
@@ -721,13 +719,13 @@ sealed interface PartitionCommand {
     var bytes = ByteBuffer.wrap(command);
     try {
       byte format = bytes.get();
-      int partition = bytes.getInt();
+      ShardId shard = ShardId.only(bytes.getInt());
       byte kind = bytes.get();
       if (format != FORMAT) {
         throw new IllegalArgumentException(
             "a command of format %s and kind %s".formatted(format, kind));
       }
-      PartitionCommand decoded = decodeBody(partition, kind, bytes);
+      PartitionCommand decoded = decodeBody(shard, kind, bytes);
       if (!(decoded.unwrapped() instanceof Save || decoded.unwrapped() instanceof Retract)
           && bytes.hasRemaining()) {
         throw new IllegalArgumentException(
@@ -739,47 +737,45 @@ sealed interface PartitionCommand {
     }
   }
 
-  private static PartitionCommand decodeBody(int partition, byte kind, ByteBuffer bytes) {
+  private static PartitionCommand decodeBody(ShardId shard, byte kind, ByteBuffer bytes) {
     return switch (kind) {
-      case 'P' -> new Pin(partition);
-      case 'K' -> new Retain(partition, bytes.getLong());
-      case 'V' -> new Skip(partition, bytes.getLong());
-      case 'D' -> new Disown(partition, bytes.getLong());
-      case 'S' -> Save.read(partition, bytes);
-      case 'T' -> new Retract(readFlag(bytes), Save.read(partition, bytes));
-      case 'E' ->
-          new Erase(partition, readFlag(bytes), Digest.read(bytes), PolygonCodec.read(bytes));
+      case 'P' -> new Pin(shard);
+      case 'K' -> new Retain(shard, bytes.getLong());
+      case 'V' -> new Skip(shard, bytes.getLong());
+      case 'D' -> new Disown(shard, bytes.getLong());
+      case 'S' -> Save.read(shard, bytes);
+      case 'T' -> new Retract(readFlag(bytes), Save.read(shard, bytes));
+      case 'E' -> new Erase(shard, readFlag(bytes), Digest.read(bytes), PolygonCodec.read(bytes));
       case 'A' ->
           new Erase(
-              partition,
+              shard,
               readFlag(bytes),
               Digest.read(bytes),
               PolygonCodec.read(bytes),
               ErasureScope.decode(bytes.getInt()));
-      case 'B' -> new ReadErasureScope(partition, BatchKey.read(bytes));
+      case 'B' -> new ReadErasureScope(shard, BatchKey.read(bytes));
       case 'Q' ->
-          new AtRevision(
-              new ExpectedRevision(bytes.getLong()), readWrapped(partition, "XYN", bytes));
-      case 'M' -> new Expire(partition, readFlag(bytes), bytes.getInt());
-      case 'U' -> Purge.read(partition, bytes);
-      case 'X' -> new Strict(readWrapped(partition, "OCRTEU", bytes));
-      case 'Y' -> new Recorded(readWrapped(partition, "TEAMU", bytes));
-      case 'N' -> new Ordered(readWrapped(partition, "TEAM", bytes));
-      case 's' -> new Salted(Salt.read(bytes), readWrapped(partition, "STEARXYN", bytes));
-      case 'g' -> new EndPurge(partition, bytes.getLong());
-      case 'H' -> Exempt.read(partition, bytes);
-      case 'W' -> new DiscardRestore(partition, LoadFormat.readText(bytes));
-      case 'a' -> new ClearRestore(partition, LoadFormat.readText(bytes), bytes.getLong());
-      case 'Z' -> new SealPlaces(partition);
-      case 'I' -> StageImage.read(partition, bytes);
-      case 'J' -> new InstallImage(partition, LoadFormat.readText(bytes));
-      case 'G' -> new ForgetPlaces(partition, bytes.getLong());
-      case 'F' -> new FinishRestore(partition, LoadFormat.readText(bytes), bytes.getLong());
-      case 'O' -> new OpenLoad(partition, LoadFormat.readManifest(bytes));
-      case 'C' -> new CloseLoad(partition, LoadFormat.readText(bytes));
+          new AtRevision(new ExpectedRevision(bytes.getLong()), readWrapped(shard, "XYN", bytes));
+      case 'M' -> new Expire(shard, readFlag(bytes), bytes.getInt());
+      case 'U' -> Purge.read(shard, bytes);
+      case 'X' -> new Strict(readWrapped(shard, "OCRTEU", bytes));
+      case 'Y' -> new Recorded(readWrapped(shard, "TEAMU", bytes));
+      case 'N' -> new Ordered(readWrapped(shard, "TEAM", bytes));
+      case 's' -> new Salted(Salt.read(bytes), readWrapped(shard, "STEARXYN", bytes));
+      case 'g' -> new EndPurge(shard, bytes.getLong());
+      case 'H' -> Exempt.read(shard, bytes);
+      case 'W' -> new DiscardRestore(shard, LoadFormat.readText(bytes));
+      case 'a' -> new ClearRestore(shard, LoadFormat.readText(bytes), bytes.getLong());
+      case 'Z' -> new SealPlaces(shard);
+      case 'I' -> StageImage.read(shard, bytes);
+      case 'J' -> new InstallImage(shard, LoadFormat.readText(bytes));
+      case 'G' -> new ForgetPlaces(shard, bytes.getLong());
+      case 'F' -> new FinishRestore(shard, LoadFormat.readText(bytes), bytes.getLong());
+      case 'O' -> new OpenLoad(shard, LoadFormat.readManifest(bytes));
+      case 'C' -> new CloseLoad(shard, LoadFormat.readText(bytes));
       case 'L' ->
           new ListLoads(
-              partition,
+              shard,
               new LoadQuery(
                   LoadFormat.readText(bytes),
                   LoadFormat.readText(bytes),
@@ -787,7 +783,7 @@ sealed interface PartitionCommand {
                   LoadFormat.readText(bytes)));
       case 'R' ->
           new Restore(
-              partition,
+              shard,
               LoadFormat.readText(bytes),
               LoadFormat.readLoads(bytes),
               BackupReceipt.decode(bytes));
@@ -799,16 +795,15 @@ sealed interface PartitionCommand {
 
   private static byte[] wrapped(char kind, PartitionCommand entry) {
     byte[] inner = entry.encode();
-    return command(
-        entry.partition(), kind, Arrays.copyOfRange(inner, HEADER_BYTES - 1, inner.length));
+    return command(entry.shard(), kind, Arrays.copyOfRange(inner, HEADER_BYTES - 1, inner.length));
   }
 
-  private static PartitionCommand readWrapped(int partition, String kinds, ByteBuffer bytes) {
+  private static PartitionCommand readWrapped(ShardId shard, String kinds, ByteBuffer bytes) {
     byte kind = bytes.get();
     if (kinds.indexOf(kind) < 0) {
       throw new IllegalArgumentException("a strict command of kind " + kind);
     }
-    return decodeBody(partition, kind, bytes);
+    return decodeBody(shard, kind, bytes);
   }
 
   private static byte flag(boolean set) {
@@ -823,17 +818,16 @@ sealed interface PartitionCommand {
     return flag == 1;
   }
 
-  private static byte[] command(int partition, char kind, byte[]... fields) {
-    ByteBuffer bytes =
-        header(partition, kind, Stream.of(fields).mapToInt(field -> field.length).sum());
+  private static byte[] command(ShardId shard, char kind, byte[]... fields) {
+    ByteBuffer bytes = header(shard, kind, Stream.of(fields).mapToInt(field -> field.length).sum());
     Stream.of(fields).forEach(bytes::put);
     return bytes.array();
   }
 
-  private static ByteBuffer header(int partition, char kind, int moreBytes) {
+  private static ByteBuffer header(ShardId shard, char kind, int moreBytes) {
     return ByteBuffer.allocate(HEADER_BYTES + moreBytes)
         .put(FORMAT)
-        .putInt(partition)
+        .putInt(shard.asPartition())
         .put((byte) kind);
   }
 }

@@ -3,8 +3,8 @@ package depot.cluster.partition;
 import depot.cluster.catalog.DiskLevel;
 import depot.cluster.catalog.Topology;
 import depot.cluster.rpc.Peers;
-import depot.cluster.shard.ShardId;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.query.CoveredResult;
 import depot.query.PartitionQuery;
 import depot.query.PartitionSnapshot;
@@ -32,7 +32,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 
-/// One node's own replicas of partitions. Commands go through its [#leaders].
+/// One node's own replicas of shards. Commands go through its [#leaders].
 public final class PartitionHost implements PartitionAccess, AutoCloseable {
 
   /// A record takes up to about 500 bytes, so the loads get a quarter of the heap.
@@ -42,7 +42,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   private final Path scratch;
   private final InstantSource clock;
   private final DiskSpaceGuard disk;
-  private final Map<Integer, HostedPartition> hosted = new ConcurrentHashMap<>();
+  private final Map<ShardId, HostedPartition> hosted = new ConcurrentHashMap<>();
   private final PartitionLeaders leaders;
   private final LoadRoom loadRoom;
   private final CompactionThrottle throttle =
@@ -90,12 +90,12 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
 
   /// Starts a replica.
   ///
-  /// @param replicate hosts the partition's group over the given state machine
-  public Replica host(int partition, Function<StateMachine, Replica> replicate) {
+  /// @param replicate hosts the shard's group over the given state machine
+  public Replica host(ShardId shard, Function<StateMachine, Replica> replicate) {
     var replica = new CompletableFuture<Replica>();
     var machine =
         new PartitionStateMachine(
-            partition,
+            shard,
             topology.map().space(),
             scratch,
             StoreSettings.DEFAULT,
@@ -105,13 +105,13 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
             });
     replica.complete(replicate.apply(machine));
     hosted.put(
-        partition,
+        shard,
         new HostedPartition(
             machine,
             replica.join(),
             disk,
             new WriteQueue(),
-            () -> loadRoom.onEveryReplicaOf(partition),
+            () -> loadRoom.onEveryReplicaOf(shard),
             new BegunLoads(() -> topology.map().partitions()),
             new ErasureFence(),
             () -> topology.map().formatLevel()));
@@ -127,8 +127,8 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   }
 
   /// Frees what a replica held, once its group has been discarded.
-  public void release(int partition) throws IOException {
-    HostedPartition gone = hosted.remove(partition);
+  public void release(ShardId shard) throws IOException {
+    HostedPartition gone = hosted.remove(shard);
     if (gone != null) {
       gone.machine().close();
     }
@@ -139,13 +139,13 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   }
 
   /// Of this node's own replica, which may be behind.
-  public Optional<PartitionStore.Statistics> statistics(int partition) {
-    return find(partition).flatMap(here -> here.machine().store()).map(PartitionStore::statistics);
+  public Optional<PartitionStore.Statistics> statistics(ShardId shard) {
+    return find(shard).flatMap(here -> here.machine().store()).map(PartitionStore::statistics);
   }
 
   /// The digest of a version, if this node's own replica has reached it.
-  public OptionalLong digestAt(int partition, long version) {
-    return find(partition)
+  public OptionalLong digestAt(ShardId shard, long version) {
+    return find(shard)
         .flatMap(here -> here.digestAt(version))
         .map(OptionalLong::of)
         .orElseGet(OptionalLong::empty);
@@ -154,7 +154,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   /// In all of this node's replicas.
   public long dropsHeld() {
     return hosted.keySet().stream()
-        .flatMap(partition -> statistics(partition).stream())
+        .flatMap(shard -> statistics(shard).stream())
         .mapToLong(PartitionStore.Statistics::drops)
         .sum();
   }
@@ -172,7 +172,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   public DiskLevel diskLevel() {
     return disk.level(
         hosted.keySet().stream()
-            .flatMap(partition -> statistics(partition).stream())
+            .flatMap(shard -> statistics(shard).stream())
             .mapToLong(PartitionStore.Statistics::liveBytes)
             .max()
             .orElse(0));
@@ -195,13 +195,13 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   }
 
   /// From this node's own replica, if it has reached the version.
-  public Optional<RemovedPlaces> removedPlaces(int partition, long version) {
-    return find(partition).flatMap(here -> here.removedPlaces(version));
+  public Optional<RemovedPlaces> removedPlaces(ShardId shard, long version) {
+    return find(shard).flatMap(here -> here.removedPlaces(version));
   }
 
   /// Whether this node has a replica that is yet to forget the places of a seal.
-  public boolean remembersRemovedPlaces(int partition, long seal) {
-    return find(partition)
+  public boolean remembersRemovedPlaces(ShardId shard, long seal) {
+    return find(shard)
         .filter(here ->
             here.machine().store().filter(it -> it.hasForgottenRemovedPlaces(seal)).isEmpty())
         .isPresent();
@@ -221,50 +221,50 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
               point.partition(),
               kept ->
                   kept.version() >= point.removal()
-                      && digestAt(kept.partition(), kept.version())
+                      && digestAt(ShardId.only(kept.partition()), kept.version())
                           .equals(OptionalLong.of(kept.digest())));
     }
     return left;
   }
 
   private Optional<String> purgeReplica(PurgePoint point) throws IOException {
-    HostedPartition here = hosted.get(point.partition());
+    HostedPartition here = hosted.get(point.shard());
     if (here != null) {
       return here.purge(point);
     }
     boolean assigned =
-        topology.map().replicasOf(ShardId.only(point.partition())).stream()
+        topology.map().replicasOf(point.shard()).stream()
             .anyMatch(node -> node.id().equals(topology.self().id()));
     return assigned ? Optional.of("a replica that has not started") : Optional.empty();
   }
 
   @Override
   public Optional<CoveredResult<Marks>> compare(
-      int partition, Optional<Marks.Mark> pinned, Marks marks, Duration timeout) {
-    return find(partition)
-        .flatMap(here -> new HistoryCheck(here, () -> pin(partition, timeout)).run(pinned, marks));
+      ShardId shard, Optional<Marks.Mark> pinned, Marks marks, Duration timeout) {
+    return find(shard)
+        .flatMap(here -> new HistoryCheck(here, () -> pin(shard, timeout)).run(pinned, marks));
   }
 
   @Override
-  public Optional<Coverage> pin(int partition, Duration timeout) {
-    return leaders.pin(partition, timeout);
+  public Optional<Coverage> pin(ShardId shard, Duration timeout) {
+    return leaders.pin(shard, timeout);
   }
 
   @Override
-  public boolean isLed(int partition) {
-    return leaders.isLed(partition);
+  public boolean isLed(ShardId shard) {
+    return leaders.isLed(shard);
   }
 
   @Override
-  public <R> Optional<R> read(int partition, long version, Function<PartitionSnapshot, R> reader) {
+  public <R> Optional<R> read(ShardId shard, long version, Function<PartitionSnapshot, R> reader) {
     mergeThrottle.noteQuery();
-    return read(partition, version, () -> {}, reader);
+    return read(shard, version, () -> {}, reader);
   }
 
   @Override
   public <R> Optional<R> read(
-      int partition, long version, Runnable yieldPoint, Function<PartitionSnapshot, R> reader) {
-    return find(partition).flatMap(here -> here.read(version, yieldPoint, reader));
+      ShardId shard, long version, Runnable yieldPoint, Function<PartitionSnapshot, R> reader) {
+    return find(shard).flatMap(here -> here.read(version, yieldPoint, reader));
   }
 
   @Override
@@ -290,12 +290,12 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   }
 
   /// From this node's own replica; empty if it cannot serve the version.
-  Optional<List<BackupReceipt>> receipts(int partition, long version, Optional<Digest> after) {
-    return find(partition).flatMap(here -> here.receipts(version, after));
+  Optional<List<BackupReceipt>> receipts(ShardId shard, long version, Optional<Digest> after) {
+    return find(shard).flatMap(here -> here.receipts(version, after));
   }
 
-  Optional<List<BackupReceipt>> erasures(int partition, long version, Optional<Digest> after) {
-    return find(partition).flatMap(here -> here.erasures(version, after));
+  Optional<List<BackupReceipt>> erasures(ShardId shard, long version, Optional<Digest> after) {
+    return find(shard).flatMap(here -> here.erasures(version, after));
   }
 
   @Override
@@ -306,16 +306,16 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   }
 
   @Override
-  public boolean hasCompacted(int partition, long version) {
-    return find(partition)
+  public boolean hasCompacted(ShardId shard, long version) {
+    return find(shard)
         .filter(here -> here.replica().status().phase().running())
         .flatMap(here -> here.machine().store())
         .filter(store -> store.hasMergedAway(version))
         .isPresent();
   }
 
-  Optional<HostedPartition> find(int partition) {
-    return Optional.ofNullable(hosted.get(partition));
+  Optional<HostedPartition> find(ShardId shard) {
+    return Optional.ofNullable(hosted.get(shard));
   }
 
   private static Path emptied(Path directory) throws IOException {

@@ -1,6 +1,7 @@
 package depot.cluster.partition;
 
 import depot.cluster.rpc.Timeouts;
+import depot.plan.ShardId;
 import depot.raft.RaftReply;
 import depot.raft.Replica;
 import depot.raft.ReplicaStatus;
@@ -13,7 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 
 /// Whole partitions as files, for backups: read from this node's replicas, and restored through any
 /// partition's log.
@@ -28,9 +29,9 @@ public final class PartitionImages {
   private static final int MAX_LOOKS = 100;
 
   private final PartitionLeaders leaders;
-  private final IntFunction<Optional<HostedPartition>> local;
+  private final Function<ShardId, Optional<HostedPartition>> local;
 
-  PartitionImages(PartitionLeaders leaders, IntFunction<Optional<HostedPartition>> local) {
+  PartitionImages(PartitionLeaders leaders, Function<ShardId, Optional<HostedPartition>> local) {
     this.leaders = leaders;
     this.local = local;
   }
@@ -39,7 +40,7 @@ public final class PartitionImages {
   /// from the mark.
   public <R> Optional<R> read(Marks.Mark mark, Reader<R> reader) {
     return local
-        .apply(mark.partition())
+        .apply(mark.shard())
         .flatMap(here ->
             here.use(
                 mark.version(),
@@ -55,9 +56,9 @@ public final class PartitionImages {
 
   /// The version of the latest removal in this node's replica, or 0. Empty unless that has reached
   /// the version given.
-  public Optional<Long> lastRemoval(int partition, long version) {
+  public Optional<Long> lastRemoval(ShardId shard, long version) {
     return local
-        .apply(partition)
+        .apply(shard)
         .flatMap(here ->
             here.use(
                 version,
@@ -68,25 +69,25 @@ public final class PartitionImages {
   }
 
   /// See [PartitionStore#lastUnrecordedExpiry]. Of this node's replica.
-  public Optional<Long> lastUnrecordedExpiry(int partition, long version) {
+  public Optional<Long> lastUnrecordedExpiry(ShardId shard, long version) {
     return local
-        .apply(partition)
+        .apply(shard)
         .flatMap(here -> here.use(version, store -> store.lastUnrecordedExpiry(version)));
   }
 
   /// How many loads this node's replica has retracted; 0 if it does not run.
-  public long retractedLoads(int partition) {
+  public long retractedLoads(ShardId shard) {
     return local
-        .apply(partition)
+        .apply(shard)
         .flatMap(here -> here.machine().store())
         .map(PartitionStore::retractedLoads)
         .orElse(0L);
   }
 
   /// On the partition's leader: an index of its log with every command acknowledged so far.
-  public Optional<Long> readIndex(int partition, Duration timeout) {
+  public Optional<Long> readIndex(ShardId shard, Duration timeout) {
     return local
-        .apply(partition)
+        .apply(shard)
         .map(HostedPartition::replica)
         .filter(replica -> replica.status().phase() == ReplicaStatus.Phase.LEADING)
         .filter(replica -> replica.submit(new byte[0], timeout).join() instanceof RaftReply.Done)
@@ -96,10 +97,10 @@ public final class PartitionImages {
   }
 
   /// Whether this node's replica has applied its log up to an index, after a short wait.
-  public boolean hasApplied(int partition, long index) throws InterruptedException {
+  public boolean hasApplied(ShardId shard, long index) throws InterruptedException {
     for (int look = 0; look < MAX_LOOKS; look++) {
       if (local
-          .apply(partition)
+          .apply(shard)
           .filter(it -> it.replica().status().appliedIndex() >= index)
           .isPresent()) {
         return true;
@@ -112,52 +113,51 @@ public final class PartitionImages {
   /// Whether this node's replica has reached the mark's version by another history.
   public boolean hasPartedFrom(Marks.Mark mark) {
     return local
-        .apply(mark.partition())
+        .apply(mark.shard())
         .flatMap(here -> here.digestAt(mark.version()))
         .filter(digest -> digest != mark.digest())
         .isPresent();
   }
 
   /// See [PartitionCommand.StageImage]. From any node.
-  public PartitionReply stage(int partition, String restoreId, ImageChunk chunk, Duration timeout)
+  public PartitionReply stage(ShardId shard, String restoreId, ImageChunk chunk, Duration timeout)
       throws InterruptedException {
     return leaders.submitDespiteBusy(
-        new PartitionCommand.StageImage(partition, restoreId, chunk), Timeouts.after(timeout));
+        new PartitionCommand.StageImage(shard, restoreId, chunk), Timeouts.after(timeout));
   }
 
   /// See [PartitionCommand.ClearRestore]. From any node.
-  public PartitionReply clear(int partition, String restoreId, long savedDrops, Duration timeout)
+  public PartitionReply clear(ShardId shard, String restoreId, long savedDrops, Duration timeout)
       throws InterruptedException {
     return leaders.submitDespiteBusy(
-        new PartitionCommand.ClearRestore(partition, restoreId, savedDrops),
-        Timeouts.after(timeout));
+        new PartitionCommand.ClearRestore(shard, restoreId, savedDrops), Timeouts.after(timeout));
   }
 
   /// Notes what an abandoned restore has left a partition without. From any node.
-  public PartitionReply note(int partition, List<RestoreGap> gaps, Duration timeout)
+  public PartitionReply note(ShardId shard, List<RestoreGap> gaps, Duration timeout)
       throws InterruptedException {
     return leaders.submitDespiteBusy(
-        new PartitionCommand.Exempt(partition, gaps.stream().map(RestoreGap::hash).toList()),
+        new PartitionCommand.Exempt(shard, gaps.stream().map(RestoreGap::hash).toList()),
         Timeouts.after(timeout));
   }
 
   /// The answer's `drops` is above 0 if the partition has that note. From any node.
-  public PartitionReply findNote(int partition, RestoreGap gap, Duration timeout)
+  public PartitionReply findNote(ShardId shard, RestoreGap gap, Duration timeout)
       throws InterruptedException {
     return leaders.submitDespiteBusy(
-        new PartitionCommand.ReadErasureScope(partition, gap.key()), Timeouts.after(timeout));
+        new PartitionCommand.ReadErasureScope(shard, gap.key()), Timeouts.after(timeout));
   }
 
   /// See [PartitionCommand.InstallImage]. From any node. Files that the leader rejects are deleted,
   /// so that they can be sent again.
-  public PartitionReply install(int partition, String restoreId) throws InterruptedException {
+  public PartitionReply install(ShardId shard, String restoreId) throws InterruptedException {
     PartitionReply reply =
         leaders.submitDespiteBusy(
-            new PartitionCommand.InstallImage(partition, restoreId),
+            new PartitionCommand.InstallImage(shard, restoreId),
             Timeouts.after(Timing.IMAGE_CHECK));
     if (reply.kind() == PartitionReply.Kind.REJECTED) {
       // If this fails, the next attempt is rejected too, and tries again.
-      var _ = clear(partition, restoreId, 0, Timing.CLIENT_COMMIT);
+      var _ = clear(shard, restoreId, 0, Timing.CLIENT_COMMIT);
     }
     return reply;
   }

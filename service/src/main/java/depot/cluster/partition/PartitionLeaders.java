@@ -12,6 +12,7 @@ import depot.geometry.Polygon;
 import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.raft.Replica;
 import depot.runtime.Timing;
 import depot.search.Deadline;
@@ -29,10 +30,11 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/// Has the partitions' leaders carry out commands, from any node.
+/// Has the shards' leaders carry out commands, from any node. What a client asks names a partition,
+/// and gets its shard here. What concerns one log, such as a pin or a purge, names the shard.
 public final class PartitionLeaders {
   private static final Duration BUSY_PAUSE = Duration.ofMillis(10);
   private static final int PURGE_PADDING_BYTES = 1 << 20;
@@ -44,13 +46,14 @@ public final class PartitionLeaders {
   static final LoadQuery NO_LOAD = new LoadQuery("", "", "none", "");
 
   private final Topology topology;
-  private final IntFunction<Optional<HostedPartition>> local;
+  private final Function<ShardId, Optional<HostedPartition>> local;
   private final BatchAdmission admission = new BatchAdmission();
   private final LeaderForwarder forwarder;
   private final QuorumPins quorumPins;
 
-  /// @param local this node's own replica of a partition
-  PartitionLeaders(Topology topology, Peers peers, IntFunction<Optional<HostedPartition>> local) {
+  /// @param local this node's own replica of a shard
+  PartitionLeaders(
+      Topology topology, Peers peers, Function<ShardId, Optional<HostedPartition>> local) {
     this.topology = topology;
     this.local = local;
     this.forwarder = new LeaderForwarder(topology, peers, local);
@@ -68,7 +71,7 @@ public final class PartitionLeaders {
   /// @return the refusal, if there is still no leader
   public Optional<PartitionReply> awaitLeader(int partition, Duration timeout)
       throws InterruptedException {
-    var probe = new PartitionCommand.ListLoads(partition, NO_LOAD);
+    var probe = new PartitionCommand.ListLoads(ShardId.only(partition), NO_LOAD);
     return forwarder.awaitLeader(probe, Timeouts.after(timeout))
         ? Optional.empty()
         : Optional.of(PartitionReply.of(Kind.UNKNOWN, "it has no leader"));
@@ -96,7 +99,7 @@ public final class PartitionLeaders {
       int partition, Batch batch, Optional<LoadBatch> inLoad, boolean dryRun, Duration timeout)
       throws InterruptedException {
     List<PartitionCommand> parts =
-        parts(partition, inLoad.map(batch::in).orElse(batch), inLoad).stream()
+        parts(shardOfBatch(partition), inLoad.map(batch::in).orElse(batch), inLoad).stream()
             .<PartitionCommand>map(
                 part -> new PartitionCommand.Ordered(new PartitionCommand.Retract(dryRun, part)))
             .toList();
@@ -116,7 +119,7 @@ public final class PartitionLeaders {
       Duration timeout)
       throws InterruptedException {
     Digest digest = Digest.of(List.of(id.getBytes(UTF_8)));
-    var erase = new PartitionCommand.Erase(partition, dryRun, digest, polygons);
+    var erase = new PartitionCommand.Erase(ShardId.only(partition), dryRun, digest, polygons);
     Deadline deadline = Timeouts.after(timeout);
     return new ScopedErasures(topology, forwarder, id, expected).submit(erase, deadline);
   }
@@ -124,21 +127,22 @@ public final class PartitionLeaders {
   /// Has the partition's leader remove the dated drops before a month, from any node.
   public PartitionReply expire(int partition, YearMonth before, boolean dryRun, Duration timeout)
       throws InterruptedException {
-    var expire = new PartitionCommand.Expire(partition, dryRun, Days.monthOf(before));
+    var expire = new PartitionCommand.Expire(ShardId.only(partition), dryRun, Days.monthOf(before));
     return forwarder.submit(new PartitionCommand.Ordered(expire), Timeouts.after(timeout));
   }
 
   /// The answer's `drops` is the month of the partition's latest expiry, or [Days#NONE].
   public PartitionReply latestExpiry(int partition, Duration timeout) throws InterruptedException {
-    return listLoads(partition, NO_LOAD, timeout);
+    return forwarder.submit(
+        new PartitionCommand.ListLoads(ShardId.only(partition), NO_LOAD), Timeouts.after(timeout));
   }
 
-  /// Begins to purge a partition, from any node. Empty if it has no leader that takes the entries.
-  public Optional<PurgePoint> beginPurge(int partition, Duration timeout)
+  /// Begins to purge a shard, from any node. Empty if it has no leader that takes the entries.
+  public Optional<PurgePoint> beginPurge(ShardId shard, Duration timeout)
       throws InterruptedException {
     PartitionReply begun =
         submitDespiteBusy(
-            new PartitionCommand.Recorded(new PartitionCommand.Purge(partition, 0)),
+            new PartitionCommand.Recorded(new PartitionCommand.Purge(shard, 0)),
             Timeouts.after(timeout));
     PartitionReply last = begun;
     for (long padded = 0;
@@ -146,28 +150,27 @@ public final class PartitionLeaders {
         padded += PURGE_PADDING_BYTES) {
       last =
           submitDespiteBusy(
-              new PartitionCommand.Recorded(
-                  new PartitionCommand.Purge(partition, PURGE_PADDING_BYTES)),
+              new PartitionCommand.Recorded(new PartitionCommand.Purge(shard, PURGE_PADDING_BYTES)),
               Timeouts.after(timeout));
     }
     return last.kind() == Kind.DONE
-        ? Optional.of(new PurgePoint(partition, begun.version(), begun.drops()))
+        ? Optional.of(new PurgePoint(shard.asPartition(), begun.version(), begun.drops()))
         : Optional.empty();
   }
 
-  /// See [PartitionStore#sealRemovedPlaces]. From any node; empty if the partition does not answer.
-  public Optional<Long> sealRemovedPlaces(int partition, Duration timeout) {
-    return versionAfter(new PartitionCommand.SealPlaces(partition), timeout);
+  /// See [PartitionStore#sealRemovedPlaces]. From any node; empty if the shard does not answer.
+  public Optional<Long> sealRemovedPlaces(ShardId shard, Duration timeout) {
+    return versionAfter(new PartitionCommand.SealPlaces(shard), timeout);
   }
 
   /// The same for [PartitionStore#endPurge]. Returns the seal.
-  public Optional<Long> endPurge(int partition, long seal, Duration timeout) {
-    return versionAfter(new PartitionCommand.EndPurge(partition, seal), timeout);
+  public Optional<Long> endPurge(ShardId shard, long seal, Duration timeout) {
+    return versionAfter(new PartitionCommand.EndPurge(shard, seal), timeout);
   }
 
   /// The same for [PartitionStore#forgetRemovedPlaces]. Returns the seal.
-  public Optional<Long> forgetRemovedPlaces(int partition, long seal, Duration timeout) {
-    return versionAfter(new PartitionCommand.ForgetPlaces(partition, seal), timeout);
+  public Optional<Long> forgetRemovedPlaces(ShardId shard, long seal, Duration timeout) {
+    return versionAfter(new PartitionCommand.ForgetPlaces(shard, seal), timeout);
   }
 
   private Optional<Long> versionAfter(PartitionCommand command, Duration timeout) {
@@ -203,7 +206,7 @@ public final class PartitionLeaders {
     }
     boolean leaderWasBusy = false;
     try {
-      PartitionReply reply = submitParts(parts(partition, batch, inLoad), timeout);
+      PartitionReply reply = submitParts(parts(shardOfBatch(partition), batch, inLoad), timeout);
       leaderWasBusy = reply.kind() == Kind.BUSY;
       return reply;
     } finally {
@@ -211,14 +214,19 @@ public final class PartitionLeaders {
     }
   }
 
+  /// The shard that has a batch, or else takes it. Saving and retracting must agree on it.
+  private static ShardId shardOfBatch(int partition) {
+    return ShardId.only(partition);
+  }
+
   private static List<PartitionCommand.Save> parts(
-      int partition, Batch batch, Optional<LoadBatch> inLoad) {
+      ShardId shard, Batch batch, Optional<LoadBatch> inLoad) {
     long request = ThreadLocalRandom.current().nextLong();
     int count = batch.blocks().size();
     return IntStream.range(0, count)
         .mapToObj(index ->
             new PartitionCommand.Save(
-                partition,
+                shard,
                 new BatchPart(batch.key(), index, count),
                 request,
                 inLoad,
@@ -248,7 +256,8 @@ public final class PartitionLeaders {
   public PartitionReply openLoad(
       int partition, LoadManifest manifest, ExpectedRevision expected, Duration timeout)
       throws InterruptedException {
-    return changeLoad(new PartitionCommand.OpenLoad(partition, manifest), expected, timeout);
+    return changeLoad(
+        new PartitionCommand.OpenLoad(ShardId.root(partition), manifest), expected, timeout);
   }
 
   /// Ends a load as it stands. The answer holds the load.
@@ -257,7 +266,8 @@ public final class PartitionLeaders {
   public PartitionReply closeLoad(
       int partition, String id, ExpectedRevision expected, Duration timeout)
       throws InterruptedException {
-    return changeLoad(new PartitionCommand.CloseLoad(partition, id), expected, timeout);
+    return changeLoad(
+        new PartitionCommand.CloseLoad(ShardId.root(partition), id), expected, timeout);
   }
 
   private PartitionReply changeLoad(
@@ -277,44 +287,45 @@ public final class PartitionLeaders {
   public PartitionReply listLoads(int partition, LoadQuery query, Duration timeout)
       throws InterruptedException {
     return forwarder.submit(
-        new PartitionCommand.ListLoads(partition, query), Timeouts.after(timeout));
+        new PartitionCommand.ListLoads(ShardId.root(partition), query), Timeouts.after(timeout));
   }
 
   /// Ends a restore as it stands, which the strict rules would refuse. The answer holds the load.
   public PartitionReply abandonRestore(int partition, String restoreId, Duration timeout)
       throws InterruptedException {
     return submitDespiteBusy(
-        new PartitionCommand.CloseLoad(partition, restoreId), Timeouts.after(timeout));
+        new PartitionCommand.CloseLoad(ShardId.only(partition), restoreId),
+        Timeouts.after(timeout));
   }
 
-  /// Raises a partition to a version without changing a drop. Returns whether it is there or above.
+  /// Raises a shard to a version without changing a drop. Returns whether it is there or above.
   ///
   /// @param timeout for each step
-  public boolean skipTo(int partition, long version, Duration timeout) throws InterruptedException {
+  public boolean skipTo(ShardId shard, long version, Duration timeout) throws InterruptedException {
     PartitionReply reached;
     do {
       reached =
-          submitDespiteBusy(new PartitionCommand.Skip(partition, version), Timeouts.after(timeout));
+          submitDespiteBusy(new PartitionCommand.Skip(shard, version), Timeouts.after(timeout));
     } while (reached.kind() == Kind.DONE && reached.version() < version);
     return reached.kind() == Kind.DONE;
   }
 
   /// Ends the exports of a version. Returns whether that is known to be done.
-  public boolean disown(int partition, long version, Duration timeout) throws InterruptedException {
-    var command = new PartitionCommand.Disown(partition, version);
+  public boolean disown(ShardId shard, long version, Duration timeout) throws InterruptedException {
+    var command = new PartitionCommand.Disown(shard, version);
     return submitDespiteBusy(command, Timeouts.after(timeout)).kind() == Kind.DONE;
   }
 
   /// See [PartitionAccess#pin].
-  public Optional<Coverage> pin(int partition, Duration timeout) {
+  public Optional<Coverage> pin(ShardId shard, Duration timeout) {
     Deadline deadline = Timeouts.after(timeout);
     try {
-      PartitionReply answer = pinEitherWay(partition, deadline);
+      PartitionReply answer = pinEitherWay(shard, deadline);
       return answer.kind() == Kind.DONE
           ? Optional.of(
               Coverage.of(
                       new Coverage.Entry(
-                          partition, answer.version(), answer.drops(), answer.digest()))
+                          shard.asPartition(), answer.version(), answer.drops(), answer.digest()))
                   .withOpenLoads(answer.loads().stream().map(Load::asOpenLoad).toList()))
           : Optional.empty();
     } catch (InterruptedException interruption) {
@@ -324,14 +335,14 @@ public final class PartitionLeaders {
   }
 
   /// See [PartitionAccess#isLed].
-  boolean isLed(int partition) {
-    return !isRecovering(partition) && forwarder.hasAnsweringLeader(partition);
+  boolean isLed(ShardId shard) {
+    return !isRecovering(shard) && forwarder.hasAnsweringLeader(shard);
   }
 
   /// After a power cut all replicas are, and their calls to each other would only slow that.
-  private boolean isRecovering(int partition) {
+  private boolean isRecovering(ShardId shard) {
     return local
-        .apply(partition)
+        .apply(shard)
         .filter(here -> !here.replica().status().phase().running())
         .isPresent();
   }
@@ -339,14 +350,13 @@ public final class PartitionLeaders {
   /// The log is tried first, because a pin there reaches every replica. If the leader may be gone,
   /// the replicas are asked as well, and the first answer counts. A leader that is only slow is
   /// awaited: more calls would slow it further.
-  private PartitionReply pinEitherWay(int partition, Deadline deadline)
+  private PartitionReply pinEitherWay(ShardId shard, Deadline deadline)
       throws InterruptedException {
     var pinned = new CompletableFuture<PartitionReply>();
     Thread.startVirtualThread(() -> {
       try {
         pinned.complete(
-            submitDespiteBusy(
-                new PartitionCommand.Pin(partition), deadline.orWhen(pinned::isDone)));
+            submitDespiteBusy(new PartitionCommand.Pin(shard), deadline.orWhen(pinned::isDone)));
       } catch (InterruptedException | RuntimeException | Error failure) {
         pinned.completeExceptionally(failure);
       }
@@ -356,17 +366,17 @@ public final class PartitionLeaders {
         try {
           return pinned.get(wait.toNanos(), TimeUnit.NANOSECONDS);
         } catch (TimeoutException slow) {
-          if (forwarder.mayLackLeader(partition) && !isRecovering(partition)) {
+          if (forwarder.mayLackLeader(shard) && !isRecovering(shard)) {
             break;
           }
         }
       }
       quorumPins.start(
-          partition,
+          shard,
           pinned::isDone,
           reply -> {
             if (pinned.complete(reply)) {
-              retain(partition, reply.version());
+              retain(shard, reply.version());
             }
           });
       return pinned.get();
@@ -378,12 +388,11 @@ public final class PartitionLeaders {
   }
 
   /// Logs a pin that only two replicas know of, as soon as there is a leader.
-  private void retain(int partition, long version) {
+  private void retain(ShardId shard, long version) {
     try {
       var _ =
           submitDespiteBusy(
-              new PartitionCommand.Retain(partition, version),
-              Timeouts.after(Timing.CLIENT_COMMIT));
+              new PartitionCommand.Retain(shard, version), Timeouts.after(Timing.CLIENT_COMMIT));
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }

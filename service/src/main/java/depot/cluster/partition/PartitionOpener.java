@@ -7,6 +7,7 @@ import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.PartitionGrowth;
 import depot.cluster.rpc.Timeouts;
 import depot.geometry.Days;
+import depot.plan.ShardId;
 import depot.raft.Replica;
 import depot.raft.ReplicaStatus.Phase;
 import depot.runtime.Timing;
@@ -55,7 +56,7 @@ public record PartitionOpener(
       requireDone(
           partition,
           leaders.submitDespiteBusy(
-              new PartitionCommand.Exempt(partition, erasures),
+              new PartitionCommand.Exempt(ShardId.only(partition), erasures),
               Timeouts.after(Timing.CLIENT_COMMIT)));
     }
     catalog.change(

@@ -7,6 +7,7 @@ import depot.geometry.Space;
 import depot.index.DamagedSegmentException;
 import depot.load.Load;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.raft.StateMachine;
 import depot.store.DurableFiles;
 import depot.store.EntryRules;
@@ -32,7 +33,7 @@ import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/// A partition's replicated state: its log, applied to a [PartitionStore].
+/// A shard's replicated state: its log, applied to a [PartitionStore].
 final class PartitionStateMachine implements StateMachine, AutoCloseable {
   /// Work on a store, which may find it damaged.
   interface StoreAction<R> {
@@ -43,7 +44,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       PartitionReply.of(
           Kind.INCOMPLETE, "some of its parts were evicted from memory before the rest arrived");
 
-  private final int partition;
+  private final ShardId shard;
   private final Space space;
   private final Path scratch;
   private final StoreSettings settings;
@@ -72,13 +73,13 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   ///
   /// @param onDamage must have this replica restored from a peer
   PartitionStateMachine(
-      int partition,
+      ShardId shard,
       Space space,
       Path scratch,
       StoreSettings settings,
       InstantSource clock,
       Consumer<String> onDamage) {
-    this.partition = partition;
+    this.shard = shard;
     this.space = space;
     this.scratch = scratch;
     this.settings = settings;
@@ -93,7 +94,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       damaged = false;
       forgetPurgedCheckpoints();
       checkpointed = names(checkpoint);
-      store = new PartitionStore(partition, space, checkpoint, scratch, settings, clock);
+      store = new PartitionStore(shard.asPartition(), space, checkpoint, scratch, settings, clock);
     } catch (UnknownFormatException unknown) {
       throw unknown;
     } catch (DamagedSegmentException | IllegalArgumentException damage) {
@@ -116,7 +117,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
     try {
       step = parse(command);
     } catch (IllegalArgumentException unknown) {
-      throw new UnknownFormatException("not a command of partition " + partition, unknown);
+      throw new UnknownFormatException("not a command of partition " + shard, unknown);
     }
     try {
       return use(step).orElseThrow(this::unusable).encode();
@@ -149,7 +150,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
     } else if (entry instanceof PartitionCommand.Expire expiry) {
       return answer(current.expire(expiry.before(), true))
           .withRemovedBefore(current.expiredBy(expiry.before()));
-    } else if (entry instanceof PartitionCommand.InstallImage(int _, String id)) {
+    } else if (entry instanceof PartitionCommand.InstallImage(ShardId _, String id)) {
       current.checkImage(id);
     }
     return PartitionReply.of(List.of());
@@ -207,7 +208,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   @Override
   public VersionDigest latestIn(Path checkpoint, long limit) throws IOException {
     try {
-      return PartitionStore.latestIn(partition, checkpoint, limit);
+      return PartitionStore.latestIn(shard.asPartition(), checkpoint, limit);
     } catch (DamagedSegmentException | InternalError damage) {
       throw new IOException("%s is damaged: %s".formatted(checkpoint, damage.getMessage()), damage);
     }
@@ -222,7 +223,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       // The error is how the JVM reports a mapped file that is cut short or cannot be read.
       if (current == store) {
         damaged = true;
-        onDamage.accept("partition %s: %s".formatted(partition, damage.getMessage()));
+        onDamage.accept("partition %s: %s".formatted(shard, damage.getMessage()));
       }
       return Optional.empty();
     } catch (InterruptedException interruption) {
@@ -263,9 +264,9 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
 
   private StoreAction<PartitionReply> parse(byte[] bytes) {
     PartitionCommand command = PartitionCommand.decode(bytes);
-    if (command.partition() != partition) {
+    if (!command.shard().equals(shard)) {
       throw new IllegalArgumentException(
-          "it is for partition %s, not %s".formatted(command.partition(), partition));
+          "it is for partition %s, not %s".formatted(command.shard(), shard));
     }
     return step(command, EntryRules.ORIGINAL);
   }
@@ -273,16 +274,16 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   private StoreAction<PartitionReply> step(PartitionCommand command, EntryRules rules) {
     return switch (command) {
       case PartitionCommand.Strict(var entry) -> step(entry, EntryRules.STRICT);
-      case PartitionCommand.FinishRestore(int _, String id, long version) ->
+      case PartitionCommand.FinishRestore(ShardId _, String id, long version) ->
           current -> Optional.of(PartitionReply.of(List.of(current.finishRestore(id, version))));
-      case PartitionCommand.DiscardRestore(int _, String id) ->
+      case PartitionCommand.DiscardRestore(ShardId _, String id) ->
           current -> Optional.of(PartitionReply.of(List.of(current.discardRestore(id))));
-      case PartitionCommand.ClearRestore(int _, String id, long savedDrops) ->
+      case PartitionCommand.ClearRestore(ShardId _, String id, long savedDrops) ->
           current -> {
             current.clearRestore(id, savedDrops);
             return Optional.of(PartitionReply.of(List.of()));
           };
-      case PartitionCommand.Exempt(int _, var erasures) ->
+      case PartitionCommand.Exempt(ShardId _, var erasures) ->
           current -> {
             current.exemptFrom(erasures);
             return Optional.of(PartitionReply.of(List.of()));
@@ -298,7 +299,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
         StoreAction<PartitionReply> change = step(entry, rules);
         yield current -> current.withSalt(salt, () -> change.run(current));
       }
-      case PartitionCommand.EndPurge(int _, long seal) ->
+      case PartitionCommand.EndPurge(ShardId _, long seal) ->
           current -> {
             forgetPurgedCheckpoints();
             current.endPurge(seal);
@@ -307,29 +308,29 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       case PartitionCommand.SealPlaces _ ->
           current ->
               Optional.of(new PartitionReply(Kind.DONE, current.sealRemovedPlaces(), 0, 0, ""));
-      case PartitionCommand.ForgetPlaces(int _, long seal) ->
+      case PartitionCommand.ForgetPlaces(ShardId _, long seal) ->
           current -> {
             forgetPurgedCheckpoints();
             current.forgetRemovedPlaces(seal);
             return Optional.of(new PartitionReply(Kind.DONE, seal, 0, 0, ""));
           };
-      case PartitionCommand.StageImage(int _, String id, var chunk) ->
+      case PartitionCommand.StageImage(ShardId _, String id, var chunk) ->
           current -> Optional.of(new PartitionReply(Kind.DONE, 0, current.stage(id, chunk), 0, ""));
-      case PartitionCommand.InstallImage(int _, String id) ->
+      case PartitionCommand.InstallImage(ShardId _, String id) ->
           current -> Optional.of(installImage(current, id));
       case PartitionCommand.Pin _ -> current -> Optional.of(pin(current));
-      case PartitionCommand.Retain(int _, long version) ->
+      case PartitionCommand.Retain(ShardId _, long version) ->
           current -> {
             current.pin(version);
             return Optional.of(PartitionReply.of(List.of()));
           };
-      case PartitionCommand.Skip(int _, long version) ->
+      case PartitionCommand.Skip(ShardId _, long version) ->
           current -> {
             current.skipTo(
                 Math.min(version, current.version() + PartitionCommand.Skip.MAX_VERSIONS));
             return Optional.of(new PartitionReply(Kind.DONE, current.version(), 0, 0, ""));
           };
-      case PartitionCommand.Disown(int _, long version) ->
+      case PartitionCommand.Disown(ShardId _, long version) ->
           current -> {
             current.disown(version);
             return Optional.of(new PartitionReply(Kind.DONE, current.version(), 0, 0, ""));
@@ -342,9 +343,9 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
         Drops drops = dropsOf(batch);
         yield current -> Optional.of(retract(current, batch, drops, dryRun, rules));
       }
-      case PartitionCommand.Erase(int _, boolean dryRun, var id, var polygons, var scope) ->
+      case PartitionCommand.Erase(ShardId _, boolean dryRun, var id, var polygons, var scope) ->
           current -> Optional.of(answer(current.erase(id, polygons, scope, dryRun, rules)));
-      case PartitionCommand.ReadErasureScope(int _, var erasure) ->
+      case PartitionCommand.ReadErasureScope(ShardId _, var erasure) ->
           current ->
               current
                   .scopeOfErasure(erasure)
@@ -357,18 +358,18 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
                           ""))
                   .or(() -> Optional.of(PartitionReply.of(List.of())));
       case PartitionCommand.AtRevision change -> atRevision(change);
-      case PartitionCommand.Expire(int _, boolean dryRun, int before) ->
+      case PartitionCommand.Expire(ShardId _, boolean dryRun, int before) ->
           current -> Optional.of(answer(current.expire(before, dryRun, rules)));
       case PartitionCommand.Purge _ ->
           current -> {
             forgetPurgedCheckpoints();
             return Optional.of(new PartitionReply(Kind.DONE, current.beginPurge(rules), 0, 0, ""));
           };
-      case PartitionCommand.OpenLoad(int _, var manifest) ->
+      case PartitionCommand.OpenLoad(ShardId _, var manifest) ->
           current -> Optional.of(PartitionReply.of(List.of(current.openLoad(manifest, rules))));
-      case PartitionCommand.CloseLoad(int _, String id) ->
+      case PartitionCommand.CloseLoad(ShardId _, String id) ->
           current -> Optional.of(PartitionReply.of(List.of(current.closeLoad(id, rules))));
-      case PartitionCommand.ListLoads(int _, var query) ->
+      case PartitionCommand.ListLoads(ShardId _, var query) ->
           current ->
               Optional.of(
                   new PartitionReply(
@@ -379,7 +380,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
                       "",
                       false,
                       current.loads(query)));
-      case PartitionCommand.Restore(int _, String restoreId, var loads, var receipts) ->
+      case PartitionCommand.Restore(ShardId _, String restoreId, var loads, var receipts) ->
           current -> {
             current.restore(restoreId, receipts, loads, rules);
             return Optional.of(PartitionReply.of(List.of()));
@@ -415,7 +416,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   private PartitionReply installImage(PartitionStore current, String restoreId) throws IOException {
     Optional<Path> image = current.assembleImage(restoreId);
     if (image.isPresent()) {
-      store = new PartitionStore(partition, space, image.get(), scratch, settings, clock);
+      store = new PartitionStore(shard.asPartition(), space, image.get(), scratch, settings, clock);
       forgetPurgedCheckpoints();
       current.close();
     }
@@ -500,6 +501,6 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   }
 
   private IOException unusable() {
-    return new IOException("partition %s must be restored first".formatted(partition));
+    return new IOException("partition %s must be restored first".formatted(shard));
   }
 }

@@ -1,7 +1,13 @@
 package depot.cluster.partition;
 
+import depot.plan.ShardId;
+
 /// How far a purge reaches in one partition.
 ///
 /// @param removal the version of its latest removal; 1 if it has had none
 /// @param logIndex no later entry of its log holds a drop that was removed by then
-public record PurgePoint(int partition, long removal, long logIndex) {}
+public record PurgePoint(int partition, long removal, long logIndex) {
+  public ShardId shard() {
+    return ShardId.only(partition);
+  }
+}

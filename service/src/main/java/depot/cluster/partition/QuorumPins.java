@@ -6,7 +6,7 @@ import depot.cluster.rpc.Backoff;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
-import depot.cluster.shard.ShardId;
+import depot.plan.ShardId;
 import depot.raft.LogReport;
 import depot.runtime.Starvation;
 import java.util.Collection;
@@ -15,16 +15,20 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 
-/// Pins a partition with no leader, by asking its replicas. Each pins the version that it has, and
+/// Pins a shard with no leader, by asking its replicas. Each pins the version that it has, and
 /// reports how far its log reaches. [LogReport#isConfirmedBy] says when two reports prove that such
 /// a version includes every acknowledged batch.
 final class QuorumPins {
   static final RpcMethod<Request, Answer> PIN_LOCALLY =
       RpcMethod.of("partition.pin-locally", Request.class, Answer.class);
 
-  record Request(int partition) {}
+  record Request(int partition) {
+    ShardId shard() {
+      return ShardId.only(partition);
+    }
+  }
 
   /// @param pin empty if the replica is not running
   record Answer(Optional<LocalPin> pin) {}
@@ -35,20 +39,20 @@ final class QuorumPins {
   private final Topology topology;
   private final Peers peers;
 
-  QuorumPins(Topology topology, Peers peers, IntFunction<Optional<HostedPartition>> local) {
+  QuorumPins(Topology topology, Peers peers, Function<ShardId, Optional<HostedPartition>> local) {
     this.topology = topology;
     this.peers = peers;
     peers.serve(
         PIN_LOCALLY,
         (request, _) ->
-            new Answer(local.apply(request.partition()).flatMap(HostedPartition::pinLocally)));
+            new Answer(local.apply(request.shard()).flatMap(HostedPartition::pinLocally)));
   }
 
   /// Asks every replica in the background, at growing intervals, until `done`. An answer stays
   /// valid however old it grows, because it was given after this call began.
-  void start(int partition, BooleanSupplier done, Consumer<PartitionReply> onPinned) {
+  void start(ShardId shard, BooleanSupplier done, Consumer<PartitionReply> onPinned) {
     Map<String, LocalPin> latest = new ConcurrentHashMap<>();
-    for (Member replica : topology.map().replicasOf(ShardId.only(partition))) {
+    for (Member replica : topology.map().replicasOf(shard)) {
       Thread.startVirtualThread(() -> {
         try {
           // On a starved machine the leader is probably only slow, and gets longer.
@@ -57,7 +61,7 @@ final class QuorumPins {
           Backoff backoff = peers.detector().backoff();
           while (!done.getAsBoolean()) {
             peers
-                .tryCall(replica.id(), PIN_LOCALLY, new Request(partition), Timeouts.CALL)
+                .tryCall(replica.id(), PIN_LOCALLY, new Request(shard.asPartition()), Timeouts.CALL)
                 .flatMap(Answer::pin)
                 .ifPresent(pin -> latest.put(replica.id(), pin));
             confirmed(latest.values()).ifPresent(onPinned);

@@ -6,6 +6,7 @@ import depot.cluster.partition.PartitionCommand.Erase;
 import depot.cluster.partition.PartitionCommand.Ordered;
 import depot.cluster.partition.PartitionCommand.ReadErasureScope;
 import depot.cluster.partition.PartitionReply.Kind;
+import depot.plan.ShardId;
 import depot.search.Deadline;
 import depot.store.BatchKey;
 import depot.store.ErasureScope;
@@ -23,12 +24,12 @@ record ScopedErasures(
   private static final PartitionReply OUT_OF_SCOPE = new PartitionReply(Kind.DONE, 0, 0, 0, "");
 
   PartitionReply submit(Erase erase, Deadline deadline) throws InterruptedException {
-    int partition = erase.partition();
+    int partition = erase.shard().partition();
     if (partition == 0) {
       return erase.dryRun() ? make(erase, deadline) : makeWithScope(erase, deadline);
     }
     BatchKey key = ErasureScope.keyOf(erase.id(), erase.polygons());
-    PartitionReply first = forwarder.submit(new ReadErasureScope(0, key), deadline);
+    PartitionReply first = forwarder.submit(new ReadErasureScope(ShardId.root(0), key), deadline);
     if (first.kind() != Kind.DONE && first.kind() != Kind.CONFLICT) {
       return PartitionReply.of(
           Kind.REFUSED,
@@ -75,13 +76,13 @@ record ScopedErasures(
     if (erase.dryRun() || id.startsWith(prefix)) {
       return Optional.empty();
     }
-    int partition = erase.partition();
+    ShardId shard = erase.shard();
     PartitionReply found =
-        forwarder.submit(new ReadErasureScope(partition, RestoreGap.ERASURE_IDS.key()), deadline);
+        forwarder.submit(new ReadErasureScope(shard, RestoreGap.ERASURE_IDS.key()), deadline);
     if (found.kind() == Kind.DONE && found.drops() > 0) {
       found =
           forwarder.submit(
-              new Ordered(new Erase(partition, true, erase.id(), erase.polygons())), deadline);
+              new Ordered(new Erase(shard, true, erase.id(), erase.polygons())), deadline);
     }
     if (found.kind() != Kind.DONE) {
       return Optional.of(found);
@@ -92,7 +93,7 @@ record ScopedErasures(
         PartitionReply.of(
             Kind.REJECTED,
             "an abandoned restore lost the ids of earlier erasures, so this may be one of them, and older than the drops that partition %s has there. Nothing was erased there. To erase what it has now, run 'depot erase' without --id, or give a new id that begins with '%s'"
-                .formatted(partition, prefix)));
+                .formatted(shard, prefix)));
   }
 
   private static ErasureScope scopeIn(PartitionReply reply) {
@@ -111,7 +112,8 @@ record ScopedErasures(
   private PartitionReply makeWithScope(Erase erase, Deadline deadline) throws InterruptedException {
     boolean exact = topology.confirmPartitions();
     var scope = new ErasureScope(recordedCount(erase).orElse(topology.map().partitions()), exact);
-    PartitionReply reply = make(new Erase(0, false, erase.id(), erase.polygons(), scope), deadline);
+    PartitionReply reply =
+        make(new Erase(erase.shard(), false, erase.id(), erase.polygons(), scope), deadline);
     if (exact && reply.kind() == Kind.DONE) {
       var _ = topology.recordErasure(hashOf(erase));
     }
@@ -121,7 +123,7 @@ record ScopedErasures(
   /// For a partition that the erasure may have missed, or that may be younger.
   private PartitionReply onlyAsRepeat(Erase erase, BatchKey key, String doubt, Deadline deadline)
       throws InterruptedException {
-    PartitionReply own = forwarder.submit(new ReadErasureScope(erase.partition(), key), deadline);
+    PartitionReply own = forwarder.submit(new ReadErasureScope(erase.shard(), key), deadline);
     if (own.kind() != Kind.DONE && own.kind() != Kind.CONFLICT) {
       return own;
     }
@@ -130,6 +132,6 @@ record ScopedErasures(
         : PartitionReply.of(
             Kind.REJECTED,
             "%s, and partition %s may have been added since. Nothing was erased there; to erase what it has now, use a new id"
-                .formatted(doubt, erase.partition()));
+                .formatted(doubt, erase.shard()));
   }
 }

@@ -1,8 +1,8 @@
 package depot.cluster.partition;
 
 import depot.cluster.catalog.Topology;
-import depot.cluster.shard.ShardId;
 import depot.index.Segment;
+import depot.plan.ShardId;
 import depot.query.PartitionSnapshot;
 import depot.query.PartitionSummary;
 import depot.runtime.PeriodicTask;
@@ -20,7 +20,7 @@ import java.util.concurrent.CancellationException;
 /// Keeps the [KeptSummaries] of this node's replicas up to date, on a thread that yields to plans.
 final class SummaryUpkeep implements AutoCloseable {
   private final Topology topology;
-  private final Map<Integer, HostedPartition> hosted;
+  private final Map<ShardId, HostedPartition> hosted;
   private final CompactionThrottle throttle;
   private final KeptSummaries summaries;
   private final PeriodicTask task;
@@ -29,7 +29,7 @@ final class SummaryUpkeep implements AutoCloseable {
   /// @param hosted a live view, safe for threads
   SummaryUpkeep(
       Topology topology,
-      Map<Integer, HostedPartition> hosted,
+      Map<ShardId, HostedPartition> hosted,
       CompactionThrottle throttle,
       Path directory) {
     this.topology = topology;
@@ -63,11 +63,11 @@ final class SummaryUpkeep implements AutoCloseable {
                 .anyMatch(node -> node.id().equals(topology.self().id())));
   }
 
-  private KeptSummaries.Source sourceOf(int partition, HostedPartition here) {
+  private KeptSummaries.Source sourceOf(ShardId shard, HostedPartition here) {
     return new KeptSummaries.Source() {
       @Override
       public int partition() {
-        return partition;
+        return shard.asPartition();
       }
 
       @Override

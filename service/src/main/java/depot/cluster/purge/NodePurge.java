@@ -10,11 +10,10 @@ import depot.cluster.membership.BoundedFanOut;
 import depot.cluster.membership.LocalReplicas;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PurgePoint;
+import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
-import depot.cluster.shard.GroupId;
-import depot.cluster.shard.ShardId;
 import depot.raft.Replica;
 import depot.raft.storage.ReplicasOnDisk;
 import depot.store.DurableFiles;
@@ -240,11 +239,11 @@ public final class NodePurge {
           outcome != null
               && partition >= 0
               && partition < outcome.seals().size()
-              && partitions.remembersRemovedPlaces(partition, outcome.seals().get(partition));
+              && partitions.remembersRemovedPlaces(point.shard(), outcome.seals().get(partition));
       Optional<String> left =
           remembers ? Optional.of("a replica that is behind") : partitions.purge(point);
-      if (left.isEmpty() && partitions.statistics(partition).isEmpty()) {
-        left = idleReplica(topology.map().groupOf(ShardId.only(partition)));
+      if (left.isEmpty() && partitions.statistics(point.shard()).isEmpty()) {
+        left = idleReplica(topology.map().groupOf(point.shard()));
       }
       left.ifPresent(what -> remaining.add("partition %s: %s".formatted(partition, what)));
     }

@@ -10,7 +10,7 @@ import depot.cluster.rpc.MessageCodec;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
-import depot.cluster.shard.ShardId;
+import depot.plan.ShardId;
 import depot.runtime.Timing;
 import depot.store.RemovedPlaces;
 import java.io.IOException;
@@ -53,13 +53,15 @@ final class PartitionRemovals implements PlanPurge.Removals {
     this.topology = topology;
     this.peers = peers;
     this.partitions = partitions;
-    peers.serve(READ, (asked, _) -> partitions.removedPlaces(asked.partition(), asked.version()));
+    peers.serve(
+        READ,
+        (asked, _) -> partitions.removedPlaces(ShardId.only(asked.partition()), asked.version()));
     peers.serve(
         UNRECORDED_EXPIRY,
         (asked, _) ->
             partitions
                 .images()
-                .lastUnrecordedExpiry(asked.partition(), asked.version())
+                .lastUnrecordedExpiry(ShardId.only(asked.partition()), asked.version())
                 .orElse(-1L));
   }
 
@@ -72,7 +74,10 @@ final class PartitionRemovals implements PlanPurge.Removals {
     List<Long> seals =
         ofEachPartition(
             topology.map().partitions(),
-            partition -> partitions.leaders().sealRemovedPlaces(partition, Timing.CLIENT_COMMIT));
+            partition ->
+                partitions
+                    .leaders()
+                    .sealRemovedPlaces(ShardId.only(partition), Timing.CLIENT_COMMIT));
     // One at a time, since each may be megabytes.
     for (int partition = 0; partition < seals.size(); partition++) {
       var request = new Request(partition, seals.get(partition));
@@ -102,8 +107,9 @@ final class PartitionRemovals implements PlanPurge.Removals {
             partition ->
                 sealedBelowLevel7
                     ? leaders.forgetRemovedPlaces(
-                        partition, seals.get(partition), Timing.CLIENT_COMMIT)
-                    : leaders.endPurge(partition, seals.get(partition), Timing.CLIENT_COMMIT));
+                        ShardId.only(partition), seals.get(partition), Timing.CLIENT_COMMIT)
+                    : leaders.endPurge(
+                        ShardId.only(partition), seals.get(partition), Timing.CLIENT_COMMIT));
   }
 
   private <R> R fromAnyReplica(int partition, Function<String, Optional<R>> call)

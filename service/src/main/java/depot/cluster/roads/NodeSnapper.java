@@ -5,6 +5,7 @@ import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PurgePoint;
 import depot.cluster.partition.SummarySource;
 import depot.formats.RoadMapListing;
+import depot.plan.ShardId;
 import depot.query.HeapBudget;
 import depot.query.PartitionQuery;
 import depot.query.PartitionSnapshot;
@@ -75,7 +76,7 @@ final class NodeSnapper implements SummarySource {
               snapshot,
               (version, reader) ->
                   partitions
-                      .read(snapshot.partition(), version, unlessCancelled(reader))
+                      .read(ShardId.only(snapshot.partition()), version, unlessCancelled(reader))
                       .flatMap(found -> found));
         });
   }
@@ -128,7 +129,7 @@ final class NodeSnapper implements SummarySource {
   private void prepareAll() {
     Map<ByteBuffer, Subject> wanted = wanted();
     cache.retain((subject, partition) ->
-        wanted.containsKey(subject) && partitions.statistics(partition).isPresent());
+        wanted.containsKey(subject) && partitions.statistics(ShardId.only(partition)).isPresent());
     for (Subject subject : wanted.values()) {
       for (int partition = 0;
           partition < topology.map().partitions() && cache.hasRoom() && !closed;
@@ -155,9 +156,10 @@ final class NodeSnapper implements SummarySource {
         };
     var _ =
         partitions
-            .statistics(partition)
-            .flatMap(
-                now -> partitions.read(partition, now.version(), () -> {}, unlessCancelled(snap)));
+            .statistics(ShardId.only(partition))
+            .flatMap(now ->
+                partitions.read(
+                    ShardId.only(partition), now.version(), () -> {}, unlessCancelled(snap)));
   }
 
   /// The store must not take a cancellation for a failed read.

@@ -1,6 +1,5 @@
 package depot.cluster.rpc;
 
-import depot.cluster.shard.GroupId;
 import depot.search.Deadline;
 import java.time.Duration;
 import java.util.HashMap;

@@ -8,10 +8,10 @@ import depot.cluster.partition.PartitionAccess;
 import depot.cluster.rpc.HeaderAndPayload;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.Timeouts;
-import depot.cluster.shard.ShardId;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.plan.Plan.NodeTime;
+import depot.plan.ShardId;
 import depot.query.CoveredResult;
 import depot.query.DropSource;
 import depot.query.PartitionQuery;
@@ -266,7 +266,7 @@ public final class AggregationTree {
     if (!request.suspects().isEmpty()) {
       request.tasks().stream()
           .filter(task -> caller.isSelf(task.nodes().getFirst()))
-          .flatMap(task -> topology.map().replicasOf(ShardId.only(task.partition())).stream())
+          .flatMap(task -> topology.map().replicasOf(task.shard()).stream())
           .map(Member::id)
           .filter(request.suspects()::contains)
           .forEach(caller.peers().detector()::suspect);
@@ -499,7 +499,7 @@ public final class AggregationTree {
       var tasks = new ArrayList<PartitionTask>();
       for (Coverage.Entry entry : entries) {
         Set<String> slow = passedOver.getOrDefault(entry.partition(), Set.of());
-        var replicas = new ArrayList<>(topology.map().replicasOf(ShardId.only(entry.partition())));
+        var replicas = new ArrayList<>(topology.map().replicasOf(entry.shard()));
         Collections.rotate(replicas, nearFirst ? -rotation : 0);
         List<String> nodes =
             replicas.stream()

@@ -134,7 +134,7 @@ record BranchCaller(
       TreeOperation<R> operation, PartitionTask task, String self) {
     TreeResponse<R> none = TreeResponse.empty(operation);
     return operation instanceof TreeOperation.Query
-            && partitions.hasCompacted(task.partition(), task.entry().version())
+            && partitions.hasCompacted(task.shard(), task.entry().version())
         ? none.withGone(Set.of(new TreeResponse.Replica(task.partition(), self)))
         : none;
   }

@@ -7,7 +7,7 @@ import depot.cluster.rpc.FailureDetector;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
-import depot.cluster.shard.ShardId;
+import depot.plan.ShardId;
 import depot.search.Deadline;
 import java.time.Duration;
 import java.util.Collection;

@@ -2,6 +2,7 @@ package depot.cluster.tree;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import java.util.List;
 
 /// One partition's part in a tree operation, and the nodes that may do it, the best first. A
@@ -13,6 +14,10 @@ record PartitionTask(
     @JsonFormat(shape = JsonFormat.Shape.ARRAY) Coverage.Entry entry, List<String> nodes) {
   int partition() {
     return entry.partition();
+  }
+
+  ShardId shard() {
+    return entry.shard();
   }
 
   PartitionTask withNodes(List<String> others) {

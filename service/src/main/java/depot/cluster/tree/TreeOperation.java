@@ -132,12 +132,12 @@ sealed interface TreeOperation<R> {
 
     @Override
     public Optional<CoveredResult<CoverageOnly>> run(Coverage.Entry entry, Context context) {
-      if (kind == Kind.PADDED_PIN && context.partitions().isLed(entry.partition())) {
+      if (kind == Kind.PADDED_PIN && context.partitions().isLed(entry.shard())) {
         return Optional.of(new CoveredResult<>(Coverage.of(entry), this));
       }
       return context
           .partitions()
-          .pin(entry.partition(), Timeouts.within(context.deadline(), Timeouts.CALL))
+          .pin(entry.shard(), Timeouts.within(context.deadline(), Timeouts.CALL))
           .map(pinned -> new CoveredResult<>(pinned, this));
     }
   }
@@ -170,7 +170,7 @@ sealed interface TreeOperation<R> {
       return context
           .partitions()
           .compare(
-              entry.partition(),
+              entry.shard(),
               Optional.of(Marks.Mark.of(entry)).filter(_ -> kind == Kind.COMPARE_PINNED),
               marks.restrictedTo(Set.of(entry.partition())),
               Timeouts.within(context.deadline(), Timeouts.CALL));
@@ -233,7 +233,7 @@ sealed interface TreeOperation<R> {
           };
       return context
           .partitions()
-          .read(entry.partition(), entry.version(), context.yieldPoint(), reader)
+          .read(entry.shard(), entry.version(), context.yieldPoint(), reader)
           .flatMap(found -> found);
     }
 

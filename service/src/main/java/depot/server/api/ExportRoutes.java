@@ -9,6 +9,7 @@ import depot.cluster.partition.PartitionReply;
 import depot.index.Segment;
 import depot.index.SkippedDrops;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.runtime.Timing;
 import depot.server.http.HttpCall;
 import depot.server.http.HttpReply;
@@ -175,7 +176,7 @@ public final class ExportRoutes {
     if (call.query("digest").isPresent()) {
       throw new ProblemException(400, "a digest belongs to a version; give 'version' too");
     }
-    Optional<Coverage> confirmed = leaders.pin(partition, Timing.CLIENT_READ);
+    Optional<Coverage> confirmed = leaders.pin(ShardId.only(partition), Timing.CLIENT_READ);
     Coverage pinned =
         confirmed
             .or(() -> rescues(call) ? exporter.unconfirmedCut(partition) : Optional.empty())

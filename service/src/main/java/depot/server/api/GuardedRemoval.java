@@ -3,6 +3,7 @@ package depot.server.api;
 import depot.cluster.partition.PartitionLeaders;
 import depot.cluster.partition.PartitionReply;
 import depot.formats.ExpectedDrops;
+import depot.plan.ShardId;
 import depot.runtime.Timing;
 import depot.server.http.HttpCall;
 import depot.server.http.ProblemException;
@@ -73,7 +74,7 @@ record GuardedRemoval(
 
   private long dropsHeld() {
     return leaders
-        .pin(partition, Timing.CLIENT_COMMIT)
+        .pin(ShardId.only(partition), Timing.CLIENT_COMMIT)
         .orElseThrow(() ->
             new ProblemException(
                 503, "partition %s is unavailable; nothing was changed".formatted(partition)))

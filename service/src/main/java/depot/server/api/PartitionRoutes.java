@@ -17,6 +17,7 @@ import depot.formats.RowRules.Edition;
 import depot.geometry.Days;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
+import depot.plan.ShardId;
 import depot.runtime.Timing;
 import depot.server.http.HttpCall;
 import depot.server.http.HttpReply;
@@ -314,7 +315,7 @@ public final class PartitionRoutes {
   /// Returns its current version.
   long pin(int partition) {
     return leaders
-        .pin(partition, Timing.CLIENT_READ)
+        .pin(ShardId.only(partition), Timing.CLIENT_READ)
         .orElseThrow(() -> unavailable(partition))
         .versionOf(partition);
   }

@@ -10,6 +10,7 @@ import depot.files.PolygonValidator;
 import depot.formats.GeoJsonPolygons;
 import depot.geometry.Polygon;
 import depot.plan.Scope;
+import depot.plan.ShardId;
 import depot.runtime.Timing;
 import depot.server.http.HttpCall;
 import depot.server.http.HttpReply;
@@ -149,7 +150,7 @@ public final class RemovalRoutes {
     return HttpReply.json(
         200,
         leaders
-            .beginPurge(partition, Timing.CLIENT_COMMIT)
+            .beginPurge(ShardId.only(partition), Timing.CLIENT_COMMIT)
             .orElseThrow(() ->
                 new ProblemException(
                     503,

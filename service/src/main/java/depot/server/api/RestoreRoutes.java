@@ -11,6 +11,7 @@ import depot.cluster.partition.PartitionReply;
 import depot.formats.LoadJson;
 import depot.load.Load;
 import depot.load.LoadManifest;
+import depot.plan.ShardId;
 import depot.runtime.Timing;
 import depot.server.http.HttpCall;
 import depot.server.http.HttpReply;
@@ -76,7 +77,8 @@ public record RestoreRoutes(
       throw new ProblemException(
           413, "a partition's manifest has at most %s bytes".formatted(MAX_MANIFEST_BYTES));
     }
-    PartitionReply staged = partitions.images().stage(partition, id, chunk, Timing.CLIENT_COMMIT);
+    PartitionReply staged =
+        partitions.images().stage(ShardId.only(partition), id, chunk, Timing.CLIENT_COMMIT);
     var _ = LoadRoutes.loads(partition, staged);
     return HttpReply.json(200, Map.of("partition", partition, "staged", staged.drops()));
   }
@@ -87,7 +89,7 @@ public record RestoreRoutes(
     call.requireOnlyParameters();
     int partition = partitionRoutes.partition(call);
     String id = restoreId(call);
-    var _ = LoadRoutes.loads(partition, partitions.images().install(partition, id));
+    var _ = LoadRoutes.loads(partition, partitions.images().install(ShardId.only(partition), id));
     if (!administration.finishRestore(partition)) {
       throw new ProblemException(409, RecordAdministration.ABANDONED);
     }

@@ -10,6 +10,7 @@ import depot.cluster.partition.Marks;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.rpc.Peers;
 import depot.geometry.Polygon;
+import depot.plan.ShardId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -50,7 +51,7 @@ class PartitionTransfersTest {
   void stop() throws IOException {
     for (PartitionHost host : hosts) {
       host.close();
-      host.release(0);
+      host.release(ShardId.root(0));
     }
   }
 

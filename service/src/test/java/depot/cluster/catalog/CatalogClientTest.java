@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
+import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcTransport;
 import depot.cluster.rpc.Timeouts;
-import depot.cluster.shard.GroupId;
 import depot.geometry.Space;
 import depot.raft.FenceCommand;
 import depot.raft.Replica;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import depot.cluster.catalog.MapChange.OpenPartitions;
 import depot.cluster.catalog.MapChange.PlanPartitions;
 import depot.cluster.catalog.PartitionGrowth.EarlierCount;
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import depot.geometry.Space;
 import java.util.List;
 import java.util.Set;

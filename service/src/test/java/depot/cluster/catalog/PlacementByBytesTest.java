@@ -4,7 +4,7 @@ import static depot.cluster.catalog.PartitionWeights.BYTES_PER_UNIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.catalog.MapChange.PlaceGroups.Step;
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;

@@ -8,7 +8,7 @@ import static depot.cluster.catalog.TestClusterMaps.settled;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;

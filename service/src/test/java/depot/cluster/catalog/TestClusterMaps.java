@@ -3,7 +3,7 @@ package depot.cluster.catalog;
 import static org.assertj.core.api.Assertions.fail;
 
 import depot.cluster.catalog.MapChange.PlaceGroups.Step;
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import depot.geometry.Space;
 import java.util.List;
 import java.util.function.Consumer;

@@ -4,10 +4,10 @@ import static depot.cluster.catalog.TestClusterMaps.away;
 import static depot.cluster.catalog.TestClusterMaps.formed;
 import static depot.cluster.catalog.TestClusterMaps.node;
 import static depot.cluster.catalog.TestClusterMaps.settled;
-import static depot.cluster.shard.GroupId.CATALOG;
+import static depot.cluster.rpc.GroupId.CATALOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import depot.geometry.Space;
 import java.util.ArrayList;
 import java.util.List;

@@ -27,6 +27,7 @@ import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
+import depot.plan.ShardId;
 import depot.query.PartitionSnapshot;
 import depot.runtime.PeriodicTask;
 import depot.runtime.Threads;
@@ -363,13 +364,14 @@ class CutOffPlannerTest {
     }
 
     @Override
-    public Optional<Coverage> pin(int partition, Duration timeout) {
-      return read(partition, 1, snapshot -> Coverage.of(snapshot.entry()));
+    public Optional<Coverage> pin(ShardId shard, Duration timeout) {
+      return read(shard, 1, snapshot -> Coverage.of(snapshot.entry()));
     }
 
     @Override
     public <R> Optional<R> read(
-        int partition, long version, Function<PartitionSnapshot, R> reader) {
+        ShardId shard, long version, Function<PartitionSnapshot, R> reader) {
+      int partition = shard.partition();
       return down.contains(partition)
           ? Optional.empty()
           : Optional.of(reader.apply(PartitionSnapshot.of(partition, version, List.of(DROPS))));

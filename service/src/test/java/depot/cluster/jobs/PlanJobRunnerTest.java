@@ -33,6 +33,7 @@ import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
+import depot.plan.ShardId;
 import depot.planner.DraftHandover;
 import depot.planner.PlanPublisher;
 import depot.query.CoveredResult;
@@ -779,21 +780,21 @@ class PlanJobRunnerTest {
   /// One partition, whose version is the number of its batches.
   private final class Batches implements PartitionAccess {
     @Override
-    public Optional<Coverage> pin(int partition, Duration timeout) {
-      return read(partition, batches.size(), snapshot -> Coverage.of(snapshot.entry()));
+    public Optional<Coverage> pin(ShardId shard, Duration timeout) {
+      return read(shard, batches.size(), snapshot -> Coverage.of(snapshot.entry()));
     }
 
     @Override
     public Optional<CoveredResult<Marks>> compare(
-        int partition, Optional<Marks.Mark> pinned, Marks marks, Duration timeout) {
-      return pin(partition, timeout).map(current -> new CoveredResult<>(current, Marks.NONE));
+        ShardId shard, Optional<Marks.Mark> pinned, Marks marks, Duration timeout) {
+      return pin(shard, timeout).map(current -> new CoveredResult<>(current, Marks.NONE));
     }
 
     @Override
     public <R> Optional<R> read(
-        int partition, long version, Function<PartitionSnapshot, R> reader) {
+        ShardId shard, long version, Function<PartitionSnapshot, R> reader) {
       List<Segment> covered = List.copyOf(batches).subList(0, (int) version);
-      return Optional.of(reader.apply(PartitionSnapshot.of(partition, version, covered)));
+      return Optional.of(reader.apply(PartitionSnapshot.of(shard.partition(), version, covered)));
     }
   }
 }

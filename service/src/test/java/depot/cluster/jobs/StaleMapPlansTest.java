@@ -20,6 +20,7 @@ import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
+import depot.plan.ShardId;
 import depot.planner.DraftHandover;
 import depot.query.CoveredResult;
 import depot.query.PartitionSnapshot;
@@ -130,20 +131,21 @@ class StaleMapPlansTest {
 
   private final class Batches implements PartitionAccess {
     @Override
-    public Optional<Coverage> pin(int partition, Duration timeout) {
+    public Optional<Coverage> pin(ShardId shard, Duration timeout) {
       return read(
-          partition, batches.get(partition).size(), snapshot -> Coverage.of(snapshot.entry()));
+          shard, batches.get(shard.partition()).size(), snapshot -> Coverage.of(snapshot.entry()));
     }
 
     @Override
     public Optional<CoveredResult<Marks>> compare(
-        int partition, Optional<Marks.Mark> pinned, Marks marks, Duration timeout) {
-      return pin(partition, timeout).map(current -> new CoveredResult<>(current, Marks.NONE));
+        ShardId shard, Optional<Marks.Mark> pinned, Marks marks, Duration timeout) {
+      return pin(shard, timeout).map(current -> new CoveredResult<>(current, Marks.NONE));
     }
 
     @Override
     public <R> Optional<R> read(
-        int partition, long version, Function<PartitionSnapshot, R> reader) {
+        ShardId shard, long version, Function<PartitionSnapshot, R> reader) {
+      int partition = shard.partition();
       return Optional.of(
           reader.apply(PartitionSnapshot.of(partition, version, batches.get(partition))));
     }

@@ -7,7 +7,7 @@ import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.TestClusterMaps;
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -6,7 +6,7 @@ import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.MapChange.PlaceGroups.Step;
 import depot.cluster.catalog.TestClusterMaps;
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

@@ -1,7 +1,7 @@
 package depot.cluster.membership;
 
 import static depot.cluster.membership.ReplicaReconcilerTest.fake;
-import static depot.cluster.shard.GroupId.CATALOG;
+import static depot.cluster.rpc.GroupId.CATALOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.FakeNetwork;
@@ -12,8 +12,9 @@ import depot.cluster.catalog.DiskLevel;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.MapChange.PlaceGroups;
 import depot.cluster.catalog.Member;
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import depot.geometry.Space;
+import depot.plan.ShardId;
 import depot.raft.RaftReply;
 import depot.raft.Replica;
 import depot.raft.ReplicaStatus.Phase;
@@ -148,7 +149,7 @@ class ForgottenMapsTest {
     reconciler.hostAll();
 
     assertThat(setAside).containsExactly("partition-1");
-    assertThat(lost).containsExactly(1);
+    assertThat(lost).containsExactly(ShardId.root(1));
     assertThat(leader.cache.map().plannedPartitions()).isEqualTo(2);
   }
 

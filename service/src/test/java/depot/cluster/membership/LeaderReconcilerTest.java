@@ -1,7 +1,7 @@
 package depot.cluster.membership;
 
 import static depot.cluster.membership.ReplicaReconcilerTest.fake;
-import static depot.cluster.shard.GroupId.CATALOG;
+import static depot.cluster.rpc.GroupId.CATALOG;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -17,7 +17,7 @@ import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.NodeState;
 import depot.cluster.catalog.PlacementPolicy;
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import depot.geometry.Space;
 import depot.raft.RaftMember;
 import depot.raft.RaftReply;

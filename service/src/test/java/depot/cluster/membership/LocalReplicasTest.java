@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import depot.cluster.catalog.CatalogState;
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import depot.raft.RaftMember;
 import depot.raft.Replica;
 import depot.raft.ReplicaStatus;

@@ -12,7 +12,7 @@ import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRecord;
 import depot.cluster.catalog.NodeState;
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import depot.geometry.Space;
 import depot.raft.RaftMember;
 import depot.raft.Replica;

@@ -1,6 +1,6 @@
 package depot.cluster.membership;
 
-import static depot.cluster.shard.GroupId.CATALOG;
+import static depot.cluster.rpc.GroupId.CATALOG;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 

@@ -10,7 +10,7 @@ import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.DiskLevel;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import depot.geometry.Space;
 import depot.raft.RaftReply;
 import depot.raft.Replica;

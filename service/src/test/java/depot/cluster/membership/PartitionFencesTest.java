@@ -12,7 +12,7 @@ import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.FenceClient;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import depot.geometry.Space;
 import depot.raft.RaftReply;
 import depot.raft.Replica;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.CatalogState;
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import depot.raft.RaftMember;
 import depot.raft.ReplicaStatus;
 import java.time.Duration;

@@ -7,7 +7,7 @@ import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.TestClusterMaps;
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import depot.raft.RaftMember;
 import depot.raft.ReplicaStatus;
 import depot.raft.ReplicaStatus.Follower;

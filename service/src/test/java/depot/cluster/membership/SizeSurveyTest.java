@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.PartitionWeights;
 import depot.cluster.catalog.TestClusterMaps;
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import depot.raft.ReplicaStatus;
 import depot.raft.ReplicaStatus.Phase;
 import java.time.Duration;

@@ -7,7 +7,7 @@ import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.TestClusterMaps;
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import depot.geometry.Space;
 import depot.plan.OpenLoad;
 import depot.raft.ReplicaStatus;

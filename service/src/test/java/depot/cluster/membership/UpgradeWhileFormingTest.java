@@ -12,7 +12,7 @@ import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.PartitionWeights;
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import depot.geometry.Space;
 import depot.raft.RaftReply;
 import depot.raft.Replica;

@@ -7,7 +7,7 @@ import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.PlacementPolicy;
 import depot.cluster.catalog.TestClusterMaps;
-import depot.cluster.shard.GroupId;
+import depot.cluster.rpc.GroupId;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import depot.geometry.Space;
 import depot.index.Segment;
+import depot.plan.ShardId;
 import depot.store.DurableFiles;
 import depot.store.PartitionStore;
 import depot.store.SnapshotHandle;
@@ -65,7 +66,8 @@ class AnyPartitionLogTest {
       assertThatThrownBy(() -> replica.apply(new byte[] {3, 0, 0, 0, 0, '?'}))
           .isInstanceOf(UnknownFormatException.class);
       DurableFiles.deleteTree(directory.resolve("scratch"));
-      assertThatThrownBy(() -> replica.apply(new PartitionCommand.Skip(0, 9).encode()))
+      assertThatThrownBy(
+              () -> replica.apply(new PartitionCommand.Skip(ShardId.root(0), 9).encode()))
           .isInstanceOf(IOException.class);
     }
   }
@@ -73,7 +75,7 @@ class AnyPartitionLogTest {
   private PartitionStateMachine replica(int partition, StoreSettings settings) throws IOException {
     var replica =
         new PartitionStateMachine(
-            partition,
+            ShardId.root(partition),
             Space.GEO,
             directory.resolve("scratch"),
             settings,

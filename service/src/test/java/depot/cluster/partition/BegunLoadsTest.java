@@ -9,6 +9,7 @@ import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.load.LoadManifest;
+import depot.plan.ShardId;
 import depot.store.LoadBatch;
 import depot.store.PartitionStore;
 import depot.store.StoreSettings;
@@ -42,13 +43,13 @@ class BegunLoadsTest {
             root.resolve("n0"),
             InstantSource.system(),
             new DiskSpaceGuard(() -> Long.MAX_VALUE, 0));
-    host.host(0, machine -> new FakeGroup().join("n0", machine, empty));
+    host.host(ShardId.root(0), machine -> new FakeGroup().join("n0", machine, empty));
   }
 
   @AfterEach
   void stop() throws IOException {
     host.close();
-    host.release(0);
+    host.release(ShardId.root(0));
   }
 
   @Test
@@ -57,7 +58,7 @@ class BegunLoadsTest {
     assertThat(open(ROOM, 2)).isEqualTo(Kind.DONE);
 
     assertThat(save(ROOM, 0)).isEqualTo(Kind.REFUSED);
-    assertThat(host.pin(0, TIMEOUT).orElseThrow().openLoads()).hasSize(ROOM);
+    assertThat(host.pin(ShardId.root(0), TIMEOUT).orElseThrow().openLoads()).hasSize(ROOM);
 
     assertThat(save(0, 1)).isEqualTo(Kind.DONE);
     assertThat(save(ROOM, 0)).isEqualTo(Kind.DONE);

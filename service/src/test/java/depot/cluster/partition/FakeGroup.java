@@ -2,6 +2,7 @@ package depot.cluster.partition;
 
 import depot.cluster.catalog.Topology;
 import depot.cluster.rpc.Peers;
+import depot.plan.ShardId;
 import depot.raft.LogReport;
 import depot.raft.RaftMember;
 import depot.raft.RaftReply;
@@ -64,7 +65,7 @@ public final class FakeGroup {
             root.resolve(node),
             InstantSource.system(),
             new DiskSpaceGuard(() -> Long.MAX_VALUE, 0));
-    host.host(0, machine -> join(node, machine, empty));
+    host.host(ShardId.root(0), machine -> join(node, machine, empty));
     return host;
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
+import depot.plan.ShardId;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,23 +31,23 @@ class LoadRoomTest {
   @Test
   void aFollowerThatIsFullStopsNewLoadsUntilItHasRoom() {
     full.add("n2");
-    await().until(() -> !leader.onEveryReplicaOf(0));
+    await().until(() -> !leader.onEveryReplicaOf(ShardId.root(0)));
 
     full.clear();
-    await().until(() -> leader.onEveryReplicaOf(0));
+    await().until(() -> leader.onEveryReplicaOf(ShardId.root(0)));
   }
 
   @Test
   void aFollowerThatWasFullAndDiedStopsThemOnlyForAWhile() {
     full.add("n2");
-    await().until(() -> !leader.onEveryReplicaOf(0));
+    await().until(() -> !leader.onEveryReplicaOf(ShardId.root(0)));
     network.dead.add("n2");
-    assertThat(leader.onEveryReplicaOf(0)).isFalse();
+    assertThat(leader.onEveryReplicaOf(ShardId.root(0))).isFalse();
 
     await()
         .until(() -> {
           nanos.addAndGet(Duration.ofMinutes(1).toNanos());
-          return leader.onEveryReplicaOf(0);
+          return leader.onEveryReplicaOf(ShardId.root(0));
         });
   }
 
@@ -55,6 +56,6 @@ class LoadRoomTest {
     network.dead.add("n1");
     full.add("n3");
 
-    assertThat(leader.onEveryReplicaOf(0)).isTrue();
+    assertThat(leader.onEveryReplicaOf(ShardId.root(0))).isTrue();
   }
 }

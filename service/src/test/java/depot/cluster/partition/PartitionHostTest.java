@@ -10,13 +10,13 @@ import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.partition.PartitionReply.Kind;
+import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.RpcTransport;
 import depot.cluster.rpc.Timeouts;
-import depot.cluster.shard.GroupId;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
@@ -25,6 +25,7 @@ import depot.index.Segment;
 import depot.load.LoadManifest;
 import depot.load.LoadPeriod;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.query.PartitionSnapshot;
 import depot.raft.RaftReply;
 import depot.raft.Replica;
@@ -86,7 +87,7 @@ class PartitionHostTest {
       hosts.add(host);
       exporters.add(new DropExporter(topology, peers, host));
       if (!node.equals("n3")) {
-        host.host(0, machine -> group.join(node, machine, empty));
+        host.host(ShardId.root(0), machine -> group.join(node, machine, empty));
       }
     }
   }
@@ -95,7 +96,7 @@ class PartitionHostTest {
   void stop() throws IOException {
     for (PartitionHost host : hosts) {
       host.close();
-      host.release(0);
+      host.release(ShardId.root(0));
     }
   }
 
@@ -107,7 +108,7 @@ class PartitionHostTest {
         List.of(new RaftReply.Unavailable("lost"), new RaftReply.Unavailable("lost")));
     assertThat(save("a", 5)).isEqualTo(new PartitionReply(Kind.DONE, 1, 5, 0, "n2"));
     assertThat(save("a", 6)).isEqualTo(new PartitionReply(Kind.CONFLICT, 1, 0, 0, "n2"));
-    assertThat(outsider().pin(0, TIMEOUT).orElseThrow().entries().getFirst())
+    assertThat(outsider().pin(ShardId.root(0), TIMEOUT).orElseThrow().entries().getFirst())
         .returns(1L, Coverage.Entry::version)
         .returns(5L, Coverage.Entry::drops);
   }
@@ -133,7 +134,7 @@ class PartitionHostTest {
   @Test
   void aReplicaThatHasNotStartedIsNotReportedAsPurged() throws IOException {
     var point = new PurgePoint(0, 1, 1);
-    hosts.getFirst().release(0);
+    hosts.getFirst().release(ShardId.root(0));
 
     assertThat(hosts.getFirst().purge(point)).contains("a replica that has not started");
     assertThat(outsider().purge(point)).isEmpty();
@@ -155,7 +156,7 @@ class PartitionHostTest {
     assertThat(host.purge(point)).isEmpty();
 
     // Another purge may have more to delete, such as the parts of an unfinished batch.
-    outsider().leaders().beginPurge(0, TIMEOUT);
+    outsider().leaders().beginPurge(ShardId.root(0), TIMEOUT);
     await().atMost(TIMEOUT).until(() -> host.purge(point), Optional.of("its checkpoint")::equals);
     group.checkpoint("n0", root.resolve("purged-again"));
     group.checkpoints = new Replica.Checkpoints(4, 5, false);
@@ -188,13 +189,13 @@ class PartitionHostTest {
     save("a", 5);
     network.paused.add("n0");
     group.uncommitted = 0;
-    assertThat(outsider().pin(0, TIMEOUT).orElseThrow().entries().getFirst())
+    assertThat(outsider().pin(ShardId.root(0), TIMEOUT).orElseThrow().entries().getFirst())
         .returns(1L, Coverage.Entry::version)
         .returns(5L, Coverage.Entry::drops);
     assertThat(group.applied).hasSize(1);
 
     group.leader = "n1";
-    await().until(() -> group.applied.contains(new PartitionCommand.Retain(0, 1)));
+    await().until(() -> group.applied.contains(new PartitionCommand.Retain(ShardId.root(0), 1)));
   }
 
   @Test
@@ -202,14 +203,15 @@ class PartitionHostTest {
     network.dead.add("n0");
     Duration brief = Duration.ofMillis(200);
     assertThat(outsider().leaders().save(0, batch("a", 5), brief).kind()).isEqualTo(Kind.UNKNOWN);
-    assertThat(hosts.get(1).pin(0, brief)).isEmpty();
+    assertThat(hosts.get(1).pin(ShardId.root(0), brief)).isEmpty();
   }
 
   @Test
   void aNearlyFullDiskRefusesBatchesButNotPins() throws Exception {
     freeBytes.set(-1);
     assertThat(save("a", 5).text()).contains("nearly full");
-    assertThat(outsider().pin(0, TIMEOUT)).contains(Coverage.of(new Coverage.Entry(0, 0, 0)));
+    assertThat(outsider().pin(ShardId.root(0), TIMEOUT))
+        .contains(Coverage.of(new Coverage.Entry(0, 0, 0)));
     freeBytes.set(1);
     assertThat(save("a", 5).kind()).isEqualTo(Kind.DONE);
   }
@@ -218,7 +220,7 @@ class PartitionHostTest {
   void pressureGoesBackToTheSenderOfABatchButAPinWaits() throws Exception {
     group.injectedReplies.addAll(List.of(new RaftReply.Overloaded(), new RaftReply.Overloaded()));
     assertThat(save("a", 5).kind()).isEqualTo(Kind.BUSY);
-    assertThat(outsider().pin(0, TIMEOUT)).isPresent();
+    assertThat(outsider().pin(ShardId.root(0), TIMEOUT)).isPresent();
   }
 
   @Test
@@ -249,7 +251,7 @@ class PartitionHostTest {
   private static byte[] firstOfTwoParts(Batch batch) {
     var part = new BatchPart(batch.key(), 0, 2);
     var block = ByteBuffer.wrap(batch.blocks().getFirst());
-    return new PartitionCommand.Save(0, part, 1, Optional.empty(), block).encode();
+    return new PartitionCommand.Save(ShardId.root(0), part, 1, Optional.empty(), block).encode();
   }
 
   @Test
@@ -259,18 +261,20 @@ class PartitionHostTest {
     assertThat(save("large", 200_000))
         .isEqualTo(new PartitionReply(Kind.DONE, 1, 200_000, 0, "n0", true, List.of()));
     assertThat(save("large", 200_001).kind()).isEqualTo(Kind.CONFLICT);
-    assertThat(hosts.get(2).read(0, 1, PartitionSnapshot::entry).orElseThrow())
-        .isEqualTo(outsider().pin(0, TIMEOUT).orElseThrow().entries().getFirst())
+    assertThat(hosts.get(2).read(ShardId.root(0), 1, PartitionSnapshot::entry).orElseThrow())
+        .isEqualTo(outsider().pin(ShardId.root(0), TIMEOUT).orElseThrow().entries().getFirst())
         .returns(1L, Coverage.Entry::version)
         .returns(200_000L, Coverage.Entry::drops);
-    assertThat(outsider().read(0, 1, PartitionSnapshot::entry)).isEmpty();
+    assertThat(outsider().read(ShardId.root(0), 1, PartitionSnapshot::entry)).isEmpty();
   }
 
   @Test
   void aMalformedCommandIsRefusedAndStopsNoReplica() throws Exception {
     var part = new BatchPart(batch("a", 5).key(), 0, 1);
     byte[] command =
-        new PartitionCommand.Save(0, part, 1, Optional.empty(), ByteBuffer.allocate(30)).encode();
+        new PartitionCommand.Save(
+                ShardId.root(0), part, 1, Optional.empty(), ByteBuffer.allocate(30))
+            .encode();
     var leader = network.replicas(GroupId.of(0)).getFirst().endpoint();
     PartitionReply reply =
         network.transportOf("n3").call(leader, LeaderForwarder.SUBMIT, command, TIMEOUT);
@@ -283,7 +287,7 @@ class PartitionHostTest {
     network.setFormatLevel(FormatLevels.FIRST - 1);
     assertThat(save("a", 5).text()).contains("needs format level 1");
     var leader = network.replicas(GroupId.of(0)).getFirst().endpoint();
-    byte[] pin = new PartitionCommand.Pin(0).encode();
+    byte[] pin = new PartitionCommand.Pin(ShardId.root(0)).encode();
     PartitionReply reply =
         network.transportOf("n3").call(leader, LeaderForwarder.SUBMIT, pin, TIMEOUT);
     assertThat(reply.kind()).isEqualTo(Kind.NOT_LEADER);
@@ -330,11 +334,16 @@ class PartitionHostTest {
 
   @Test
   void aCommittedEntryOfAnotherFormatIsNeverSkipped() throws Exception {
-    byte[] later = new PartitionCommand.Pin(0).encode();
+    byte[] later = new PartitionCommand.Pin(ShardId.root(0)).encode();
     later[0]++;
     try (var machine =
         new PartitionStateMachine(
-            0, Space.GEO, root, StoreSettings.DEFAULT, InstantSource.system(), _ -> {})) {
+            ShardId.root(0),
+            Space.GEO,
+            root,
+            StoreSettings.DEFAULT,
+            InstantSource.system(),
+            _ -> {})) {
       assertThatThrownBy(() -> machine.apply(later)).isInstanceOf(UnknownFormatException.class);
     }
   }
@@ -353,7 +362,7 @@ class PartitionHostTest {
         (DropExporter.Outcome.Page) exporters.get(3).page(0, 1, Optional.empty(), new double[0]);
     assertThat(page.places().bytes().mismatch(Segment.of(drops(20_000)).bytes())).isEqualTo(-1);
     assertThat(group.damaged).containsExactly("n0");
-    assertThat(hosts.getFirst().read(0, 1, PartitionSnapshot::entry)).isEmpty();
+    assertThat(hosts.getFirst().read(ShardId.root(0), 1, PartitionSnapshot::entry)).isEmpty();
   }
 
   @Test
@@ -403,14 +412,15 @@ class PartitionHostTest {
             outsider().leaders().retract(0, batch("a", 5), Optional.empty(), true, TIMEOUT).drops())
         .isEqualTo(5);
 
-    assertThat(group.applied.stream().skip(1)).containsOnly(new PartitionCommand.Pin(0));
+    assertThat(group.applied.stream().skip(1))
+        .containsOnly(new PartitionCommand.Pin(ShardId.root(0)));
   }
 
   @Test
   void aLeaderWhoseHeapIsFullOfLoadsOpensNoNewOne() throws Exception {
     try (var machine =
         new PartitionStateMachine(
-            0,
+            ShardId.root(0),
             Space.EUCLIDEAN_2,
             root.resolve("full"),
             StoreSettings.DEFAULT,
@@ -430,9 +440,11 @@ class PartitionHostTest {
               new ErasureFence(),
               () -> FormatLevels.RELEASE_0_4);
       var known =
-          new PartitionCommand.OpenLoad(0, new LoadManifest("a", 1, 1, "0".repeat(64), false));
+          new PartitionCommand.OpenLoad(
+              ShardId.root(0), new LoadManifest("a", 1, 1, "0".repeat(64), false));
       var other =
-          new PartitionCommand.OpenLoad(0, new LoadManifest("b", 1, 1, "0".repeat(64), false));
+          new PartitionCommand.OpenLoad(
+              ShardId.root(0), new LoadManifest("b", 1, 1, "0".repeat(64), false));
       assertThat(leader.submit(known, known.encode(), TIMEOUT).kind()).isEqualTo(Kind.DONE);
       hasRoom.set(false);
 
@@ -446,7 +458,7 @@ class PartitionHostTest {
 
     outsider().leaders().closeLoad(0, "a", ExpectedRevision.NONE, TIMEOUT);
 
-    var close = new PartitionCommand.CloseLoad(0, "a");
+    var close = new PartitionCommand.CloseLoad(ShardId.root(0), "a");
     assertThat(group.applied)
         .containsExactly(
             new PartitionCommand.AtRevision(
@@ -505,7 +517,7 @@ class PartitionHostTest {
             () -> {},
             System::nanoTime);
     var forwarder = new LeaderForwarder(network.topologyOf("n3"), peers, _ -> Optional.empty());
-    var probe = new PartitionCommand.Pin(0);
+    var probe = new PartitionCommand.Pin(ShardId.root(0));
     group.leader = "n3";
     assertThat(forwarder.submit(probe, Timeouts.after(Duration.ofMillis(100))).kind())
         .isEqualTo(Kind.UNKNOWN);

@@ -10,6 +10,7 @@ import depot.geometry.Space;
 import depot.index.Segment;
 import depot.load.Load;
 import depot.load.LoadManifest;
+import depot.plan.ShardId;
 import depot.store.BackupReceipt;
 import depot.store.BatchKey;
 import depot.store.BatchPart;
@@ -122,7 +123,7 @@ class RandomLogsTest {
   private static PartitionStateMachine machine(Path directory) throws IOException {
     var machine =
         new PartitionStateMachine(
-            0,
+            ShardId.root(0),
             SPACE,
             directory,
             TINY,
@@ -159,13 +160,15 @@ class RandomLogsTest {
     PartitionCommand next(int index, long version) {
       if (restores && index < 4) {
         return index == 0
-            ? new PartitionCommand.OpenLoad(0, manifest("restore"))
+            ? new PartitionCommand.OpenLoad(ShardId.root(0), manifest("restore"))
             : whole(index - 1);
       }
       return switch (random.nextInt(16)) {
         case 0, 1, 2, 3, 4 -> any(any(batches));
-        case 5 -> new PartitionCommand.FinishRestore(0, any(LOADS), version - random.nextInt(2));
-        case 6 -> new PartitionCommand.Pin(0);
+        case 5 ->
+            new PartitionCommand.FinishRestore(
+                ShardId.root(0), any(LOADS), version - random.nextInt(2));
+        case 6 -> new PartitionCommand.Pin(ShardId.root(0));
         default -> {
           PartitionCommand entry = withRules();
           yield random.nextBoolean() ? new PartitionCommand.Strict(entry) : entry;
@@ -175,12 +178,12 @@ class RandomLogsTest {
 
     private PartitionCommand withRules() {
       return switch (random.nextInt(13)) {
-        case 0, 1 -> new PartitionCommand.OpenLoad(0, manifest(any(LOADS)));
-        case 2 -> new PartitionCommand.CloseLoad(0, any(LOADS));
-        case 3 -> new PartitionCommand.CloseLoad(0, "restore");
+        case 0, 1 -> new PartitionCommand.OpenLoad(ShardId.root(0), manifest(any(LOADS)));
+        case 2 -> new PartitionCommand.CloseLoad(ShardId.root(0), any(LOADS));
+        case 3 -> new PartitionCommand.CloseLoad(ShardId.root(0), "restore");
         case 4, 5 -> restore();
         case 6, 7 -> erase();
-        case 8 -> new PartitionCommand.Purge(0, 0);
+        case 8 -> new PartitionCommand.Purge(ShardId.root(0), 0);
         default -> new PartitionCommand.Retract(random.nextInt(8) == 0, any(any(batches)));
       };
     }
@@ -194,7 +197,10 @@ class RandomLogsTest {
       double y = random.nextInt(3);
       var triangle = new Polygon(List.of(Points.of(SPACE, x, y, x + 1, y, x, y + 1, x, y)));
       return new PartitionCommand.Erase(
-          0, random.nextInt(8) == 0, digest("erasure " + random.nextInt(30)), List.of(triangle));
+          ShardId.root(0),
+          random.nextInt(8) == 0,
+          digest("erasure " + random.nextInt(30)),
+          List.of(triangle));
     }
 
     /// The receipts of batches, of their retractions, and of the first erasure.
@@ -219,7 +225,7 @@ class RandomLogsTest {
               random.nextInt(13),
               new LinkedHashMap<>());
       return new PartitionCommand.Restore(
-          0, "restore", random.nextBoolean() ? List.of(load) : List.of(), receipts);
+          ShardId.root(0), "restore", random.nextBoolean() ? List.of(load) : List.of(), receipts);
     }
 
     private List<PartitionCommand.Save> batch(Digest id, Optional<LoadBatch> place) {
@@ -233,7 +239,11 @@ class RandomLogsTest {
       return IntStream.range(0, parts)
           .mapToObj(part ->
               new PartitionCommand.Save(
-                  0, new BatchPart(key, part, parts), 1, place, ByteBuffer.wrap(blocks.get(part))))
+                  ShardId.root(0),
+                  new BatchPart(key, part, parts),
+                  1,
+                  place,
+                  ByteBuffer.wrap(blocks.get(part))))
           .toList();
     }
 

@@ -9,6 +9,7 @@ import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.load.LoadManifest;
+import depot.plan.ShardId;
 import depot.store.BatchKey;
 import depot.store.BatchPart;
 import depot.store.Digest;
@@ -55,7 +56,7 @@ final class RandomPartitionCommands {
             // The samples of batches have one hash for different drops, as no true batches do.
             .filter(sample -> !(sample.unwrapped() instanceof PartitionCommand.Save))
             .toList();
-    partition = samples.getFirst().partition();
+    partition = samples.getFirst().shard().partition();
   }
 
   PartitionCommand next(long version) {
@@ -74,23 +75,25 @@ final class RandomPartitionCommands {
     String load = "load-" + random.nextInt(LOADS);
     return switch (random.nextInt(24)) {
       case 0, 1 -> samples.get(random.nextInt(samples.size()));
-      case 2 -> new PartitionCommand.Pin(partition);
-      case 3 -> new PartitionCommand.Retain(partition, someVersion);
-      case 4 -> new PartitionCommand.Skip(partition, someVersion);
-      case 5, 6 -> new PartitionCommand.SealPlaces(partition);
-      case 7, 8 -> new PartitionCommand.ForgetPlaces(partition, someVersion);
-      case 9 -> underAnyRules(new PartitionCommand.Purge(partition, 3));
+      case 2 -> new PartitionCommand.Pin(ShardId.root(partition));
+      case 3 -> new PartitionCommand.Retain(ShardId.root(partition), someVersion);
+      case 4 -> new PartitionCommand.Skip(ShardId.root(partition), someVersion);
+      case 5, 6 -> new PartitionCommand.SealPlaces(ShardId.root(partition));
+      case 7, 8 -> new PartitionCommand.ForgetPlaces(ShardId.root(partition), someVersion);
+      case 9 -> underAnyRules(new PartitionCommand.Purge(ShardId.root(partition), 3));
       case 10 -> underAnyRules(erasure(random.nextInt(12), dryRun));
       case 11 -> {
         var expire =
             new PartitionCommand.Expire(
-                partition, dryRun, Days.monthOf(FIRST_DAY) - 2 + (int) (someVersion / 16));
+                ShardId.root(partition),
+                dryRun,
+                Days.monthOf(FIRST_DAY) - 2 + (int) (someVersion / 16));
         yield random.nextBoolean() ? expire : new PartitionCommand.Recorded(expire);
       }
       case 12, 13 -> underAnyRules(new PartitionCommand.Retract(dryRun, save()));
       case 14, 15 -> perhapsAtRevision(opening(load, BATCHES_PER_LOAD * BATCH_ROWS, false));
-      case 16 -> perhapsAtRevision(new PartitionCommand.CloseLoad(partition, load));
-      case 17 -> new PartitionCommand.ListLoads(partition, ALL_LOADS);
+      case 16 -> perhapsAtRevision(new PartitionCommand.CloseLoad(ShardId.root(partition), load));
+      case 17 -> new PartitionCommand.ListLoads(ShardId.root(partition), ALL_LOADS);
       default -> save();
     };
   }
@@ -111,10 +114,10 @@ final class RandomPartitionCommands {
         var piece = ByteBuffer.wrap(bytes, from, Math.min(length, bytes.length - from));
         entries.add(
             new PartitionCommand.StageImage(
-                partition, RESTORE, new ImageChunk(name, bytes.length, from, piece)));
+                ShardId.root(partition), RESTORE, new ImageChunk(name, bytes.length, from, piece)));
       }
     });
-    entries.add(new PartitionCommand.InstallImage(partition, RESTORE));
+    entries.add(new PartitionCommand.InstallImage(ShardId.root(partition), RESTORE));
     return entries;
   }
 
@@ -124,24 +127,25 @@ final class RandomPartitionCommands {
         opening(RESTORE, 0, true),
         perhapsStrict(
             new PartitionCommand.Restore(
-                partition,
+                ShardId.root(partition),
                 RESTORE,
                 source.loads(ALL_LOADS),
                 source.receipts(source.version(), Optional.empty()).orElseThrow())),
-        new PartitionCommand.FinishRestore(partition, RESTORE, 1),
-        new PartitionCommand.CloseLoad(partition, RESTORE));
+        new PartitionCommand.FinishRestore(ShardId.root(partition), RESTORE, 1),
+        new PartitionCommand.CloseLoad(ShardId.root(partition), RESTORE));
   }
 
   private PartitionCommand opening(String id, long rows, boolean restore) {
     return new PartitionCommand.OpenLoad(
-        partition, new LoadManifest(id, rows, BATCH_ROWS, "0".repeat(64), restore));
+        ShardId.root(partition), new LoadManifest(id, rows, BATCH_ROWS, "0".repeat(64), restore));
   }
 
   private PartitionCommand erasure(int number, boolean dryRun) {
     int x = number % 4;
     int y = number / 4;
     Polygon around = Polygon.rectangle(x - 0.5, y - 0.5, x + 0.5, y + 0.5);
-    return new PartitionCommand.Erase(partition, dryRun, new Digest(9, number), List.of(around));
+    return new PartitionCommand.Erase(
+        ShardId.root(partition), dryRun, new Digest(9, number), List.of(around));
   }
 
   /// A batch's hash decides its drops, and a few ids come with two hashes.
@@ -160,7 +164,11 @@ final class RandomPartitionCommands {
     var part = new BatchPart(key, random.nextInt(parts), parts);
     Drops drops = drops(new SplittableRandom(2 * content + part.index()), BATCH_ROWS / parts);
     return new PartitionCommand.Save(
-        partition, part, random.nextLong(), inLoad, ByteBuffer.wrap(DropBinary.encode(drops)));
+        ShardId.root(partition),
+        part,
+        random.nextLong(),
+        inLoad,
+        ByteBuffer.wrap(DropBinary.encode(drops)));
   }
 
   private static Drops drops(RandomGenerator random, int rows) {

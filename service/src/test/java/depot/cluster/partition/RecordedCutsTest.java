@@ -33,6 +33,7 @@ import depot.plan.Coverage;
 import depot.plan.OpenLoad;
 import depot.plan.Plan;
 import depot.plan.Question;
+import depot.plan.ShardId;
 import depot.planner.DraftHandover;
 import depot.raft.WitnessRecord;
 import depot.search.Deadline;
@@ -116,7 +117,7 @@ class RecordedCutsTest {
       hosts.add(host);
       for (int partition = 0; partition < groups.size(); partition++) {
         FakeGroup group = groups.get(partition);
-        host.host(partition, machine -> group.join(node, machine, empty));
+        host.host(ShardId.root(partition), machine -> group.join(node, machine, empty));
       }
       var watched =
           catalog.withLog((table, command, timeout) -> {
@@ -138,8 +139,8 @@ class RecordedCutsTest {
     threads.shutdown();
     for (PartitionHost host : hosts) {
       host.close();
-      host.release(0);
-      host.release(1);
+      host.release(ShardId.root(0));
+      host.release(ShardId.root(1));
     }
   }
 
@@ -185,7 +186,8 @@ class RecordedCutsTest {
     assertThat(plan(UNSEARCHED).coverage().entryOf(0).orElseThrow())
         .returns(4L, Coverage.Entry::version)
         .returns(1L, Coverage.Entry::drops);
-    assertThat(hosts.getFirst().receipts(0, 4, Optional.empty()).orElseThrow()).hasSize(1);
+    assertThat(hosts.getFirst().receipts(ShardId.root(0), 4, Optional.empty()).orElseThrow())
+        .hasSize(1);
 
     // An accepted loss excuses no later one.
     groups.getFirst().putBack(old);
@@ -274,7 +276,7 @@ class RecordedCutsTest {
     for (String id : List.of("made", "missed")) {
       var first =
           new PartitionCommand.Erase(
-              0,
+              ShardId.root(0),
               false,
               Digest.of(List.of(id.getBytes(UTF_8))),
               everywhere,
@@ -316,7 +318,8 @@ class RecordedCutsTest {
     Coverage.Entry lost = plan(UNSEARCHED).coverage().entryOf(0).orElseThrow();
     groups.getFirst().putBack(old);
     save(0, 5);
-    Coverage.Entry present = leaders().pin(0, TIMEOUT).orElseThrow().entries().getFirst();
+    Coverage.Entry present =
+        leaders().pin(ShardId.root(0), TIMEOUT).orElseThrow().entries().getFirst();
 
     assertThat(present.version()).isEqualTo(lost.version());
     assertThat(exporter.page(0, lost.version(), Optional.of(lost.digest()), new double[0]))
@@ -453,7 +456,7 @@ class RecordedCutsTest {
       String id = scope.toString();
       var first =
           new PartitionCommand.Erase(
-              0,
+              ShardId.root(0),
               false,
               Digest.of(List.of(id.getBytes(UTF_8))),
               scope.exact() ? other : everywhere,
@@ -511,7 +514,8 @@ class RecordedCutsTest {
                     hosts.getFirst().leaders().erase(0, "e", List.of(west), false, it, TIMEOUT))
                 .drops())
         .isPositive();
-    PurgePoint point = hosts.getFirst().leaders().beginPurge(0, TIMEOUT).orElseThrow();
+    PurgePoint point =
+        hosts.getFirst().leaders().beginPurge(ShardId.root(0), TIMEOUT).orElseThrow();
     await()
         .atMost(TIMEOUT)
         .until(() -> hosts.get(1).purge(point), Optional.of("its checkpoint")::equals);
@@ -522,7 +526,8 @@ class RecordedCutsTest {
     var check =
         hosts
             .getFirst()
-            .compare(0, Optional.of(new Marks.Mark(0, 0, 0)), Marks.of(pin(0)), TIMEOUT);
+            .compare(
+                ShardId.root(0), Optional.of(new Marks.Mark(0, 0, 0)), Marks.of(pin(0)), TIMEOUT);
     assertThat(check).isEmpty();
   }
 
@@ -725,7 +730,7 @@ class RecordedCutsTest {
   void aNodeOfAnEarlierReleaseEndsNoRestoreUnchecked() throws Exception {
     leaders().openLoad(0, RESTORE, TIMEOUT);
 
-    assertThat(submit(new PartitionCommand.FinishRestore(0, RESTORE.id(), 0)).kind())
+    assertThat(submit(new PartitionCommand.FinishRestore(ShardId.root(0), RESTORE.id(), 0)).kind())
         .isEqualTo(PartitionReply.Kind.REJECTED);
     assertThat(pin(0).openLoads()).hasSize(1);
   }
@@ -736,7 +741,7 @@ class RecordedCutsTest {
 
   /// As release 0.3.0 could abandon a restore.
   private void keep(String id, RestoreGap... gaps) throws InterruptedException {
-    hosts.getFirst().images().note(0, List.of(gaps), TIMEOUT);
+    hosts.getFirst().images().note(ShardId.root(0), List.of(gaps), TIMEOUT);
     leaders().abandonRestore(0, id, TIMEOUT);
   }
 
@@ -763,7 +768,9 @@ class RecordedCutsTest {
     leaders().openLoad(0, restore, TIMEOUT);
     saveInLoad(restore, 0, 5);
     saveInLoad(restore, 1, 4);
-    submit(new PartitionCommand.Strict(new PartitionCommand.Restore(0, id, List.of(), receipts)));
+    submit(
+        new PartitionCommand.Strict(
+            new PartitionCommand.Restore(ShardId.root(0), id, List.of(), receipts)));
     save(1, 2);
 
     if (kept) {
@@ -900,7 +907,7 @@ class RecordedCutsTest {
   }
 
   private Coverage pin(int partition) {
-    return hosts.getFirst().pin(partition, TIMEOUT).orElseThrow();
+    return hosts.getFirst().pin(ShardId.root(partition), TIMEOUT).orElseThrow();
   }
 
   private void save(int partition, int drops) throws InterruptedException {

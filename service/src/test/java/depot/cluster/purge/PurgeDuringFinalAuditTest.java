@@ -11,6 +11,7 @@ import depot.geometry.Space;
 import depot.index.Segment;
 import depot.plan.Coverage;
 import depot.plan.Question;
+import depot.plan.ShardId;
 import depot.planner.PlanOutcome;
 import depot.planner.PlanPublisher;
 import depot.planner.Planner;
@@ -79,13 +80,13 @@ class PurgeDuringFinalAuditTest {
   /// Has only the latest version.
   private final class Replica implements PartitionAccess {
     @Override
-    public Optional<Coverage> pin(int partition, Duration timeout) {
-      return read(partition, version, snapshot -> Coverage.of(snapshot.entry()));
+    public Optional<Coverage> pin(ShardId shard, Duration timeout) {
+      return read(shard, version, snapshot -> Coverage.of(snapshot.entry()));
     }
 
     @Override
-    public <R> Optional<R> read(int partition, long asked, Function<PartitionSnapshot, R> reader) {
-      if (hasCompacted(partition, asked)) {
+    public <R> Optional<R> read(ShardId shard, long asked, Function<PartitionSnapshot, R> reader) {
+      if (hasCompacted(shard, asked)) {
         nanos.addAndGet(FAILED_READ.toNanos());
         return Optional.empty();
       }
@@ -95,7 +96,7 @@ class PurgeDuringFinalAuditTest {
     }
 
     @Override
-    public boolean hasCompacted(int partition, long asked) {
+    public boolean hasCompacted(ShardId shard, long asked) {
       return asked < version;
     }
   }

@@ -20,6 +20,7 @@ import depot.geometry.Space;
 import depot.index.Segment;
 import depot.plan.Coverage;
 import depot.plan.OpenLoad;
+import depot.plan.ShardId;
 import depot.query.CoveredResult;
 import depot.query.PartitionSnapshot;
 import depot.store.RestoreId;
@@ -159,20 +160,22 @@ class RetentionOnAPartTest {
     }
 
     @Override
-    public Optional<Coverage> pin(int partition, Duration timeout) {
+    public Optional<Coverage> pin(ShardId shard, Duration timeout) {
+      int partition = shard.partition();
       List<OpenLoad> open = has(partition, Fault.BEING_RESTORED) ? List.of(RESTORE) : List.of();
       return snapshot(partition).map(snapshot -> Coverage.of(snapshot.entry()).withOpenLoads(open));
     }
 
     @Override
     public Optional<CoveredResult<Marks>> compare(
-        int partition, Optional<Marks.Mark> pinned, Marks marks, Duration timeout) {
-      return pin(partition, timeout).map(current -> new CoveredResult<>(current, Marks.NONE));
+        ShardId shard, Optional<Marks.Mark> pinned, Marks marks, Duration timeout) {
+      return pin(shard, timeout).map(current -> new CoveredResult<>(current, Marks.NONE));
     }
 
     @Override
     public <R> Optional<R> read(
-        int partition, long version, Function<PartitionSnapshot, R> reader) {
+        ShardId shard, long version, Function<PartitionSnapshot, R> reader) {
+      int partition = shard.partition();
       return snapshot(partition).filter(_ -> !has(partition, Fault.NO_QUERIES)).map(reader);
     }
   }

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.Member;
+import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.Peers;
-import depot.cluster.shard.GroupId;
 import depot.formats.RoadMapListing;
 import depot.query.HeapBudget;
 import java.io.IOException;

@@ -3,7 +3,6 @@ package depot.cluster.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import depot.cluster.shard.GroupId;
 import depot.search.Deadline;
 import java.time.Duration;
 import java.util.concurrent.FutureTask;

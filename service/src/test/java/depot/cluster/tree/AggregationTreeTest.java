@@ -12,12 +12,13 @@ import depot.audit.AuditResult;
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.Member;
 import depot.cluster.partition.PartitionAccess;
+import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.Peers;
-import depot.cluster.shard.GroupId;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.query.AncestryQuery;
 import depot.query.AuditQuery;
 import depot.query.CoveredResult;
@@ -624,13 +625,14 @@ class AggregationTreeTest {
     }
 
     @Override
-    public Optional<Coverage> pin(int partition, Duration deadline) {
-      return Optional.of(Coverage.of(SNAPSHOTS.get(partition).entry()));
+    public Optional<Coverage> pin(ShardId shard, Duration deadline) {
+      return Optional.of(Coverage.of(SNAPSHOTS.get(shard.partition()).entry()));
     }
 
     @Override
     public <R> Optional<R> read(
-        int partition, long version, Function<PartitionSnapshot, R> reader) {
+        ShardId shard, long version, Function<PartitionSnapshot, R> reader) {
+      int partition = shard.partition();
       assertThat(network.replicas(GroupId.of(partition))).extracting(Member::id).contains(node);
       reading.add(new Read(node, partition));
       if (behind.contains(node)
@@ -646,7 +648,7 @@ class AggregationTreeTest {
     }
 
     @Override
-    public boolean hasCompacted(int partition, long version) {
+    public boolean hasCompacted(ShardId shard, long version) {
       return purged.contains(node);
     }
   }

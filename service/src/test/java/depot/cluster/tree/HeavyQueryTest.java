@@ -10,6 +10,7 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.query.AreaFilter;
 import depot.query.CountQuery;
 import depot.query.DropSource;
@@ -143,16 +144,16 @@ class HeavyQueryTest {
 
   private final class CountedReads implements PartitionAccess {
     @Override
-    public Optional<Coverage> pin(int partition, Duration timeout) {
+    public Optional<Coverage> pin(ShardId shard, Duration timeout) {
       return Optional.empty();
     }
 
     @Override
     public <R> Optional<R> read(
-        int partition, long version, Function<PartitionSnapshot, R> reader) {
+        ShardId shard, long version, Function<PartitionSnapshot, R> reader) {
       reading.incrementAndGet();
       try {
-        return Optional.of(reader.apply(snapshot(partition)));
+        return Optional.of(reader.apply(snapshot(shard.partition())));
       } finally {
         reading.decrementAndGet();
       }

@@ -8,6 +8,7 @@ import depot.cluster.catalog.Member;
 import depot.cluster.partition.PartitionAccess;
 import depot.cluster.rpc.Peers;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.query.PartitionSnapshot;
 import java.time.Duration;
 import java.util.List;
@@ -79,19 +80,19 @@ class SlowPinsTest {
 
   private final class SlowPartitions implements PartitionAccess {
     @Override
-    public boolean isLed(int partition) {
+    public boolean isLed(ShardId shard) {
       return true;
     }
 
     @Override
-    public Optional<Coverage> pin(int partition, Duration timeout) {
+    public Optional<Coverage> pin(ShardId shard, Duration timeout) {
       pins.incrementAndGet();
       return Optional.empty();
     }
 
     @Override
     public <R> Optional<R> read(
-        int partition, long version, Function<PartitionSnapshot, R> reader) {
+        ShardId shard, long version, Function<PartitionSnapshot, R> reader) {
       return Optional.empty();
     }
   }

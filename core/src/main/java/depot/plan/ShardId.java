@@ -1,7 +1,7 @@
-package depot.cluster.shard;
+package depot.plan;
 
 /// One shard of a partition. The name means the same in every cluster and backup, which that of its
-/// [group][GroupId] need not.
+/// Raft group need not.
 ///
 /// No partition has a second shard yet. Code that relies on that says so by calling [#only] or
 /// [#asPartition].

@@ -1,4 +1,4 @@
-package depot.cluster.shard;
+package depot.cluster.rpc;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
