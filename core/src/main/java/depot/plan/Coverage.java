@@ -42,6 +42,7 @@ public record Coverage(List<Entry> entries, List<OpenLoad> openLoads) {
       }
     }
 
+    /// The shard whose version this is.
     public ShardId shard() {
       return ShardId.only(partition);
     }
@@ -55,13 +56,13 @@ public record Coverage(List<Entry> entries, List<OpenLoad> openLoads) {
   /// Sorts the entries. A partition may not repeat, even at the same version: its drops would count
   /// twice.
   public Coverage {
-    entries = entries.stream().sorted(Comparator.comparingInt(Entry::partition)).toList();
+    entries = entries.stream().sorted(Comparator.comparing(Entry::shard)).toList();
     openLoads =
         openLoads.stream()
             .sorted(Comparator.comparingInt(OpenLoad::partition).thenComparing(OpenLoad::id))
             .toList();
     for (int i = 1; i < entries.size(); i++) {
-      if (entries.get(i - 1).partition() == entries.get(i).partition()) {
+      if (entries.get(i - 1).shard().equals(entries.get(i).shard())) {
         throw new IllegalArgumentException(
             "a partition is covered twice: %s and %s"
                 .formatted(entries.get(i - 1), entries.get(i)));
@@ -101,6 +102,13 @@ public record Coverage(List<Entry> entries, List<OpenLoad> openLoads) {
     return partitions;
   }
 
+  /// The shards that are covered.
+  public SortedSet<ShardId> shards() {
+    var shards = new TreeSet<ShardId>();
+    entries.forEach(entry -> shards.add(entry.shard()));
+    return shards;
+  }
+
   /// The part that concerns these partitions.
   public Coverage restrictedTo(Set<Integer> partitions) {
     return new Coverage(
@@ -114,7 +122,8 @@ public record Coverage(List<Entry> entries, List<OpenLoad> openLoads) {
     var kept = new TreeSet<Integer>();
     var raised = new TreeSet<Integer>();
     for (Entry entry : entries) {
-      (other.versionOf(entry.partition()) > entry.version() ? raised : kept).add(entry.partition());
+      (other.versionOf(entry.shard()) > entry.version() ? raised : kept)
+          .add(entry.shard().asPartition());
     }
     return raised.isEmpty() ? this : restrictedTo(kept).disjointUnion(other.restrictedTo(raised));
   }
@@ -122,20 +131,29 @@ public record Coverage(List<Entry> entries, List<OpenLoad> openLoads) {
   /// Whether every partition is at least at its version in `earlier`. This compares only numbers:
   /// it does not prove that the earlier drops are still there.
   public boolean isNotBehind(Coverage earlier) {
-    return earlier.entries.stream()
-        .allMatch(entry -> entry.version() <= versionOf(entry.partition()));
+    return earlier.entries.stream().allMatch(entry -> entry.version() <= versionOf(entry.shard()));
   }
 
   /// The version of a partition; 0 if it is not covered, as for an empty one.
   public long versionOf(int partition) {
-    return entryOf(partition).map(Entry::version).orElse(0L);
+    return versionOf(ShardId.only(partition));
+  }
+
+  /// The same for a shard.
+  public long versionOf(ShardId shard) {
+    return entryOf(shard).map(Entry::version).orElse(0L);
   }
 
   /// The entry of a partition, if it is covered.
   public Optional<Entry> entryOf(int partition) {
+    return entryOf(ShardId.only(partition));
+  }
+
+  /// The same for a shard.
+  public Optional<Entry> entryOf(ShardId shard) {
     int index =
         Collections.binarySearch(
-            entries, new Entry(partition, 0, 0), Comparator.comparingInt(Entry::partition));
+            entries, new Entry(shard.asPartition(), 0, 0), Comparator.comparing(Entry::shard));
     return index < 0 ? Optional.empty() : Optional.of(entries.get(index));
   }
 
@@ -146,7 +164,7 @@ public record Coverage(List<Entry> entries, List<OpenLoad> openLoads) {
             .filter(entry -> entry.version() > 0)
             .filter(entry ->
                 other
-                    .entryOf(entry.partition())
+                    .entryOf(entry.shard())
                     .filter(same ->
                         same.version() == entry.version() && same.digest() == entry.digest())
                     .isEmpty())

@@ -5,7 +5,7 @@ package depot.plan;
 ///
 /// No partition has a second shard yet. Code that relies on that says so by calling [#only] or
 /// [#asPartition].
-public record ShardId(int partition, int number) {
+public record ShardId(int partition, int number) implements Comparable<ShardId> {
   public ShardId {
     if (number < 0) {
       throw new IllegalArgumentException(
@@ -32,6 +32,12 @@ public record ShardId(int partition, int number) {
           "shard %s cannot stand for all of partition %s".formatted(number, partition));
     }
     return partition;
+  }
+
+  @Override
+  public int compareTo(ShardId other) {
+    int order = Integer.compare(partition, other.partition);
+    return order != 0 ? order : Integer.compare(number, other.number);
   }
 
   /// What follows the word "partition" in a message.

@@ -168,7 +168,9 @@ record SnappedDrops(
   private static Coverage.Entry withoutOffMap(
       Coverage.Entry entry, Map<Integer, StopDemand.OffMap> offMap) {
     long lost =
-        Optional.ofNullable(offMap.get(entry.partition())).map(StopDemand.OffMap::drops).orElse(0L);
+        Optional.ofNullable(offMap.get(entry.shard().asPartition()))
+            .map(StopDemand.OffMap::drops)
+            .orElse(0L);
     return new Coverage.Entry(
         entry.partition(), entry.version(), entry.drops() - lost, entry.digest());
   }

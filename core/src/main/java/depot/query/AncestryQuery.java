@@ -32,7 +32,7 @@ public record AncestryQuery(Space space, List<Coverage> earlier) implements Bool
           cut,
           earlier
               .get(cut)
-              .entryOf(snapshot.partition())
+              .entryOf(snapshot.shard())
               .filter(entry -> !hasAllDropsOf(snapshot, entry))
               .isPresent());
     }

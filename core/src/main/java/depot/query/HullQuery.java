@@ -40,7 +40,7 @@ public record HullQuery(Space space, int exponent, long slices, Coverage known)
 
   @Override
   public CellHulls answer(PartitionSnapshot snapshot) {
-    long knownVersion = known.versionOf(snapshot.partition());
+    long knownVersion = known.versionOf(snapshot.shard());
     CellHulls hulls = emptyResult();
     // The newest segments are the smallest, so merging them first copies least.
     for (PartitionSnapshot.Layer layer : snapshot.layers().reversed()) {

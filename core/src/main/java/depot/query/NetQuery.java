@@ -43,7 +43,7 @@ public record NetQuery(Space space, int level, int budget, Coverage known, ZOrde
 
   @Override
   public Net answer(PartitionSnapshot snapshot) {
-    long knownVersion = known.versionOf(snapshot.partition());
+    long knownVersion = known.versionOf(snapshot.shard());
     Net newer = ofNewerLayers(snapshot);
     // A net that overflowed stays whole, as the guide to smaller slices.
     return newer.size() <= MAX_UNCHECKED_CELLS || knownVersion == 0 || newer.level() < level
@@ -53,7 +53,7 @@ public record NetQuery(Space space, int level, int budget, Coverage known, ZOrde
 
   /// The net of the layers that hold a drop from after the known version.
   Net ofNewerLayers(PartitionSnapshot snapshot) {
-    long knownVersion = known.versionOf(snapshot.partition());
+    long knownVersion = known.versionOf(snapshot.shard());
     return netOf(snapshot, layer -> layer.version() > knownVersion);
   }
 

@@ -54,8 +54,7 @@ public record OccupancyQuery(Space space, int level, List<Long> pageKeys, Covera
 
   @Override
   public OccupancyBitmap answer(PartitionSnapshot snapshot) {
-    long knownVersion =
-        known.entryOf(snapshot.partition()).map(Coverage.Entry::version).orElse(-1L);
+    long knownVersion = known.entryOf(snapshot.shard()).map(Coverage.Entry::version).orElse(-1L);
     List<Segment> newer =
         snapshot.layers().stream()
             .filter(layer -> layer.version() > knownVersion)

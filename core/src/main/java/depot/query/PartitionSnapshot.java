@@ -2,6 +2,7 @@ package depot.query;
 
 import depot.index.Segment;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -36,6 +37,10 @@ public record PartitionSnapshot(
   public static PartitionSnapshot of(int partition, long version, List<Segment> segments) {
     return new PartitionSnapshot(
         partition, version, segments.stream().map(segment -> new Layer(segment, version)).toList());
+  }
+
+  public ShardId shard() {
+    return ShardId.only(partition);
   }
 
   public List<Segment> segments() {

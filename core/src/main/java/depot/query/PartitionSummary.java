@@ -109,7 +109,7 @@ public record PartitionSummary(Coverage.Entry of, List<Part> parts) {
 
   /// Whether every drop that it shows is in the snapshot.
   public boolean holdsFor(PartitionSnapshot snapshot) {
-    return of.partition() == snapshot.partition() && AncestryQuery.hasAllDropsOf(snapshot, of);
+    return of.shard().equals(snapshot.shard()) && AncestryQuery.hasAllDropsOf(snapshot, of);
   }
 
   /// The snapshot's answer to a query that this summary's kind [serves][Kind#serves]. Empty if the

@@ -72,7 +72,7 @@ final class QueryFields {
     ByteBuffer bytes = allocate(ENTRY_BYTES * coverage.entries().size());
     for (Coverage.Entry entry : coverage.entries()) {
       bytes
-          .putInt(entry.partition())
+          .putInt(entry.shard().asPartition())
           .putLong(entry.version())
           .putLong(entry.drops())
           .putLong(entry.digest());

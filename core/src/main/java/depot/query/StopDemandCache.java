@@ -88,7 +88,7 @@ public final class StopDemandCache {
     var filters = new ArrayList<DropFilter>();
     var asked = (StopDemandQuery) innermost(query, filters);
     var subject = new Subject(asked.mapHash(), filters);
-    Coverage.Entry known = asked.since().entryOf(snapshot.partition()).orElse(null);
+    Coverage.Entry known = asked.since().entryOf(snapshot.shard()).orElse(null);
     StopDemand demand = asked.emptyResult();
     if (known == null) {
       SplittableRandom random = StopDemandQuery.randomFor(snapshot).split();
@@ -164,7 +164,7 @@ public final class StopDemandCache {
 
   private List<Snapped> snap(Subject subject, PartitionSnapshot snapshot, long maxStride) {
     Map<Batches, PartitionSnapshot> layers = layersOf(snapshot);
-    var key = new Key(subject.key(), snapshot.partition());
+    var key = new Key(subject.key(), snapshot.shard().asPartition());
     Map<Batches, HeapBudget.Share<Snapped>> own = keptFor(key);
     var found = new ArrayList<Snapped>();
     layers.forEach((batches, layer) -> {

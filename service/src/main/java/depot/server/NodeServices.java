@@ -261,7 +261,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
 
   @Override
   public boolean recordLoss(ShardId shard, WitnessRecord witness) {
-    return planning.records().recordLoss(shard.asPartition(), witness);
+    return planning.records().recordLoss(shard, witness);
   }
 
   @Override

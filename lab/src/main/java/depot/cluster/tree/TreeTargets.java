@@ -102,7 +102,7 @@ public final class TreeTargets {
         .encode(
             new TreeResponse<>(
                     new CoveredResult<>(Coverage.of(ENTRY), result),
-                    Map.of(ENTRY.partition(), "n1"),
+                    Map.of(ENTRY.shard(), "n1"),
                     99)
                 .pack(operation, List.of("n2")));
   }

@@ -407,7 +407,7 @@ public final class ArchivePublisher implements PlanPublisher {
     int last = missing.stream().reduce(cut.entries().getLast().partition(), Math::max);
     var versions = new long[last + 1];
     Arrays.fill(versions, -1);
-    cut.entries().forEach(entry -> versions[entry.partition()] = entry.version());
+    cut.entries().forEach(entry -> versions[entry.shard().asPartition()] = entry.version());
     return versions;
   }
 

@@ -48,7 +48,9 @@ public record Comparison(PartitionRecords.Snapshot records, Coverage compared, M
     var losses = new TreeMap<Integer, Mark>();
     lacking.list().stream()
         .filter(it -> it.digest() != Mark.ANY_DIGEST)
-        .forEach(it -> losses.put(it.partition(), Mark.ofLoss(it.partition(), 0, it.digest())));
+        .forEach(it ->
+            losses.put(
+                it.shard().asPartition(), Mark.ofLoss(it.shard().asPartition(), 0, it.digest())));
     lacking.list().stream()
         .filter(Mark::standsForLoss)
         .map(Mark::partition)
@@ -120,7 +122,7 @@ public record Comparison(PartitionRecords.Snapshot records, Coverage compared, M
         .formatted(
             mark.version(),
             mark.partition(),
-            compared.versionOf(mark.partition()) < mark.version()
+            compared.versionOf(mark.shard()) < mark.version()
                 ? "is gone"
                 : "has been used again, for other changes");
   }

@@ -19,8 +19,8 @@ record PackedCut(long[] entries, List<OpenLoad> openLoads) {
     public PackedCut convert(Coverage cut) {
       long[] entries =
           cut.entries().stream()
-              .flatMapToLong(
-                  it -> LongStream.of(it.partition(), it.version(), it.drops(), it.digest()))
+              .flatMapToLong(it ->
+                  LongStream.of(it.shard().asPartition(), it.version(), it.drops(), it.digest()))
               .toArray();
       return new PackedCut(entries, cut.openLoads());
     }

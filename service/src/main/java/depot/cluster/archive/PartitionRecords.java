@@ -139,7 +139,7 @@ public final class PartitionRecords {
   private void replace(Marks newer, long seenSerial) {
     serial++;
     for (Mark mark : newer.list()) {
-      List<Recorded> held = marksOf(mark.partition());
+      List<Recorded> held = marksOf(mark.shard().asPartition());
       held.removeIf(old ->
           old.mark().equals(mark)
               || (old.serial() <= seenSerial && old.mark().version() <= mark.version()));

@@ -243,7 +243,7 @@ public final class PlanChain implements CatalogTable {
   private PlanChainReply onRecords(RecordCommand command) {
     if (command instanceof RecordCommand.FinishRestore(Marks restored)) {
       // A cut may have been pinned before the restore ended, and compared after.
-      restored.list().forEach(mark -> raiseFloor(mark.partition(), mark.version()));
+      restored.list().forEach(mark -> raiseFloor(mark.shard().asPartition(), mark.version()));
     }
     return found(Stream.empty()).withRecords(records.apply(command, floors));
   }
@@ -458,7 +458,8 @@ public final class PlanChain implements CatalogTable {
 
   private boolean isBelowAFloor(Coverage cut) {
     return cut.entries().stream()
-        .anyMatch(it -> it.partition() < floors.length && it.version() < floors[it.partition()]);
+        .anyMatch(it ->
+            it.partition() < floors.length && it.version() < floors[it.shard().asPartition()]);
   }
 
   private void raiseFloors(long[] versions) {

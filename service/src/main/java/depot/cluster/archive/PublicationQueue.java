@@ -179,8 +179,9 @@ final class PublicationQueue {
   private static boolean hasVersions(Coverage cut, long[] versions) {
     return Arrays.stream(versions).filter(version -> version >= 0).count() == cut.entries().size()
         && cut.entries().stream()
-            .allMatch(
-                it -> it.partition() < versions.length && it.version() == versions[it.partition()]);
+            .allMatch(it ->
+                it.partition() < versions.length
+                    && it.version() == versions[it.shard().asPartition()]);
   }
 
   /// Those of the first `count` reservations whose plans the chain would refuse after this one. A
@@ -193,7 +194,7 @@ final class PublicationQueue {
           return PlanChain.mayBeSwept(held.newestSeen(), newestId + 1 + position)
               || held.cut().entries().stream()
                   .filter(entry -> entry.partition() < versions.length)
-                  .anyMatch(entry -> entry.version() < versions[entry.partition()]);
+                  .anyMatch(entry -> entry.version() < versions[entry.shard().asPartition()]);
         })
         .mapToObj(queue::get)
         .filter(held -> !held.ticket().request().equals(publish.ticket().request()))

@@ -9,6 +9,7 @@ import depot.cluster.rpc.Timeouts;
 import depot.cluster.tree.AggregationTree;
 import depot.cut.Cut;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.query.CoveredResult;
 import depot.query.DropSource;
 import depot.raft.WitnessRecord;
@@ -246,11 +247,14 @@ public final class RecordCheck implements CompleteCuts {
 
   /// Records that a partition lacks changes whose versions are not known, and returns whether the
   /// catalog has confirmed that.
-  public boolean recordLoss(int partition, WitnessRecord witness) {
-    Mark loss = Mark.ofLoss(partition, witness.markTerm(), witness.markIndex());
+  public boolean recordLoss(ShardId shard, WitnessRecord witness) {
+    Mark loss = Mark.ofLoss(shard.asPartition(), witness.markTerm(), witness.markIndex());
     try {
-      if (!submit(new RecordCommand.Read(partition), Timeouts.CALL).marks().list().contains(loss)) {
-        log.warn("Partition {} goes on without its latest entries", partition);
+      if (!submit(new RecordCommand.Read(shard.asPartition()), Timeouts.CALL)
+          .marks()
+          .list()
+          .contains(loss)) {
+        log.warn("Partition {} goes on without its latest entries", shard);
         var _ = submit(RecordCommand.AcceptLoss.adding(new Marks(List.of(loss))), Timeouts.CALL);
       }
       return true;
@@ -291,10 +295,10 @@ public final class RecordCheck implements CompleteCuts {
 
   private static Marks beyond(Snapshot records, Marks known) {
     var newest = new HashMap<Integer, Long>();
-    records.marks().list().forEach(it -> newest.put(it.partition(), it.version()));
+    records.marks().list().forEach(it -> newest.put(it.shard().asPartition(), it.version()));
     return new Marks(
         known.list().stream()
-            .filter(it -> it.version() > newest.getOrDefault(it.partition(), 0L))
+            .filter(it -> it.version() > newest.getOrDefault(it.shard().asPartition(), 0L))
             .toList());
   }
 

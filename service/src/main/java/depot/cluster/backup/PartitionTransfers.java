@@ -59,7 +59,11 @@ final class PartitionTransfers {
       Optional<StoredPartition> earlier,
       @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> logIndex) {}
 
-  record Download(int partition, String restoreId, StoredPartition image) {}
+  record Download(int partition, String restoreId, StoredPartition image) {
+    ShardId shard() {
+      return ShardId.only(partition);
+    }
+  }
 
   private final String identity;
   private final Topology topology;
@@ -117,16 +121,17 @@ final class PartitionTransfers {
 
   /// The version of a partition's latest removal, or 0. Any one replica may be behind.
   long lastRemoval(int partition) {
-    return greatestAmongReplicas(partition, LAST_REMOVAL, new Marks.Mark(partition, 0, 0));
+    return greatestAmongReplicas(
+        ShardId.only(partition), LAST_REMOVAL, new Marks.Mark(partition, 0, 0));
   }
 
   /// How many loads a partition has retracted.
   long retractedLoads(int partition) {
-    return greatestAmongReplicas(partition, RETRACTED_LOADS, partition);
+    return greatestAmongReplicas(ShardId.only(partition), RETRACTED_LOADS, partition);
   }
 
-  private <Q> long greatestAmongReplicas(int partition, RpcMethod<Q, Long> method, Q request) {
-    return peers.detector().unsuspected(replicas(ShardId.only(partition), "")).stream()
+  private <Q> long greatestAmongReplicas(ShardId shard, RpcMethod<Q, Long> method, Q request) {
+    return peers.detector().unsuspected(replicas(shard, "")).stream()
         .flatMap(node -> peers.tryCall(node, method, request, Timeouts.CALL).stream())
         .reduce(0L, Math::max);
   }
@@ -141,19 +146,19 @@ final class PartitionTransfers {
 
   StoredPartition upload(Claim claim, Marks.Mark pinned, Optional<StoredPartition> earlier)
       throws IOException, InterruptedException {
-    var request = new Upload(claim, pinned, earlier, Optional.of(readIndex(pinned.partition())));
+    var request = new Upload(claim, pinned, earlier, Optional.of(readIndex(pinned.shard())));
     String preferred = earlier.map(StoredPartition::node).orElse("");
-    return run(pinned.partition(), preferred, UPLOAD, request).image().orElseThrow();
+    return run(pinned.shard(), preferred, UPLOAD, request).image().orElseThrow();
   }
 
-  private long readIndex(int partition) throws IOException, InterruptedException {
+  private long readIndex(ShardId shard) throws IOException, InterruptedException {
     for (int round = 0; round < BackupTiming.TRANSFER_ROUNDS; round++) {
       Optional<Long> index =
           peers
-              .select(() -> replicas(ShardId.only(partition), ""))
+              .select(() -> replicas(shard, ""))
               .firstAnswer(node ->
                   peers
-                      .tryCall(node, READ_INDEX, partition, BackupTiming.POLL_TIMEOUT)
+                      .tryCall(node, READ_INDEX, shard.asPartition(), BackupTiming.POLL_TIMEOUT)
                       .filter(it -> it >= 0));
       if (index.isPresent()) {
         return index.get();
@@ -161,18 +166,18 @@ final class PartitionTransfers {
       topology.doubt();
       Thread.sleep(BackupTiming.RETRY_PAUSE);
     }
-    throw new IOException("partition %s has no leader; see 'depot status'".formatted(partition));
+    throw new IOException("partition %s has no leader; see 'depot status'".formatted(shard));
   }
 
   /// Returns once the partition has ended its restore.
   void download(Download request) throws IOException, InterruptedException {
-    var _ = run(request.partition(), "", DOWNLOAD, request);
+    var _ = run(request.shard(), "", DOWNLOAD, request);
   }
 
   private <Q> TaskState run(
-      int partition, String preferred, RpcMethod<Q, TaskState> method, Q request)
+      ShardId shard, String preferred, RpcMethod<Q, TaskState> method, Q request)
       throws IOException, InterruptedException {
-    ReplicaSelector selector = peers.select(() -> replicas(ShardId.only(partition), preferred));
+    ReplicaSelector selector = peers.select(() -> replicas(shard, preferred));
     String reason = "none of its replicas answers; see 'depot status'";
     for (int round = 0; round < BackupTiming.TRANSFER_ROUNDS; round++) {
       for (String node : selector) {
@@ -186,14 +191,14 @@ final class PartitionTransfers {
           return state.get();
         } else if (state.get().phase() == TaskState.Phase.REFUSED) {
           throw new BackupRefusedException(
-              "partition %s: %s".formatted(partition, state.get().detail()));
+              "partition %s: %s".formatted(shard, state.get().detail()));
         }
         reason = "on %s, %s".formatted(node, state.get().detail());
       }
       topology.doubt();
       Thread.sleep(BackupTiming.RETRY_PAUSE);
     }
-    throw new IOException("partition %s: %s".formatted(partition, reason));
+    throw new IOException("partition %s: %s".formatted(shard, reason));
   }
 
   private List<String> replicas(ShardId shard, String preferred) {
@@ -235,15 +240,11 @@ final class PartitionTransfers {
           chunk -> {
             task.requireCaller();
             return requireDone(
-                    images.stage(
-                        ShardId.only(request.partition()),
-                        request.restoreId(),
-                        chunk,
-                        Timing.CLIENT_COMMIT))
+                    images.stage(request.shard(), request.restoreId(), chunk, Timing.CLIENT_COMMIT))
                 .drops();
           });
     }
-    var _ = requireDone(images.install(ShardId.only(request.partition()), request.restoreId()));
+    var _ = requireDone(images.install(request.shard(), request.restoreId()));
     return TaskState.DONE;
   }
 

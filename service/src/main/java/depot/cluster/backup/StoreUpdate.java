@@ -80,10 +80,13 @@ final class StoreUpdate {
         List.copyOf(cut),
         mark -> {
           images.put(
-              mark.partition(),
+              mark.shard().asPartition(),
               cluster
                   .transfers()
-                  .upload(claim, mark, earlier.flatMap(it -> it.partition(mark.partition()))));
+                  .upload(
+                      claim,
+                      mark,
+                      earlier.flatMap(it -> it.partition(mark.shard().asPartition()))));
           counter.run();
         });
 

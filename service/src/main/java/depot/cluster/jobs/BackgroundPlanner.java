@@ -275,7 +275,7 @@ public final class BackgroundPlanner {
     return now.entries().stream()
         .anyMatch(entry ->
             before
-                .entryOf(entry.partition())
+                .entryOf(entry.shard())
                 .filter(old -> entry.drops() - old.drops() < entry.version() - old.version())
                 .isPresent());
   }

@@ -105,7 +105,7 @@ final class KeptSummaries {
 
   /// Empty unless a summary helps with this query.
   <R> Optional<R> answer(PartitionQuery<R> query, PartitionSnapshot snapshot) {
-    int partition = snapshot.partition();
+    int partition = snapshot.shard().asPartition();
     Kind kind =
         Kind.askedBy(query, partition)
             .filter(_ -> snapshot.entry().drops() >= minDrops)

@@ -31,7 +31,7 @@ public record Marks(List<Mark> list) {
     public static final long ANY_DIGEST = 0;
 
     public static Mark of(Coverage.Entry entry) {
-      return new Mark(entry.partition(), entry.version(), entry.digest());
+      return new Mark(entry.shard().asPartition(), entry.version(), entry.digest());
     }
 
     /// Stands for lost changes whose versions are not known. Nothing descends from it, since the
@@ -59,7 +59,7 @@ public record Marks(List<Mark> list) {
   public Marks {
     list =
         list.stream()
-            .sorted(Comparator.comparingInt(Mark::partition).thenComparingLong(Mark::version))
+            .sorted(Comparator.comparing(Mark::shard).thenComparingLong(Mark::version))
             .toList();
   }
 
@@ -83,7 +83,8 @@ public record Marks(List<Mark> list) {
   public byte[] encode() {
     var encoded = new byte[list.size() * MARK_BYTES];
     var bytes = ByteBuffer.wrap(encoded);
-    list.forEach(it -> bytes.putInt(it.partition()).putLong(it.version()).putLong(it.digest()));
+    list.forEach(
+        it -> bytes.putInt(it.shard().asPartition()).putLong(it.version()).putLong(it.digest()));
     return encoded;
   }
 

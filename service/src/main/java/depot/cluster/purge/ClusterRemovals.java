@@ -32,7 +32,8 @@ final class ClusterRemovals {
   /// Whether a cut has drops that have since expired from places that are not known.
   boolean precedesUnrecordedExpiry(Coverage cut) {
     return cut.entries().stream()
-        .anyMatch(it -> it.version() < unrecordedExpiries.getOrDefault(it.partition(), 0L));
+        .anyMatch(
+            it -> it.version() < unrecordedExpiries.getOrDefault(it.shard().asPartition(), 0L));
   }
 
   void add(int partition, RemovedPlaces places) {
@@ -65,7 +66,8 @@ final class ClusterRemovals {
         versions.keySet().stream().flatMap(partition -> cut.entryOf(partition).stream()).toList();
     return !dating.isEmpty()
         && dating.stream()
-            .allMatch(entry -> entry.version() >= versions.getOrDefault(entry.partition(), 0L));
+            .allMatch(
+                entry -> entry.version() >= versions.getOrDefault(entry.shard().asPartition(), 0L));
   }
 
   static boolean anyMayContain(Collection<PlaceFilter> filters, Points places, int place) {

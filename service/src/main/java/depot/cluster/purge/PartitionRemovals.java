@@ -39,7 +39,11 @@ final class PartitionRemovals implements PlanPurge.Removals {
   /// For a million vertices.
   private static final Duration READ_TIMEOUT = Timeouts.slowTransfer(16 << 20);
 
-  record Request(int partition, long version) {}
+  record Request(int partition, long version) {
+    ShardId shard() {
+      return ShardId.only(partition);
+    }
+  }
 
   private final Topology topology;
   private final Peers peers;
@@ -53,16 +57,11 @@ final class PartitionRemovals implements PlanPurge.Removals {
     this.topology = topology;
     this.peers = peers;
     this.partitions = partitions;
-    peers.serve(
-        READ,
-        (asked, _) -> partitions.removedPlaces(ShardId.only(asked.partition()), asked.version()));
+    peers.serve(READ, (asked, _) -> partitions.removedPlaces(asked.shard(), asked.version()));
     peers.serve(
         UNRECORDED_EXPIRY,
         (asked, _) ->
-            partitions
-                .images()
-                .lastUnrecordedExpiry(ShardId.only(asked.partition()), asked.version())
-                .orElse(-1L));
+            partitions.images().lastUnrecordedExpiry(asked.shard(), asked.version()).orElse(-1L));
   }
 
   @Override
@@ -84,12 +83,12 @@ final class PartitionRemovals implements PlanPurge.Removals {
       found.add(
           partition,
           fromAnyReplica(
-              partition,
+              request.shard(),
               node -> peers.tryCall(node, READ, request, READ_TIMEOUT).flatMap(it -> it)));
       found.addUnrecordedExpiry(
           partition,
           fromAnyReplica(
-              partition,
+              request.shard(),
               node ->
                   peers
                       .tryCall(node, UNRECORDED_EXPIRY, request, Timeouts.SLOW_CALL)
@@ -112,13 +111,12 @@ final class PartitionRemovals implements PlanPurge.Removals {
                         ShardId.only(partition), seals.get(partition), Timing.CLIENT_COMMIT));
   }
 
-  private <R> R fromAnyReplica(int partition, Function<String, Optional<R>> call)
+  private <R> R fromAnyReplica(ShardId shard, Function<String, Optional<R>> call)
       throws IOException {
     return peers
-        .select(() ->
-            topology.map().replicasOf(ShardId.only(partition)).stream().map(Member::id).toList())
+        .select(() -> topology.map().replicasOf(shard).stream().map(Member::id).toList())
         .firstAnswer(call)
-        .orElseThrow(() -> unavailable(partition));
+        .orElseThrow(() -> unavailable(shard.partition()));
   }
 
   private static List<Long> ofEachPartition(int count, IntFunction<Optional<Long>> step)

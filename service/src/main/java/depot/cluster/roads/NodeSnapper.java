@@ -76,7 +76,7 @@ final class NodeSnapper implements SummarySource {
               snapshot,
               (version, reader) ->
                   partitions
-                      .read(ShardId.only(snapshot.partition()), version, unlessCancelled(reader))
+                      .read(snapshot.shard(), version, unlessCancelled(reader))
                       .flatMap(found -> found));
         });
   }

@@ -241,8 +241,12 @@ public final class AggregationTree {
     return 2 * caller.peers().detector().unsuspected(nodes).size() <= nodes.size();
   }
 
-  private static List<Coverage.Entry> unpinned(SortedSet<Integer> partitions) {
-    return partitions.stream().map(partition -> new Coverage.Entry(partition, 0, 0)).toList();
+  private List<Coverage.Entry> unpinned(SortedSet<Integer> partitions) {
+    return partitions.stream()
+        .map(topology.map()::shards)
+        .flatMap(List::stream)
+        .map(shard -> new Coverage.Entry(shard.asPartition(), 0, 0))
+        .toList();
   }
 
   /// Only the root retries: retries at every level would multiply.
@@ -291,7 +295,7 @@ public final class AggregationTree {
     /// For each partition, the replicas that were passed over for a later one. They are asked last,
     /// so that a plan waits for a slow replica only once. The next plan starts again from the
     /// placement, which is what balances the work.
-    private final Map<Integer, Set<String>> passedOver = new ConcurrentHashMap<>();
+    private final Map<ShardId, Set<String>> passedOver = new ConcurrentHashMap<>();
 
     private final QueryOwner owner;
 
@@ -388,7 +392,7 @@ public final class AggregationTree {
         Deadline retryUntil = deadline.orWhen(() -> topology.map().epoch() != epoch);
         Coverage more = run(pin, tasksFor(unpinned(rest), false), retryUntil, deadline).coverage();
         cut = cut.disjointUnion(more);
-        rest.removeAll(more.partitions());
+        more.shards().forEach(shard -> rest.remove(shard.asPartition()));
       } while (!rest.isEmpty() && !deadline.passed() && !Thread.currentThread().isInterrupted());
       return cut;
     }
@@ -479,16 +483,16 @@ public final class AggregationTree {
       if (operation instanceof TreeOperation.Query<R> asked && asked.query().returnsSummary()) {
         summaryBytesMoved.addAndGet(response.bytesMoved());
       }
-      tasks.forEach(task -> notePassedOver(task, response.servedBy().get(task.partition())));
+      tasks.forEach(task -> notePassedOver(task, response.servedBy().get(task.shard())));
       return response.covered();
     }
 
     private void notePassedOver(PartitionTask task, @Nullable String server) {
       if (server != null && task.nodes().indexOf(server) > 0) {
-        var nodes = new HashSet<>(passedOver.getOrDefault(task.partition(), Set.of()));
+        var nodes = new HashSet<>(passedOver.getOrDefault(task.shard(), Set.of()));
         nodes.addAll(task.nodes().subList(0, task.nodes().indexOf(server)));
         nodes.remove(server);
-        passedOver.put(task.partition(), nodes);
+        passedOver.put(task.shard(), nodes);
       }
     }
 
@@ -498,7 +502,7 @@ public final class AggregationTree {
     private List<PartitionTask> tasksFor(List<Coverage.Entry> entries, boolean nearFirst) {
       var tasks = new ArrayList<PartitionTask>();
       for (Coverage.Entry entry : entries) {
-        Set<String> slow = passedOver.getOrDefault(entry.partition(), Set.of());
+        Set<String> slow = passedOver.getOrDefault(entry.shard(), Set.of());
         var replicas = new ArrayList<>(topology.map().replicasOf(entry.shard()));
         Collections.rotate(replicas, nearFirst ? -rotation : 0);
         List<String> nodes =

@@ -8,6 +8,7 @@ import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcMethod;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.search.Deadline;
 import java.util.HashMap;
 import java.util.Map;
@@ -126,7 +127,7 @@ record BranchCaller(
     PartitionTask task = branch.tasks().getFirst();
     return operation
         .run(task.entry(), new TreeOperation.Context(partitions, cache, deadline, yieldPoint))
-        .map(covered -> new TreeResponse<>(covered, Map.of(task.partition(), branch.node()), 0))
+        .map(covered -> new TreeResponse<>(covered, Map.of(task.shard(), branch.node()), 0))
         .orElseGet(() -> unanswered(operation, task, branch.node()));
   }
 
@@ -135,7 +136,7 @@ record BranchCaller(
     TreeResponse<R> none = TreeResponse.empty(operation);
     return operation instanceof TreeOperation.Query
             && partitions.hasCompacted(task.shard(), task.entry().version())
-        ? none.withGone(Set.of(new TreeResponse.Replica(task.partition(), self)))
+        ? none.withGone(Set.of(new TreeResponse.Replica(task.shard().asPartition(), self)))
         : none;
   }
 
@@ -159,10 +160,10 @@ record BranchCaller(
 
   private static <R> TreeResponse<R> checked(
       TreeOperation<R> operation, TreeBranch branch, TreeResponse<R> response) {
-    var asked = new HashMap<Integer, Coverage.Entry>();
-    branch.tasks().forEach(task -> asked.put(task.partition(), task.entry()));
+    var asked = new HashMap<ShardId, Coverage.Entry>();
+    branch.tasks().forEach(task -> asked.put(task.shard(), task.entry()));
     for (Coverage.Entry answered : response.covered().coverage().entries()) {
-      Coverage.Entry entry = asked.get(answered.partition());
+      Coverage.Entry entry = asked.get(answered.shard());
       if (entry == null || !operation.accepts(entry, answered)) {
         throw new IllegalStateException("asked for %s but got %s".formatted(entry, answered));
       }

@@ -1,5 +1,6 @@
 package depot.cluster.tree;
 
+import depot.plan.ShardId;
 import depot.query.CoveredResult;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,8 +19,8 @@ import java.util.Set;
 final class ResponseMerger<R> {
   private final TreeOperation<R> operation;
   private final List<TreeResponse<R>> held = new ArrayList<>();
-  private final Set<Integer> covered = new HashSet<>();
-  private final Map<Integer, String> servedBy = new HashMap<>();
+  private final Set<ShardId> covered = new HashSet<>();
+  private final Map<ShardId, String> servedBy = new HashMap<>();
 
   /// Merged results, each covering at least twice the partitions of the next. Results of similar
   /// size are merged, as in a binary counter: folding regional nets one by one into their sum would
@@ -30,8 +31,8 @@ final class ResponseMerger<R> {
     this.operation = operation;
   }
 
-  boolean covers(int partition) {
-    return covered.contains(partition);
+  boolean covers(ShardId shard) {
+    return covered.contains(shard);
   }
 
   int size() {
@@ -39,23 +40,23 @@ final class ResponseMerger<R> {
   }
 
   void offer(TreeResponse<R> response) {
-    Set<Integer> offered = response.partitions();
+    Set<ShardId> offered = response.shards();
     List<TreeResponse<R>> overlapping =
-        held.stream().filter(other -> !Collections.disjoint(offered, other.partitions())).toList();
+        held.stream().filter(other -> !Collections.disjoint(offered, other.shards())).toList();
     if (!offered.isEmpty()
         && Collections.disjoint(servedBy.keySet(), offered)
-        && overlapping.stream().allMatch(overlap -> offered.containsAll(overlap.partitions()))) {
-      held.removeIf(other -> !Collections.disjoint(offered, other.partitions()));
+        && overlapping.stream().allMatch(overlap -> offered.containsAll(overlap.shards()))) {
+      held.removeIf(other -> !Collections.disjoint(offered, other.shards()));
       held.add(response);
       covered.addAll(offered);
     }
   }
 
   /// Merges, and so frees, the responses that touch none of the partitions still in flight.
-  void mergeAllBut(Set<Integer> inFlight) {
+  void mergeAllBut(Set<ShardId> inFlight) {
     for (var responses = held.iterator(); responses.hasNext(); ) {
       TreeResponse<R> response = responses.next();
-      if (Collections.disjoint(inFlight, response.partitions())) {
+      if (Collections.disjoint(inFlight, response.shards())) {
         responses.remove();
         add(response.covered());
         servedBy.putAll(response.servedBy());
@@ -72,13 +73,13 @@ final class ResponseMerger<R> {
 
   private void add(CoveredResult<R> result) {
     CoveredResult<R> sum = result;
-    while (!sums.isEmpty() && partitionCount(sums.getLast()) < 2 * partitionCount(sum)) {
+    while (!sums.isEmpty() && shardCount(sums.getLast()) < 2 * shardCount(sum)) {
       sum = operation.merge(sums.removeLast(), sum);
     }
     sums.add(sum);
   }
 
-  private static int partitionCount(CoveredResult<?> result) {
+  private static int shardCount(CoveredResult<?> result) {
     return result.coverage().entries().size();
   }
 }

@@ -81,7 +81,7 @@ sealed interface TreeOperation<R> {
 
     @Override
     default boolean accepts(Coverage.Entry asked, Coverage.Entry answered) {
-      return asked.partition() == answered.partition();
+      return asked.shard().equals(answered.shard());
     }
 
     @Override
@@ -172,7 +172,7 @@ sealed interface TreeOperation<R> {
           .compare(
               entry.shard(),
               Optional.of(Marks.Mark.of(entry)).filter(_ -> kind == Kind.COMPARE_PINNED),
-              marks.restrictedTo(Set.of(entry.partition())),
+              marks.restrictedTo(Set.of(entry.shard().asPartition())),
               Timeouts.within(context.deadline(), Timeouts.CALL));
     }
 
@@ -183,7 +183,7 @@ sealed interface TreeOperation<R> {
 
     @Override
     public boolean accepts(Coverage.Entry asked, Coverage.Entry answered) {
-      return asked.partition() == answered.partition();
+      return asked.shard().equals(answered.shard());
     }
 
     @Override

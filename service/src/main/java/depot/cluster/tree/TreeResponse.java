@@ -8,6 +8,7 @@ import depot.cluster.rpc.HeaderAndPayload;
 import depot.plan.Coverage;
 import depot.plan.OpenLoad;
 import depot.plan.Plan.NodeTime;
+import depot.plan.ShardId;
 import depot.query.CoveredResult;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /// @param gone the replicas among those nodes that will never have the version that was asked for
 record TreeResponse<R>(
     CoveredResult<R> covered,
-    Map<Integer, String> servedBy,
+    Map<ShardId, String> servedBy,
     long bytesMoved,
     Optional<NodeTime> slowest,
     Set<Replica> gone) {
@@ -49,7 +50,7 @@ record TreeResponse<R>(
   record Served(@JsonFormat(shape = JsonFormat.Shape.ARRAY) Coverage.Entry entry, String node) {}
 
   TreeResponse {
-    if (!servedBy.keySet().equals(covered.coverage().partitions())) {
+    if (!servedBy.keySet().equals(covered.coverage().shards())) {
       throw new IllegalArgumentException(
           "%s served, but %s covered".formatted(servedBy, covered.coverage()));
     }
@@ -58,7 +59,7 @@ record TreeResponse<R>(
   /// So many fit a message, with the longest ids.
   private static final int MAX_OPEN_LOADS = 100_000;
 
-  TreeResponse(CoveredResult<R> covered, Map<Integer, String> servedBy, long bytesMoved) {
+  TreeResponse(CoveredResult<R> covered, Map<ShardId, String> servedBy, long bytesMoved) {
     this(covered, servedBy, bytesMoved, Optional.empty(), Set.of());
   }
 
@@ -69,8 +70,8 @@ record TreeResponse<R>(
   /// @throws IllegalArgumentException if the message is not a response to this operation
   static <R> TreeResponse<R> unpack(TreeOperation<R> operation, HeaderAndPayload<Header> message) {
     Header header = message.header();
-    var servedBy = new HashMap<Integer, String>();
-    header.partitions().forEach(served -> servedBy.put(served.entry().partition(), served.node()));
+    var servedBy = new HashMap<ShardId, String>();
+    header.partitions().forEach(served -> servedBy.put(served.entry().shard(), served.node()));
     var coverage =
         new Coverage(header.partitions().stream().map(Served::entry).toList(), header.openLoads());
     return new TreeResponse<>(
@@ -84,7 +85,7 @@ record TreeResponse<R>(
   HeaderAndPayload<Header> pack(TreeOperation<R> operation, List<String> failed) {
     List<Served> partitions =
         covered.coverage().entries().stream()
-            .map(entry -> new Served(entry, requireNonNull(servedBy.get(entry.partition()))))
+            .map(entry -> new Served(entry, requireNonNull(servedBy.get(entry.shard()))))
             .toList();
     return HeaderAndPayload.of(
         new Header(
@@ -97,7 +98,7 @@ record TreeResponse<R>(
         operation.encodeResult(covered.result()));
   }
 
-  Set<Integer> partitions() {
+  Set<ShardId> shards() {
     return servedBy.keySet();
   }
 

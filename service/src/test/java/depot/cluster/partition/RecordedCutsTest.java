@@ -223,7 +223,7 @@ class RecordedCutsTest {
   void aLossThatOnlyTheWitnessKnowsOfIsMissingUntilItIsAccepted() throws Exception {
     saveFirstBatches();
     for (int drops = 3; drops <= 4; drops++) {
-      assertThat(records().recordLoss(0, WitnessRecord.FIRST)).isTrue();
+      assertThat(records().recordLoss(ShardId.root(0), WitnessRecord.FIRST)).isTrue();
       save(0, drops);
       records().recordAll();
       assertRefused(UNSEARCHED, "partition 0 went on from a replica that was behind", 0);
@@ -239,7 +239,7 @@ class RecordedCutsTest {
     beforeCommit =
         command -> {
           if (command.contains("\"publish\"")) {
-            assertThat(records().recordLoss(0, WitnessRecord.FIRST)).isTrue();
+            assertThat(records().recordLoss(ShardId.root(0), WitnessRecord.FIRST)).isTrue();
           }
         };
 

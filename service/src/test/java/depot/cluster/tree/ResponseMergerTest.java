@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.query.CoveredResult;
 import java.util.List;
 import java.util.Map;
@@ -18,10 +19,11 @@ class ResponseMergerTest {
   @Test
   void aSlowCallThatEndsTakesThePlaceOfItsHedgesParts() {
     merger.offer(response("hedge", 1));
-    merger.mergeAllBut(Set.of(1, 2));
+    merger.mergeAllBut(Set.of(ShardId.root(1), ShardId.root(2)));
     merger.offer(response("slow", 1, 2));
 
-    assertThat(merger.total(0).servedBy()).isEqualTo(Map.of(1, "slow", 2, "slow"));
+    assertThat(merger.total(0).servedBy())
+        .isEqualTo(Map.of(ShardId.root(1), "slow", ShardId.root(2), "slow"));
   }
 
   @Test
@@ -30,8 +32,8 @@ class ResponseMergerTest {
     merger.mergeAllBut(Set.of());
     merger.offer(response("late", 1, 2));
 
-    assertThat(merger.covers(2)).isFalse();
-    assertThat(merger.total(0).servedBy()).isEqualTo(Map.of(1, "first"));
+    assertThat(merger.covers(ShardId.root(2))).isFalse();
+    assertThat(merger.total(0).servedBy()).isEqualTo(Map.of(ShardId.root(1), "first"));
   }
 
   @Test
@@ -39,7 +41,8 @@ class ResponseMergerTest {
     merger.offer(response("first", 1, 2));
     merger.offer(response("late", 2, 3));
 
-    assertThat(merger.total(0).servedBy()).isEqualTo(Map.of(1, "first", 2, "first"));
+    assertThat(merger.total(0).servedBy())
+        .isEqualTo(Map.of(ShardId.root(1), "first", ShardId.root(2), "first"));
   }
 
   private TreeResponse<TreeOperation.CoverageOnly> response(String node, Integer... partitions) {
@@ -47,7 +50,7 @@ class ResponseMergerTest {
         Stream.of(partitions).map(partition -> new Coverage.Entry(partition, 1, 1)).toList();
     return new TreeResponse<>(
         new CoveredResult<>(new Coverage(entries), pin),
-        Stream.of(partitions).collect(toMap(partition -> partition, _ -> node)),
+        Stream.of(partitions).collect(toMap(ShardId::root, _ -> node)),
         0);
   }
 }
