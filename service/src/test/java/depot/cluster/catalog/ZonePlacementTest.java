@@ -106,7 +106,7 @@ class ZonePlacementTest {
     assertEvenWithinZones(map);
 
     assertThat(PlacementPolicy.next(withoutZone(map, "z1")))
-        .filteredOn(step -> step.group() != CATALOG)
+        .filteredOn(step -> !step.group().isCatalog())
         .hasSizeBetween(999, 1000);
   }
 
@@ -215,7 +215,7 @@ class ZonePlacementTest {
     }
 
     assertThat(PlacementPolicy.next(withoutZone(map, "z0")))
-        .allMatch(step -> step.group() == CATALOG);
+        .allMatch(step -> step.group().isCatalog());
   }
 
   @Test
