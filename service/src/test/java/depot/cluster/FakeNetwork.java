@@ -6,6 +6,7 @@ import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.PartitionGrowth;
 import depot.cluster.catalog.Topology;
+import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcException;
@@ -273,7 +274,8 @@ public final class FakeNetwork implements ClusterMap {
   }
 
   @Override
-  public List<Member> replicas(int partition) {
+  public List<Member> replicas(GroupId group) {
+    int partition = group.number();
     if (unplaced.contains(partition)) {
       unplacedLookups.incrementAndGet();
       return List.of();

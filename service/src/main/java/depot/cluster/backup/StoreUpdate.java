@@ -6,6 +6,7 @@ import depot.cluster.catalog.FormatLevels;
 import depot.cluster.objectstore.ObjectStore;
 import depot.cluster.partition.Marks;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.runtime.Timing;
 import java.io.IOException;
 import java.time.Instant;
@@ -79,10 +80,13 @@ final class StoreUpdate {
         List.copyOf(cut),
         mark -> {
           images.put(
-              mark.partition(),
+              mark.shard().asPartition(),
               cluster
                   .transfers()
-                  .upload(claim, mark, earlier.flatMap(it -> it.partition(mark.partition()))));
+                  .upload(
+                      claim,
+                      mark,
+                      earlier.flatMap(it -> it.partition(mark.shard().asPartition()))));
           counter.run();
         });
 
@@ -197,7 +201,7 @@ final class StoreUpdate {
   private Coverage pin(int partition) throws IOException {
     return cluster
         .partitions()
-        .pin(partition, Timing.CLIENT_COMMIT)
+        .pin(ShardId.only(partition), Timing.CLIENT_COMMIT)
         .orElseThrow(() -> unavailable(partition));
   }
 

@@ -4,13 +4,13 @@ import depot.cluster.archive.CompleteCuts;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.UnlistedBodies;
 import depot.cluster.catalog.ExpectedRevision;
-import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Topology;
 import depot.cluster.jobs.RecentRequests;
 import depot.cluster.membership.BoundedFanOut;
 import depot.cluster.membership.LocalReplicas;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PurgePoint;
+import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
@@ -88,6 +88,7 @@ public final class NodePurge {
   private final Peers peers;
   private final PartitionHost partitions;
   private final Planning planning;
+  private final Topology topology;
   private final CatalogPurge catalog;
   private final PlanPurgeRunner plans;
   private final Path groups;
@@ -122,6 +123,7 @@ public final class NodePurge {
     this.foreign = foreign;
     this.otherDirectories = otherDirectories;
     PlanArchive archive = planning.archive();
+    this.topology = topology;
     catalog = new CatalogPurge(topology, peers, archive, catalogReplica);
     var removals = new PartitionRemovals(topology, peers, partitions);
     var planners = new PlannerWatch(topology, peers, archive, planning::recentRequests);
@@ -191,7 +193,7 @@ public final class NodePurge {
             .step(outcome.catalogIndex())
             .ifPresent(what -> remaining.add("the catalog: " + what));
         if (!catalog.runsHere()) {
-          idleReplica(GroupAssignment.CATALOG).ifPresent(it -> remaining.add("the catalog: " + it));
+          idleReplica(GroupId.CATALOG).ifPresent(it -> remaining.add("the catalog: " + it));
         }
         deleted = deleteBodies(round, outcome, remaining);
       }
@@ -237,11 +239,11 @@ public final class NodePurge {
           outcome != null
               && partition >= 0
               && partition < outcome.seals().size()
-              && partitions.remembersRemovedPlaces(partition, outcome.seals().get(partition));
+              && partitions.remembersRemovedPlaces(point.shard(), outcome.seals().get(partition));
       Optional<String> left =
           remembers ? Optional.of("a replica that is behind") : partitions.purge(point);
-      if (left.isEmpty() && partitions.statistics(partition).isEmpty()) {
-        left = idleReplica(partition);
+      if (left.isEmpty() && partitions.statistics(point.shard()).isEmpty()) {
+        left = idleReplica(topology.map().groupOf(point.shard()));
       }
       left.ifPresent(what -> remaining.add("partition %s: %s".formatted(partition, what)));
     }
@@ -251,7 +253,7 @@ public final class NodePurge {
     }
   }
 
-  private Optional<String> idleReplica(int group) throws IOException {
+  private Optional<String> idleReplica(GroupId group) throws IOException {
     return ReplicasOnDisk.withFiles(groups, LocalReplicas.name(group))
         .map(path -> "a replica that does not run, in " + path);
   }

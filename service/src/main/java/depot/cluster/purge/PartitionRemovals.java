@@ -10,6 +10,7 @@ import depot.cluster.rpc.MessageCodec;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
+import depot.plan.ShardId;
 import depot.runtime.Timing;
 import depot.store.RemovedPlaces;
 import java.io.IOException;
@@ -38,7 +39,11 @@ final class PartitionRemovals implements PlanPurge.Removals {
   /// For a million vertices.
   private static final Duration READ_TIMEOUT = Timeouts.slowTransfer(16 << 20);
 
-  record Request(int partition, long version) {}
+  record Request(int partition, long version) {
+    ShardId shard() {
+      return ShardId.only(partition);
+    }
+  }
 
   private final Topology topology;
   private final Peers peers;
@@ -52,14 +57,11 @@ final class PartitionRemovals implements PlanPurge.Removals {
     this.topology = topology;
     this.peers = peers;
     this.partitions = partitions;
-    peers.serve(READ, (asked, _) -> partitions.removedPlaces(asked.partition(), asked.version()));
+    peers.serve(READ, (asked, _) -> partitions.removedPlaces(asked.shard(), asked.version()));
     peers.serve(
         UNRECORDED_EXPIRY,
         (asked, _) ->
-            partitions
-                .images()
-                .lastUnrecordedExpiry(asked.partition(), asked.version())
-                .orElse(-1L));
+            partitions.images().lastUnrecordedExpiry(asked.shard(), asked.version()).orElse(-1L));
   }
 
   @Override
@@ -71,19 +73,22 @@ final class PartitionRemovals implements PlanPurge.Removals {
     List<Long> seals =
         ofEachPartition(
             topology.map().partitions(),
-            partition -> partitions.leaders().sealRemovedPlaces(partition, Timing.CLIENT_COMMIT));
+            partition ->
+                partitions
+                    .leaders()
+                    .sealRemovedPlaces(ShardId.only(partition), Timing.CLIENT_COMMIT));
     // One at a time, since each may be megabytes.
     for (int partition = 0; partition < seals.size(); partition++) {
       var request = new Request(partition, seals.get(partition));
       found.add(
           partition,
           fromAnyReplica(
-              partition,
+              request.shard(),
               node -> peers.tryCall(node, READ, request, READ_TIMEOUT).flatMap(it -> it)));
       found.addUnrecordedExpiry(
           partition,
           fromAnyReplica(
-              partition,
+              request.shard(),
               node ->
                   peers
                       .tryCall(node, UNRECORDED_EXPIRY, request, Timeouts.SLOW_CALL)
@@ -101,16 +106,17 @@ final class PartitionRemovals implements PlanPurge.Removals {
             partition ->
                 sealedBelowLevel7
                     ? leaders.forgetRemovedPlaces(
-                        partition, seals.get(partition), Timing.CLIENT_COMMIT)
-                    : leaders.endPurge(partition, seals.get(partition), Timing.CLIENT_COMMIT));
+                        ShardId.only(partition), seals.get(partition), Timing.CLIENT_COMMIT)
+                    : leaders.endPurge(
+                        ShardId.only(partition), seals.get(partition), Timing.CLIENT_COMMIT));
   }
 
-  private <R> R fromAnyReplica(int partition, Function<String, Optional<R>> call)
+  private <R> R fromAnyReplica(ShardId shard, Function<String, Optional<R>> call)
       throws IOException {
     return peers
-        .select(() -> topology.map().replicas(partition).stream().map(Member::id).toList())
+        .select(() -> topology.map().replicasOf(shard).stream().map(Member::id).toList())
         .firstAnswer(call)
-        .orElseThrow(() -> unavailable(partition));
+        .orElseThrow(() -> unavailable(shard.partition()));
   }
 
   private static List<Long> ofEachPartition(int count, IntFunction<Optional<Long>> step)

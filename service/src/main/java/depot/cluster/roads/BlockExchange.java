@@ -1,12 +1,12 @@
 package depot.cluster.roads;
 
 import depot.cluster.catalog.ClusterMap;
-import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
 import depot.cluster.catalog.ZoneSpread;
 import depot.cluster.membership.BoundedFanOut;
+import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.MessageCodec;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
@@ -60,8 +60,7 @@ final class BlockExchange {
   List<Member> keepers() {
     ClusterMap map = topology.map();
     return Stream.concat(
-            map.replicas(GroupAssignment.CATALOG).stream(),
-            map.membersWith(NodeRole.PLANNER).stream())
+            map.replicas(GroupId.CATALOG).stream(), map.membersWith(NodeRole.PLANNER).stream())
         .distinct()
         .toList();
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
+import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcEndpoint;
@@ -67,7 +68,7 @@ class CatalogClientTest {
   void marksAndMovesAreRelayedAroundACutLink() {
     CatalogClient client = cutOffFromTheLeader();
     byte[] fences = JsonCodec.encode(new FenceTable.Commands(List.of()));
-    var confirm = new MapChange.Confirm(GroupAssignment.CATALOG, 1);
+    var confirm = new MapChange.Confirm(GroupId.CATALOG, 1);
 
     assertThat(client.submit(FenceTable.NAME, fences, Duration.ofSeconds(30))).isPresent();
     assertThat(client.change(confirm, Duration.ofSeconds(30)))
@@ -120,7 +121,7 @@ class CatalogClientTest {
           return peers.detector().stretch(Timeouts.CALL).toSeconds() >= 7;
         });
 
-    assertThat(fences.submit(0, new FenceCommand.Read())).isPresent();
+    assertThat(fences.submit(GroupId.of(0), new FenceCommand.Read())).isPresent();
   }
 
   private CatalogClient cutOffFromTheLeader() {

@@ -1,7 +1,7 @@
 package depot.cluster.membership;
 
-import static depot.cluster.catalog.GroupAssignment.CATALOG;
 import static depot.cluster.membership.ReplicaReconcilerTest.fake;
+import static depot.cluster.rpc.GroupId.CATALOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.FakeNetwork;
@@ -12,7 +12,9 @@ import depot.cluster.catalog.DiskLevel;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.MapChange.PlaceGroups;
 import depot.cluster.catalog.Member;
+import depot.cluster.rpc.GroupId;
 import depot.geometry.Space;
+import depot.plan.ShardId;
 import depot.raft.RaftReply;
 import depot.raft.Replica;
 import depot.raft.ReplicaStatus.Phase;
@@ -70,7 +72,7 @@ class ForgottenMapsTest {
     leader.state.apply(CatalogState.founding(found));
     leader.replicas.host(CATALOG, List.of(), leader.state);
     commit(place(0));
-    commit(new MapChange.Founded(List.of(0)));
+    commit(new MapChange.Founded(List.of(GroupId.of(0))));
     common = leader.cache.map();
   }
 
@@ -130,7 +132,7 @@ class ForgottenMapsTest {
         returnWith(
             new MapChange.PlanPartitions(2),
             place(1),
-            new MapChange.Founded(List.of(1)),
+            new MapChange.Founded(List.of(GroupId.of(1))),
             new MapChange.OpenPartitions(2));
     commit(new MapChange.Outrank(returning.cache.map().epoch()));
     if (placedAgain) {
@@ -147,14 +149,14 @@ class ForgottenMapsTest {
     reconciler.hostAll();
 
     assertThat(setAside).containsExactly("partition-1");
-    assertThat(lost).containsExactly(1);
+    assertThat(lost).containsExactly(ShardId.root(1));
     assertThat(leader.cache.map().plannedPartitions()).isEqualTo(2);
   }
 
   @Test
   void aPartitionWhoseFoundingAloneIsForgottenKeepsItsReplicas() {
     CatalogMap placed = place(1).applyTo(new MapChange.PlanPartitions(2).applyTo(common));
-    CatalogMap forgotten = new MapChange.Founded(List.of(1)).applyTo(placed);
+    CatalogMap forgotten = new MapChange.Founded(List.of(GroupId.of(1))).applyTo(placed);
 
     CatalogMap outranking = new MapChange.Outrank(forgotten.epoch()).applyTo(placed);
 
@@ -196,7 +198,7 @@ class ForgottenMapsTest {
   }
 
   private static MapChange place(int partition) {
-    return new PlaceGroups(List.of(new PlaceGroups.Step(partition, 0, FOUNDERS)));
+    return new PlaceGroups(List.of(new PlaceGroups.Step(GroupId.of(partition), 0, FOUNDERS)));
   }
 
   private Member member(int number) {

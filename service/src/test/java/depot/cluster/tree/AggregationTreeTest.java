@@ -12,11 +12,13 @@ import depot.audit.AuditResult;
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.Member;
 import depot.cluster.partition.PartitionAccess;
+import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.Peers;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.query.AncestryQuery;
 import depot.query.AuditQuery;
 import depot.query.CoveredResult;
@@ -516,7 +518,7 @@ class AggregationTreeTest {
     return reading.stream()
         .anyMatch(read ->
             !read.node().equals(node)
-                && network.replicas(read.partition()).getFirst().id().equals(node));
+                && network.replicas(GroupId.of(read.partition())).getFirst().id().equals(node));
   }
 
   /// A clock which also shows that the root is still at work.
@@ -623,14 +625,15 @@ class AggregationTreeTest {
     }
 
     @Override
-    public Optional<Coverage> pin(int partition, Duration deadline) {
-      return Optional.of(Coverage.of(SNAPSHOTS.get(partition).entry()));
+    public Optional<Coverage> pin(ShardId shard, Duration deadline) {
+      return Optional.of(Coverage.of(SNAPSHOTS.get(shard.partition()).entry()));
     }
 
     @Override
     public <R> Optional<R> read(
-        int partition, long version, Function<PartitionSnapshot, R> reader) {
-      assertThat(network.replicas(partition)).extracting(Member::id).contains(node);
+        ShardId shard, long version, Function<PartitionSnapshot, R> reader) {
+      int partition = shard.partition();
+      assertThat(network.replicas(GroupId.of(partition))).extracting(Member::id).contains(node);
       reading.add(new Read(node, partition));
       if (behind.contains(node)
           || purged.contains(node)
@@ -645,7 +648,7 @@ class AggregationTreeTest {
     }
 
     @Override
-    public boolean hasCompacted(int partition, long version) {
+    public boolean hasCompacted(ShardId shard, long version) {
       return purged.contains(node);
     }
   }
