@@ -6,7 +6,6 @@ import depot.cluster.archive.RecordCheck;
 import depot.cluster.catalog.BackupStoreMark;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.ExpectedRevision;
-import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.LeaderTime;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
@@ -17,6 +16,7 @@ import depot.cluster.objectstore.ObjectStore;
 import depot.cluster.partition.Marks;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.roads.ClusterRoads;
+import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
@@ -307,10 +307,7 @@ public final class Backups implements AutoCloseable {
   }
 
   private List<String> candidates() {
-    return topology.map().replicas(GroupAssignment.CATALOG).stream()
-        .map(Member::id)
-        .sorted()
-        .toList();
+    return topology.map().replicas(GroupId.CATALOG).stream().map(Member::id).sorted().toList();
   }
 
   @Override

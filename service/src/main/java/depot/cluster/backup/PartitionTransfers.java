@@ -1,17 +1,18 @@
 package depot.cluster.backup;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.objectstore.ObjectStore;
 import depot.cluster.partition.Marks;
 import depot.cluster.partition.PartitionImages;
 import depot.cluster.partition.PartitionReply;
+import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.ReplicaSelector;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
+import depot.plan.ShardId;
 import depot.runtime.Timing;
 import depot.store.ImageChunk;
 import java.io.IOException;
@@ -58,7 +59,11 @@ final class PartitionTransfers {
       Optional<StoredPartition> earlier,
       @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> logIndex) {}
 
-  record Download(int partition, String restoreId, StoredPartition image) {}
+  record Download(int partition, String restoreId, StoredPartition image) {
+    ShardId shard() {
+      return ShardId.only(partition);
+    }
+  }
 
   private final String identity;
   private final Topology topology;
@@ -76,11 +81,12 @@ final class PartitionTransfers {
     this.peers = peers;
     this.images = images;
     peers.serve(LACKS_CLAIM, (claim, _) -> store.isPresent() && !claim.isIn(store.get()));
-    peers.serve(RETRACTED_LOADS, (partition, _) -> images.retractedLoads(partition));
+    peers.serve(RETRACTED_LOADS, (partition, _) -> images.retractedLoads(ShardId.only(partition)));
     peers.serve(HAS_PARTED, (mark, _) -> images.hasPartedFrom(mark));
     peers.serve(
         READ_INDEX,
-        (partition, _) -> images.readIndex(partition, BackupTiming.POLL_TIMEOUT).orElse(-1L));
+        (partition, _) ->
+            images.readIndex(ShardId.only(partition), BackupTiming.POLL_TIMEOUT).orElse(-1L));
     var tasks = new PolledTasks("backup-transfer", StoredFile.AT_ONCE);
     peers.serve(
         UPLOAD,
@@ -88,7 +94,7 @@ final class PartitionTransfers {
             store.isEmpty()
                 ? TaskState.noStore()
                 : images.hasApplied(
-                        request.pinned().partition(), request.logIndex().orElse(Long.MIN_VALUE))
+                        request.pinned().shard(), request.logIndex().orElse(Long.MIN_VALUE))
                     ? tasks.poll(request, task -> uploadHere(store.get(), request, task))
                     : TaskState.of(TaskState.Phase.FAILED, BEHIND));
     peers.serve(
@@ -98,14 +104,13 @@ final class PartitionTransfers {
                 ? TaskState.noStore()
                 : tasks.poll(request, task -> downloadHere(store.get(), request, task)));
     peers.serve(
-        LAST_REMOVAL,
-        (mark, _) -> images.lastRemoval(mark.partition(), mark.version()).orElse(-1L));
+        LAST_REMOVAL, (mark, _) -> images.lastRemoval(mark.shard(), mark.version()).orElse(-1L));
   }
 
   /// Checks that no other member of the catalog sees another store. An empty one may be a mount
   /// point.
   void requireShared(Claim claim) throws IOException {
-    for (String node : peers.detector().unsuspected(replicas(GroupAssignment.CATALOG, ""))) {
+    for (String node : peers.detector().unsuspected(hosts(GroupId.CATALOG, ""))) {
       if (peers.tryCall(node, LACKS_CLAIM, claim, BackupTiming.POLL_TIMEOUT).orElse(false)) {
         throw new IOException(
             "%s does not see what %s writes to the backup store; give every node the same store"
@@ -116,16 +121,17 @@ final class PartitionTransfers {
 
   /// The version of a partition's latest removal, or 0. Any one replica may be behind.
   long lastRemoval(int partition) {
-    return greatestAmongReplicas(partition, LAST_REMOVAL, new Marks.Mark(partition, 0, 0));
+    return greatestAmongReplicas(
+        ShardId.only(partition), LAST_REMOVAL, new Marks.Mark(partition, 0, 0));
   }
 
   /// How many loads a partition has retracted.
   long retractedLoads(int partition) {
-    return greatestAmongReplicas(partition, RETRACTED_LOADS, partition);
+    return greatestAmongReplicas(ShardId.only(partition), RETRACTED_LOADS, partition);
   }
 
-  private <Q> long greatestAmongReplicas(int partition, RpcMethod<Q, Long> method, Q request) {
-    return peers.detector().unsuspected(replicas(partition, "")).stream()
+  private <Q> long greatestAmongReplicas(ShardId shard, RpcMethod<Q, Long> method, Q request) {
+    return peers.detector().unsuspected(replicas(shard, "")).stream()
         .flatMap(node -> peers.tryCall(node, method, request, Timeouts.CALL).stream())
         .reduce(0L, Math::max);
   }
@@ -133,26 +139,26 @@ final class PartitionTransfers {
   /// Whether the partition is known to have reached the mark's version by another history.
   boolean hasPartedFrom(Marks.Mark mark) {
     return peers
-        .select(() -> replicas(mark.partition(), ""))
+        .select(() -> replicas(mark.shard(), ""))
         .firstAnswer(node -> peers.tryCall(node, HAS_PARTED, mark, Timeouts.CALL))
         .orElse(false);
   }
 
   StoredPartition upload(Claim claim, Marks.Mark pinned, Optional<StoredPartition> earlier)
       throws IOException, InterruptedException {
-    var request = new Upload(claim, pinned, earlier, Optional.of(readIndex(pinned.partition())));
+    var request = new Upload(claim, pinned, earlier, Optional.of(readIndex(pinned.shard())));
     String preferred = earlier.map(StoredPartition::node).orElse("");
-    return run(pinned.partition(), preferred, UPLOAD, request).image().orElseThrow();
+    return run(pinned.shard(), preferred, UPLOAD, request).image().orElseThrow();
   }
 
-  private long readIndex(int partition) throws IOException, InterruptedException {
+  private long readIndex(ShardId shard) throws IOException, InterruptedException {
     for (int round = 0; round < BackupTiming.TRANSFER_ROUNDS; round++) {
       Optional<Long> index =
           peers
-              .select(() -> replicas(partition, ""))
+              .select(() -> replicas(shard, ""))
               .firstAnswer(node ->
                   peers
-                      .tryCall(node, READ_INDEX, partition, BackupTiming.POLL_TIMEOUT)
+                      .tryCall(node, READ_INDEX, shard.asPartition(), BackupTiming.POLL_TIMEOUT)
                       .filter(it -> it >= 0));
       if (index.isPresent()) {
         return index.get();
@@ -160,18 +166,18 @@ final class PartitionTransfers {
       topology.doubt();
       Thread.sleep(BackupTiming.RETRY_PAUSE);
     }
-    throw new IOException("partition %s has no leader; see 'depot status'".formatted(partition));
+    throw new IOException("partition %s has no leader; see 'depot status'".formatted(shard));
   }
 
   /// Returns once the partition has ended its restore.
   void download(Download request) throws IOException, InterruptedException {
-    var _ = run(request.partition(), "", DOWNLOAD, request);
+    var _ = run(request.shard(), "", DOWNLOAD, request);
   }
 
   private <Q> TaskState run(
-      int partition, String preferred, RpcMethod<Q, TaskState> method, Q request)
+      ShardId shard, String preferred, RpcMethod<Q, TaskState> method, Q request)
       throws IOException, InterruptedException {
-    ReplicaSelector selector = peers.select(() -> replicas(partition, preferred));
+    ReplicaSelector selector = peers.select(() -> replicas(shard, preferred));
     String reason = "none of its replicas answers; see 'depot status'";
     for (int round = 0; round < BackupTiming.TRANSFER_ROUNDS; round++) {
       for (String node : selector) {
@@ -185,20 +191,23 @@ final class PartitionTransfers {
           return state.get();
         } else if (state.get().phase() == TaskState.Phase.REFUSED) {
           throw new BackupRefusedException(
-              "partition %s: %s".formatted(partition, state.get().detail()));
+              "partition %s: %s".formatted(shard, state.get().detail()));
         }
         reason = "on %s, %s".formatted(node, state.get().detail());
       }
       topology.doubt();
       Thread.sleep(BackupTiming.RETRY_PAUSE);
     }
-    throw new IOException("partition %s: %s".formatted(partition, reason));
+    throw new IOException("partition %s: %s".formatted(shard, reason));
   }
 
-  private List<String> replicas(int partition, String preferred) {
-    var nodes =
-        new ArrayList<>(topology.map().replicas(partition).stream().map(Member::id).toList());
-    Collections.shuffle(nodes, new SplittableRandom(partition));
+  private List<String> replicas(ShardId shard, String preferred) {
+    return hosts(topology.map().groupOf(shard), preferred);
+  }
+
+  private List<String> hosts(GroupId group, String preferred) {
+    var nodes = new ArrayList<>(topology.map().replicas(group).stream().map(Member::id).toList());
+    Collections.shuffle(nodes, new SplittableRandom(group.number()));
     nodes.sort(Comparator.comparing(node -> !node.equals(preferred)));
     return nodes;
   }
@@ -231,12 +240,11 @@ final class PartitionTransfers {
           chunk -> {
             task.requireCaller();
             return requireDone(
-                    images.stage(
-                        request.partition(), request.restoreId(), chunk, Timing.CLIENT_COMMIT))
+                    images.stage(request.shard(), request.restoreId(), chunk, Timing.CLIENT_COMMIT))
                 .drops();
           });
     }
-    var _ = requireDone(images.install(request.partition(), request.restoreId()));
+    var _ = requireDone(images.install(request.shard(), request.restoreId()));
     return TaskState.DONE;
   }
 

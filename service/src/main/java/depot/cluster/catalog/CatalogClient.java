@@ -2,6 +2,7 @@ package depot.cluster.catalog;
 
 import depot.cluster.catalog.CatalogState.Command;
 import depot.cluster.catalog.CatalogState.Verdict;
+import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.LeaderSearches;
 import depot.cluster.rpc.MessageCodec;
@@ -250,7 +251,7 @@ public final class CatalogClient implements Catalog {
       throws InterruptedException {
     ReplicaSelector selector = peers.select(this::likeliestFirst);
     LeaderSearches searches = peers.leaderSearches();
-    while (searches.awaitTurn(LeaderSearches.CATALOG, false, deadline)) {
+    while (searches.awaitTurn(GroupId.CATALOG, false, deadline)) {
       for (String member : selector) {
         if (deadline.passed() || Thread.currentThread().isInterrupted()) {
           break;
@@ -259,7 +260,7 @@ public final class CatalogClient implements Catalog {
         Optional<byte[]> verdict = answer.flatMap(Answer::verdict);
         if (verdict.isPresent()) {
           likelyLeader = member;
-          searches.noteAnswer(LeaderSearches.CATALOG);
+          searches.noteAnswer(GroupId.CATALOG);
           return verdict;
         }
         if (answer.isEmpty() && likelyLeader.equals(member)) {
@@ -270,7 +271,7 @@ public final class CatalogClient implements Catalog {
           verdict =
               relay.flatMap(it -> ask(member, it, request, deadline)).flatMap(Answer::verdict);
           if (verdict.isPresent()) {
-            searches.noteAnswer(LeaderSearches.CATALOG);
+            searches.noteAnswer(GroupId.CATALOG);
             return verdict;
           }
         }
@@ -279,7 +280,7 @@ public final class CatalogClient implements Catalog {
       if (Thread.interrupted()) {
         throw new InterruptedException();
       }
-      searches.noteFailure(LeaderSearches.CATALOG);
+      searches.noteFailure(GroupId.CATALOG);
     }
     return Optional.empty();
   }
@@ -352,7 +353,7 @@ public final class CatalogClient implements Catalog {
     List<String> members =
         Stream.of(
                 cache.map().member(likelyLeader).stream(),
-                cache.map().replicas(GroupAssignment.CATALOG).stream(),
+                cache.map().replicas(GroupId.CATALOG).stream(),
                 local.get().stream()
                     .filter(replica -> replica.status().phase() == ReplicaStatus.Phase.LEADING)
                     .map(_ -> cache.self()))

@@ -3,6 +3,7 @@ package depot.cluster.partition;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.store.UnknownFormatException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -30,7 +31,7 @@ public record Marks(List<Mark> list) {
     public static final long ANY_DIGEST = 0;
 
     public static Mark of(Coverage.Entry entry) {
-      return new Mark(entry.partition(), entry.version(), entry.digest());
+      return new Mark(entry.shard().asPartition(), entry.version(), entry.digest());
     }
 
     /// Stands for lost changes whose versions are not known. Nothing descends from it, since the
@@ -46,6 +47,10 @@ public record Marks(List<Mark> list) {
       return new Mark(partition, 0, 1);
     }
 
+    public ShardId shard() {
+      return ShardId.only(partition);
+    }
+
     public boolean standsForLoss() {
       return version == 0 && digest != ANY_DIGEST;
     }
@@ -54,7 +59,7 @@ public record Marks(List<Mark> list) {
   public Marks {
     list =
         list.stream()
-            .sorted(Comparator.comparingInt(Mark::partition).thenComparingLong(Mark::version))
+            .sorted(Comparator.comparing(Mark::shard).thenComparingLong(Mark::version))
             .toList();
   }
 
@@ -78,7 +83,8 @@ public record Marks(List<Mark> list) {
   public byte[] encode() {
     var encoded = new byte[list.size() * MARK_BYTES];
     var bytes = ByteBuffer.wrap(encoded);
-    list.forEach(it -> bytes.putInt(it.partition()).putLong(it.version()).putLong(it.digest()));
+    list.forEach(
+        it -> bytes.putInt(it.shard().asPartition()).putLong(it.version()).putLong(it.digest()));
     return encoded;
   }
 

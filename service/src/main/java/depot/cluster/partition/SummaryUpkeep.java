@@ -2,6 +2,7 @@ package depot.cluster.partition;
 
 import depot.cluster.catalog.Topology;
 import depot.index.Segment;
+import depot.plan.ShardId;
 import depot.query.PartitionSnapshot;
 import depot.query.PartitionSummary;
 import depot.runtime.PeriodicTask;
@@ -19,7 +20,7 @@ import java.util.concurrent.CancellationException;
 /// Keeps the [KeptSummaries] of this node's replicas up to date, on a thread that yields to plans.
 final class SummaryUpkeep implements AutoCloseable {
   private final Topology topology;
-  private final Map<Integer, HostedPartition> hosted;
+  private final Map<ShardId, HostedPartition> hosted;
   private final CompactionThrottle throttle;
   private final KeptSummaries summaries;
   private final PeriodicTask task;
@@ -28,7 +29,7 @@ final class SummaryUpkeep implements AutoCloseable {
   /// @param hosted a live view, safe for threads
   SummaryUpkeep(
       Topology topology,
-      Map<Integer, HostedPartition> hosted,
+      Map<ShardId, HostedPartition> hosted,
       CompactionThrottle throttle,
       Path directory) {
     this.topology = topology;
@@ -58,15 +59,15 @@ final class SummaryUpkeep implements AutoCloseable {
             .map(here -> sourceOf(here.getKey(), here.getValue()))
             .toList(),
         partition ->
-            topology.map().replicas(partition).stream()
+            topology.map().replicasOf(ShardId.only(partition)).stream()
                 .anyMatch(node -> node.id().equals(topology.self().id())));
   }
 
-  private KeptSummaries.Source sourceOf(int partition, HostedPartition here) {
+  private KeptSummaries.Source sourceOf(ShardId shard, HostedPartition here) {
     return new KeptSummaries.Source() {
       @Override
       public int partition() {
-        return partition;
+        return shard.asPartition();
       }
 
       @Override

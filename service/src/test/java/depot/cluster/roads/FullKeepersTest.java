@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import depot.cluster.FakeNetwork;
-import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Member;
+import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.Peers;
 import depot.formats.RoadMapListing;
@@ -56,7 +56,7 @@ class FullKeepersTest {
 
   @Test
   void twoMachinesInOneZoneAreTooFew() throws IOException {
-    network.unplaced.add(GroupAssignment.CATALOG);
+    network.unplaced.add(GroupId.CATALOG.number());
     BlockExchange first =
         network.members().stream()
             .map(Member::id)
