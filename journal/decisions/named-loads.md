@@ -43,3 +43,9 @@ The old parsers of files went. A load whose file now reads otherwise cannot coun
 The search for a load that a file begins with went too, and with it the count of rows in that refusal. `NamedLoadsIT.filesAreReadTwiceAtMostWhateverTheirOptions` counts the bytes read.
 
 **`--command`.** A pipe cannot tell an export that ended from one that died at the end of a row. The command runs under `bash -o pipefail`, since `psql | gzip` would otherwise exit with gzip's 0.
+
+## A double count during the upgrade
+
+An independent tester sent one file twice, with no name, while a node of 0.3.0 still ran: first with the new command, which saved it as `unnamed`, and then with the old one, which that node let save it under its hash. 500 rows counted as 1,000, with exit 0.
+We had checked the first-load rule in the new clients, and forgotten that the old ones stay in use. Giving the load its hash until level 7 would have kept the old ids alive in three clients. So no load begins as `unnamed` below level 7, and the clients' own
+listing of a partition's loads goes. The lab's K7 covers it.

@@ -34,7 +34,7 @@ def saved(node: Node) -> list[int]:
     return sorted(load["savedRows"] for load in node.call("GET", "/v1/loads")[1]["loads"])
 
 
-@mended("K7", r"on 0.3.0 \[1, 409\]; at level 6 \[1, 1, 0, 1, 0, 1\] and 409; at 7 \[1, 1, 0\]; replayed alike; saved \[0, 50, 50, 50, 50\]")
+@mended("K7", r"on 0.3.0 \[1, 409\]; at level 6 \[1, 1, 1, 0, 1, 0, 1\] and 409; at 7 \[1, 1, 0\]; replayed alike; saved \[0, 50, 50, 50, 50\]")
 def through_an_upgrade() -> str:
     previous = os.environ["PREVIOUS"]
     for name, rows in {"a": places(ROWS, 1), "floats": places(ROWS, 1).astype("float32"), "b": places(ROWS, 2)}.items():
@@ -52,7 +52,7 @@ def through_an_upgrade() -> str:
     on_old_nodes = [ingest(first, "floats", 0), status_in_python(first)]
     upgrade(first)
     late = "--load=late", "--date=2026-01-01", "--period=2026-01-02..2026-01-02", "--late"
-    sends = [("a", 0), ("floats", 0), ("a", 1), ("b", 1), ("b", 1, "--load=b"), ("b", 1, *late)]
+    sends = [("a", 0), ("floats", 0), ("a", 1), ("a", 1, "--load=a"), ("b", 1), ("b", 1, "--load=b"), ("b", 1, *late)]
     at_6 = [ingest(first, *it) for it in sends]
     status = first.call("PUT", "/v1/partitions/0/loads/unnamed", {"rows": 1, "sha256": "e" * 64})[0]
     assert first.status()["formatLevel"] == 6

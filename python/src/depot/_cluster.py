@@ -30,6 +30,7 @@ _CODE_HEADER = re.compile(
 _BATCH_ROWS = 65_536
 _BATCHES_IN_FLIGHT = 8
 _UNNAMED = "unnamed"
+_LEVEL_OF_UNNAMED = 7
 _HASH_ID_HEX_DIGITS = 32
 _ROAD_BLOCK_BYTES = 4 << 20
 _BULK_TIMEOUT_SECONDS = 60.0
@@ -134,8 +135,13 @@ class Cluster:
         shape = self._connection.json("GET", "/v1/partitions", expect={"space": str})
         if "allowedArea" in shape:
             self._require_in_area(partition, load, array, shape["allowedArea"])
-        if load == _UNNAMED:
-            self._require_first(partition)
+        if load == _UNNAMED and shape.get("formatLevel", _LEVEL_OF_UNNAMED) < _LEVEL_OF_UNNAMED:
+            # Through a node of 0.3.0, its own clients would save the same rows again, under their hash.
+            detail = (
+                "until every node has release 0.4.0, a partition's first load needs a name too."
+                " If these rows are in none of its loads, give an id as load="
+            )
+            raise DepotError(detail, 409, {"detail": detail})
         if days.any():
             self._require_unexpired(partition, load, sha256, _points.first_date(days))
         own = {"partition": partition, "id": load, "rows": len(array), "savedRows": int}
@@ -190,20 +196,6 @@ class Cluster:
         """One page of a partition's loads."""
         query = urlencode({"partition": partition, **filters})
         return self._connection.json("GET", "/v1/loads?" + query, expect={"loads": list})["loads"]
-
-    def _require_first(self, partition: int) -> None:
-        """A node of 0.3.0 does not check this."""
-        earlier = [
-            it["id"]
-            for it in self._loads(partition)
-            if not it["restore"] and (it["savedRows"] or it["state"] != "complete")
-        ]
-        if earlier and not self._loads(partition, id=_UNNAMED):
-            detail = (
-                f"partition {partition} has load {earlier[0]!r} already, and only its first load may go without a"
-                " name. If these rows are in none of its loads, give a new id as load=; under it every row counts"
-            )
-            raise DepotError(detail, 409, {"detail": detail})
 
     def _require_in_area(self, partition: int, load: str, array: np.ndarray, area: "dict[str, Any]") -> None:
         """Otherwise the batches inside the area would be saved, and the load never finish."""

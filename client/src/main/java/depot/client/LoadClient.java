@@ -10,6 +10,7 @@ import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.load.LoadPeriod;
 import depot.load.LoadTerms;
+import depot.plan.FormatLevel;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
@@ -66,10 +67,8 @@ public final class LoadClient {
       manifest = manifest.withId(hashId);
     }
     Optional<Load> known = find(partition, manifest.id());
-    // A node of 0.3.0 does not check this.
     if (known.isEmpty() && terms.name().isEmpty()) {
-      Optional<String> objection =
-          Load.objectionToUnnamed(manifest.id(), listAll(OptionalInt.of(partition)));
+      Optional<String> objection = objectionToNewUnnamed();
       if (objection.isPresent()) {
         throw new IOException(objection.get());
       }
@@ -82,6 +81,15 @@ public final class LoadClient {
               .formatted(load.id(), partition));
     }
     return load.hasAllRows() ? 0 : send(load, drops) - rowsSavedByThisClient(load);
+  }
+
+  /// Why no load may begin without a name yet, if none may. Through a node of release 0.3.0, its
+  /// own clients would save the same rows again, under their hash.
+  public Optional<String> objectionToNewUnnamed() throws IOException {
+    JsonNode level = connection.getJson("/v1/partitions").path("formatLevel");
+    return level.asInt(FormatLevel.RELEASE_0_4) < FormatLevel.RELEASE_0_4
+        ? Optional.of(LoadManifest.UNNAMED_AWAITS_UPGRADE)
+        : Optional.empty();
   }
 
   /// Returns the rows that this object has been the first to save.

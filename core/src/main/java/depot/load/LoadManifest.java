@@ -27,6 +27,10 @@ public record LoadManifest(
   /// The id of a load that was given none. Only a partition's first load may have it.
   public static final String UNNAMED = "unnamed";
 
+  /// Why no load begins under that id below format level 7.
+  public static final String UNNAMED_AWAITS_UPGRADE =
+      "until every node has release 0.4.0, a partition's first load needs a name too. If these rows are in none of its loads, give an id with --load";
+
   public static final int MAX_ID_CHARS = 128;
   public static final int MAX_BATCH_ROWS = 65_536;
   public static final int MAX_BATCHES = 1 << 18;

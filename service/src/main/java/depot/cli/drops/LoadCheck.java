@@ -46,6 +46,9 @@ record LoadCheck(
         unnamed
             ? Load.objectionToUnnamed(manifest.id(), others)
             : others.stream().flatMap(load -> load.overlapWith(manifest).stream()).findFirst();
+    if (unnamed && objection.isEmpty()) {
+      objection = client.objectionToNewUnnamed();
+    }
     return new LoadCheck(
         part,
         manifest,

@@ -124,7 +124,11 @@ public final class LoadRoutes {
         break;
       }
     }
+    boolean isNew = loads.stream().noneMatch(load -> load.id().equals(manifest.id()));
     Load.objectionToUnnamed(manifest.id(), loads)
+        .or(() ->
+            Optional.of(LoadManifest.UNNAMED_AWAITS_UPGRADE)
+                .filter(_ -> isNew && manifest.id().equals(LoadManifest.UNNAMED)))
         .ifPresent(reason -> {
           throw new ProblemException(409, LoadPrivacy.of(call).shownRefusal(reason, id(call)));
         });
