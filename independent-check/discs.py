@@ -1,4 +1,4 @@
-"""Certificates with solid discs, as docs/guarantees.md defines them. Both claims are searched by halving boxes.
+"""Certificates with solid discs, as design/proofs.md defines them. Both claims are searched by halving boxes.
 
 The work is limited, so a large certificate may stay undecided. The lemma behind the kernels is not checked here.
 """

@@ -2,7 +2,7 @@
 
 > A pin could cover a batch that two old disks in turn then lost. A follower now marks its tail only under a leader that is in every list
 
-**Problem.** [One survivor](../../docs/guarantees.md#the-witness) commits its last entries by a mark, if their leader has synced them. That is two replicas, whatever the size of the group.
+**Problem.** [One survivor](../../design/recovery.md#the-witness) commits its last entries by a mark, if their leader has synced them. That is two replicas, whatever the size of the group.
 A start that hears every member of its list does not compare its log with the mark, since one of them must have each committed entry. Both hold only if that leader is on the list.
 
 1. The leader a adds d. The entry and one batch reach b and d, and d is elected.

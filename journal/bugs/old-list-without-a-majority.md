@@ -3,7 +3,7 @@
 > A leaver stops once it sees its removal, so only a catalog that has switched still needs the old list
 
 **Problem.** `ConfigurationChangeTest.threeOfFourElectALeaderThoughOnlyTheLeaverHasItsRemoval` stalled for good in 4 runs of 41. Four members shrink to three, and the leader dies.
-Its successor's first entry lists three, and the leaver stops when it gets that entry. If its reply is lost, or the term ends, [the old list](../../docs/guarantees.md#three-disks) still needs three of four, and two run.
+Its successor's first entry lists three, and the leaver stops when it gets that entry. If its reply is lost, or the term ends, [the old list](../../design/recovery.md#three-disks) still needs three of four, and two run.
 
 | Option | |
 |---|---|

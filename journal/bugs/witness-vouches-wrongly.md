@@ -2,7 +2,7 @@
 
 > A former member lowered the mark of a group that ran on, and a replaced process passed for its successor
 
-[The witness](../../docs/guarantees.md#the-witness) knows a member only by its name and the end of its log. Three faults lay where the model does not reach: declared losses, and two processes under one name.
+[The witness](../../design/recovery.md#the-witness) knows a member only by its name and the end of its log. Three faults lay where the model does not reach: declared losses, and two processes under one name.
 Each was found by reading, and then reproduced. None was released.
 
 | Fault | Repair | Test |

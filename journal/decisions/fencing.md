@@ -15,7 +15,7 @@ dead one returned. Repair could not help, since it needs a leader. With five nod
 | Five replicas | Two thirds more disk, and the gate would still wait for all |
 | **A third party records who is ignored** | Chosen. It is the in-sync set of Kafka and the configuration manager of PacificA, laid over Raft. It costs nothing while all three run |
 
-[The guarantees](../../docs/guarantees.md#fencing) have the rules.
+[The guarantees](../../design/recovery.md#fencing) have the rules.
 
 ## What independent checks changed
 

@@ -3,7 +3,7 @@
 > A bitmap of occupied cells, and balls on a raster in a chart for each tile; the sweep stays for sparse drops
 
 **The problem.** Where drops fill an area, weights on drops stall at about 33.2 km on `courier-dense`, under radii near 37 km.
-[Solid discs](../../docs/guarantees.md#solid-discs) count the overlap that weights cannot. A prototype with one map projection and the incubating
+[Solid discs](../../design/proofs.md#solid-discs) count the overlap that weights cannot. A prototype with one map projection and the incubating
 Vector API proved 34.85 km in 50 processor seconds, given its summaries. The product must also work anywhere on Earth, without that API, by a deadline,
 and must get its holes from a cluster.
 

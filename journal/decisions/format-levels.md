@@ -35,3 +35,13 @@ supports it, the suite fails: old replicas stop at the first new entry and say s
 unknown entries and files in `CatalogStateTest`, `PartitionHostTest` and `UnknownEntryTest` fail on 8e57a56.
 
 **Not tested:** a later level of the catalog's entries or of files, on real processes; and an upgrade between two real releases, since there is none.
+
+## What levels 2 to 6 added
+
+| Level | Adds |
+|---|---|
+| 2 | [Removals](../../docs/guide/removals.md): the log entries `Retract`, `Erase` and `Purge`, the state `retracted` of a load, and format 4 of a partition's manifest, which is written only after a removal |
+| 3 | Stricter entries. In the chain of plans, the entries `BeginLevel3`, `Aged` and `Withdraw`; after the first, its checkpoint has the time at which each named plan was listed and that at which each new plan's cut began, its notes on requests lose any drop that they name, a plan replaces its request's open note, and it never forgets how a scheduled request ended. For partitions: `FinishRestore`; and `Strict`, around the entries of loads, restores and removals, under which a restore that has ended takes nothing, a retraction of drops that are missing is refused, an unfinished retraction can be closed (a new state of a load), loads and erased polygons are limited, and a retraction reads the erased polygons of a restored backup |
+| 4 | Fuller records. In the table of fences, the command `StartAs` and a field of `SetFence`, which record the [starts of processes](../bugs/two-processes-one-name.md). In the chain of plans, a declared loss marks the last listings, and the entry `BeforeLosses` finds them; `CloseAsNoted` closes a request only if its note is the one that was seen. A partition takes no command until the catalog has recorded its founding. Without TLS, nodes [prove that they know the secret](../bugs/secret-to-a-stranger.md), and no longer send it |
+| 5 | Release 0.2.0. The catalog's table of road maps. In the chain of plans: `OnRecords`, and a field of `Publish`, which record each partition's version and digest and the partitions that a restore has yet to finish; `TakeSiteIds`, `SkipIds` and `EarlierInSeries`, for the counter of site ids and the keyed names of series; `WithBodies` and `ForgetQuestions`. For partitions: `Skip`; and `Recorded`, `SealPlaces` and `ForgetPlaces`, which keep removed places until a purge, in format 5 of the manifest. Weights, in format 2 of a batch and of a segment. Dates, in format 2 of a batch and 3 of a segment; `Expire`, a load's period and parts, and the queries and questions with a window. The `background` priority of a query, and the files in `summaries/`. The query for counted cells, and `shortenTrips` in a question. In the table of fences: `Vote`, `Mark`, `Seal`, `GiveUp` and a record's `witness`. Each group's switch to [three disks](../../design/recovery.md#three-disks): a marker file, and a field of appends and of a replica's state. The query for uncovered arrivals, the final audit's priorities, and the calls that save a plan's body in two parts. Added partitions: `PlanPartitions`, `OpenPartitions` and a field of the map. For backups by the cluster: `StageImage` and `InstallImage`, the `staged_` files of a checkpoint, `RestorePlan` and `RestoreLatest`, and the calls `backup.*`. Restores and purges need this level. For covers: the queries of boxes and bands, `cover` and `leaveOut` in questions, and certificates of boxes. For capacities: the queries of pivot cells and trips, `capacity` in questions, and priced boxes and an assignment in a plan's body |
+| 6 | Release 0.3.0. For partitions: `AtRevision`, around a load's opening or closing, or on its way to the leader around an erasure; a load's count of reopenings, and its `fingerprints`; an `Erase` with its scope, which partition 0's receipt keeps, and `ReadErasureScope`; `Disown`; and `Recorded` around `Expire`. In the table of road maps, `seenChanges`. `RecordBackupStore`, and the map's `backupStore`. `RecordErasure`, and the growth's `erasures`. In the backup store's index, `defects`, `finishedJobs` and `restoredPlanId`; in a backup, `endedNights` and `emptyRemovals`. Road maps of version 2, which have shores, and their manifests' `shorePages`. The calls `purge.revision`, `backup.read-index` and `backup.has-parted`, an upload's `logIndex`, a job's `revision`, a start's `unsynced`, and a clock's `agreedMillis`. `Ordered` around a removal, and its second receipt; `Exempt`, which also notes what an abandoned restore lacks; `DiscardRestore`; and in an expiry's receipt, whether its places were recorded. `RefuseName` in the chain of plans. The calls `backup.uncompared`, `backup.retracted-loads`, `purge.unrecorded-expiry`, `plans.warn-of-heap` and `node.stored-loads`. At any level, and passed over by 0.2.0: the calls `node.call-back`, `node.called-back`, `tree.withdraw` and `Spans`; a query owner's `request`; the store's `index/*.copy`; a checkpoint's file `spans`; the records' `anyLoss`; and a refusal's `inDoubt` |

@@ -16,7 +16,7 @@ Every figure here is from six nodes on four cores of a machine with a load avera
 | A slow disk | A leader whose followers have synced an entry 0.3 s before it hands over every group that its node leads. A slow follower is not offered the leadership back |
 | The client | Sends a batch to a second node once the first has answered nothing for 0.3 s, within a `HedgeBudget` |
 | A call to a leader | Is given up when another node says that it leads, and not after a time (`Peers.callUnless`) |
-| A pin | Also asks the replicas if the leader may be gone. [The rule](../../docs/guarantees.md#takeovers-and-pins-with-no-leader) |
+| A pin | Also asks the replicas if the leader may be gone. [The rule](../../design/recovery.md#takeovers-and-pins-with-no-leader) |
 | The tree | Nodes report failed peers upwards, and a pin carries the root's suspects down |
 | Saving a plan | All three copies start together |
 

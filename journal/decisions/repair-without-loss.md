@@ -64,7 +64,7 @@ two restarts under traffic, or a damaged replica ahead of its only source replic
 
 ## Evidence
 
-The tests named in [the guarantees](../../docs/guarantees.md#five-rules-for-recovery) were run on the code before these changes. All failed, but for the one that shows that a
+The tests named in [the guarantees](../../design/recovery.md#five-rules-for-recovery) were run on the code before these changes. All failed, but for the one that shows that a
 finished removal ends the wait, which guards the new rule. On real processes, the review's schedule for the flipped bit ended with three identical, good segments and one repair. With a bad sector in the log or in a
 segment, the cluster was healthy again, and stayed available through a peer's restart.
 

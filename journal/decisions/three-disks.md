@@ -8,7 +8,7 @@ After a power cut with one of seven machines gone there was no plan until `admin
 ## Options
 
 [In-sync replicas](in-sync-replicas.md) were designed first, beside a witness on a fourth machine; that entry has their costs. Its last repair, rule 11, made the catalog record every commit for a fence's first 30 s.
-On a second reading that rule can carry the whole design: if the catalog stands in for a missing member, nothing need be fenced first. [The guarantees](../../docs/guarantees.md#the-witness) have the rules.
+On a second reading that rule can carry the whole design: if the catalog stands in for a missing member, nothing need be fenced first. [The guarantees](../../design/recovery.md#the-witness) have the rules.
 
 | | In sync | The catalog as a witness (built) |
 |---|---|---|

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -88,6 +89,19 @@ class DocumentsTest {
   }
 
   @Test
+  void everyLinkToASectionFindsIt() throws IOException {
+    for (Path document : documents()) {
+      for (String link : matches(document, "]\\(((?:[^)#:\\s]+\\.md)?#[^)]+)\\)")) {
+        int hash = link.indexOf('#');
+        Path page = hash == 0 ? document : document.resolveSibling(link.substring(0, hash));
+        assertThat(anchors(page))
+            .as("the link %s of %s", link, document)
+            .contains(link.substring(hash + 1));
+      }
+    }
+  }
+
+  @Test
   void everyClassThatADocumentNamesExists() throws IOException {
     var known = new HashSet<>(EXTERNAL_NAMES);
     known.addAll(matches(ROOT.resolve("deploy/alerts.yml"), "alert: (\\w+)"));
@@ -116,6 +130,14 @@ class DocumentsTest {
         .isEmpty();
   }
 
+  private static List<String> anchors(Path page) throws IOException {
+    var anchors = new ArrayList<>(matches(page, "<a id=\"(.+?)\">"));
+    for (String heading : matches(page, "(?m)^#+ (.*)$")) {
+      anchors.add(heading.toLowerCase(Locale.ROOT).replaceAll("[^\\w -]", "").replace(' ', '-'));
+    }
+    return anchors;
+  }
+
   /// An entry of the journal names the classes and tests of its own day.
   private static List<Path> currentDocuments() throws IOException {
     return documents().stream().filter(it -> !it.startsWith(ROOT.resolve("journal"))).toList();
@@ -126,7 +148,8 @@ class DocumentsTest {
     for (String name : List.of("README", "ARCHITECTURE", "CHANGELOG", "CONTRIBUTING")) {
       documents.add(ROOT.resolve(name + ".md"));
     }
-    for (String directory : List.of("docs", "journal", "independent-check", "lab/fleet")) {
+    for (String directory :
+        List.of("docs", "design", "journal", "independent-check", "lab/fleet")) {
       documents.addAll(files(ROOT.resolve(directory), ".md"));
     }
     documents.add(ROOT.resolve("lab/fault-suite.md"));

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /// little more on the sphere. It claims that every point within `sizes[i]`·ρ of its centre has a
 /// drop within `holes[i]`. Balls of radius L that cover the drops then cover the whole disc once
 /// they are widened to ρ, and so must overlap. A [DiscKernel] counts that overlap, which weights on
-/// drops alone cannot. `docs/guarantees.md` has the exact claim and its proof.
+/// drops alone cannot. `design/proofs.md` has the exact claim and its proof.
 ///
 /// @param centres the centre of each disc, in a space of two dimensions
 /// @param sizes for each disc, its radius in units of its scale; a kernel of that size must exist

@@ -15,7 +15,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /// What farthest-first gives on some drops: sites that, with the fixed depots, cover them within
-/// twice the certificate's bound, or three times among candidates. See docs/guarantees.md.
+/// twice the certificate's bound, or three times among candidates. See design/proofs.md.
 record GreedySolution(Points sites, Certificate certificate) {
   private static final int SITES_PER_HELD_BACK_SITE = 10;
 

@@ -6,7 +6,7 @@ import java.util.Optional;
 
 /// The third party that keeps one group's [FenceRecord]. With it, a group of three can restart a
 /// replica beside a dead one, and outlive two deaths in turn. See "Three disks" and "Fencing" in
-/// docs/guarantees.md.
+/// design/recovery.md.
 public interface FenceRegistry {
   /// Whether a silent member should be fenced. It should not if the registry is likely to fail
   /// together with the group, since only the registry can lift a fence.

@@ -3,7 +3,7 @@ package depot.raft;
 import java.util.Optional;
 
 /// What the [FenceRegistry] knows as a group's *witness*, which stands in for the members that are
-/// missing from an election or a commit. See "Three disks" in docs/guarantees.md.
+/// missing from an election or a commit. See "Three disks" in design/recovery.md.
 ///
 /// The *mark* is the last entry that it has witnessed, which is committed. Once the group is
 /// adopted, every member but the omitted one has every committed entry beyond the mark.

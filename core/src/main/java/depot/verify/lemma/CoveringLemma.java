@@ -5,8 +5,8 @@ import java.util.Optional;
 /// Proves the covering lemma for a kernel: if closed unit balls cover the closed disc of radius R
 /// about the origin, then K(|c|) sums to at least 1 over their centres.
 ///
-/// It is a discharging argument, whose steps are numbered as in `docs/guarantees.md`. The centres
-/// and a surrounding ring of points are triangulated (1, 2). Each triangle gets a charge Z, and the
+/// It is a discharging argument, whose steps are numbered as in `design/proofs.md`. The centres and
+/// a surrounding ring of points are triangulated (1, 2). Each triangle gets a charge Z, and the
 /// charges add up to Σ g − V, for a constant V (3). No charge is negative (4), and V·K ≥ g (5).
 /// Steps 1 to 3 are proved by hand, given the inequalities on the ring that are checked here.
 public final class CoveringLemma {

@@ -14,7 +14,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnknownFieldSet;
 
 /// Whether a running replica knows that its group has switched to quorums of three disks. From then
-/// on, a start may go on without one member: see "Three disks" in docs/guarantees.md.
+/// on, a start may go on without one member: see "Three disks" in design/recovery.md.
 ///
 /// The leader switches first, and says so in its appends. The disk keeps a marker.
 public final class ThreeDiskSwitch {

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 /// During one run of a replica: fences a silent follower, lifts the fence when that peer runs again
 /// or the members change, and runs the [SurvivorWatch]. An adopted group has no fences.
 ///
-/// docs/guarantees.md has the rules, and the lab's `GroupModel` checks them.
+/// design/recovery.md has the rules, and the lab's `GroupModel` checks them.
 final class FenceKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(FenceKeeper.class);
   private static final int GROUP_SIZE = 3;
