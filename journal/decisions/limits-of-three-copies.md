@@ -35,4 +35,4 @@ What old releases left (maps without water, positions in their logs, covers made
 | Delete the tests | Nothing would notice if such a case came to lose more |
 | **State them in [the fault model](../../docs/guarantees.md#outside-the-model), and assert that** | A test fails if more is lost, and also if less is, so the page stays true |
 
-The cases on real processes (`lab/tests/known_issues/run KL1 KL1b VB1b K21`) keep their exact patterns under the marker `as_stated`. They were not run again for this change.
+The cases on real processes (`lab/tests/known_issues/run KL1 KL1b VB1b K21`) keep their exact patterns under the marker `as_stated`. Each was run, and was as stated. The first run of `VB1b` failed in its set-up: the jar was stale, and three launchers built it at once.
