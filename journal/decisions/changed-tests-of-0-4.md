@@ -32,6 +32,9 @@ An independent reader read the differences from 452109c1, and the adapted reprod
 | `CapacityBruteForceTest`, `CapacityTest`, `capacity.py`, `ForgedWeightsTest`, `PlanInspectorTest`, `SurroundingsIT` | New rules | Stricter |
 | `ShorterTripsTest`; tests of levels below 6 | Another baseline; deleted | As strict; with their feature |
 | The lab's K6, K17, K30, JB3, WF4, LE8b, VG7b, WO7c, TF3; set-ups that send `depot init` | Expect the right result | As strict. K46 is `mended` only because the promise changed |
+| `TwoFaultyDisksTest`, `ForgetfulDisksTest`, `ReturningHolderTest`, `ForgottenNewcomerTest`, `TwoProcessesTest`, `IdentityPollTest`, `VersionsAtStartTest`, `CutOffPlannerTest`, `PlanTokenDisclosureTest`, `ClusterIdentityTest`, KL5b, KL6; the lab's KL1, KL1b, VB1b, K21 | Expected failures now assert what happens | **Relabelled, not fixed.** The set-ups are the same, and the assertions as exact. The losses, the two committing processes and the disclosure remain, as stated limits |
+| The tests that take `GroupId` or `ShardId` | Types | As strict: compared token by token |
+| `ImportCommandTest`, `independent-check/roads`, `MapRulesIT` | Give `--one-way`; TH5 asserts the right result | As strict |
 | The ledger's 409 for a large erasure | Excused by its count | As strict. It was missed for resends after a restore, a false alarm that is mended |
 
 ## Fixes that were taken out
@@ -64,3 +67,7 @@ A 410 must carry the first receipt. The judge had also excused any refused retra
 |---|---|
 | `removals`, seed 1, beside about 200 runnable threads on 32 cores | 990 410s and 12 409s excused. **Promises 20 and 74 broken once each:** a purge outlasted its 40 s, and a question its deadline. Four false alarms of promise 25, above |
 | `upgrade` from 0.3.0, seed 1 | 447 410s excused. 67 false alarms: we had guessed that retracting any small batch forgets the earlier hashes, but one from before level 7 has no secret to delete. The record holds once that is stated |
+| `removals`, seed 2 | Held, with 1,564 410s and 15 409s excused, and 41 forgeries caught |
+| `mixed`, seed 2, beside about 80 runnable threads | 25 faults, 200 plans, no loss and no wrong answer; 3,021 410s and 21 409s excused. **Promise 58 broken once:** an export took 6.2 s |
+
+The three missed time limits came on shared, overloaded cores. That is the likely cause, but no run on cores of its own has shown it.
