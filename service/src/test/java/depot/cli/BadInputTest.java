@@ -40,7 +40,7 @@ class BadInputTest {
           lat,lon,note~1,2,"never closed~3,4,a~  | 2 | quotes are broken in '1,2,"never closed'
           lat,lon,note~1,2,"a~3,4,"b"~           | 2 | quotes are broken
           x,y~1,2~                               | 1 | of space euclidean:2
-          40.7,-74.0~1,2~                        | 1 | the header '40.7,-74.0'
+          40.7,-74.0~1,2~                        | 1 | it has no header: '40.7,-74.0'
           lat,lo                                 | 1 | the header 'lat,lo'
           lat,lon,latitude~1,2,3~                | 1 | names lat twice
           ``                                     | 1 | it is empty
