@@ -18,7 +18,7 @@ then tested over processes. The proof of the covering lemma, 990 processor secon
 | Error Prone in shards, outside Maven | Its options would stand in two places. In a copy of the tree it takes 226 s on a crowded machine, which the tests hide. Not built |
 
 - A quick build takes 34 s. A module's unit tests begin as soon as it is packaged, and tests over processes once the AOT cache is trained, which their nodes then use.
-- One job runs for every two cores, and a trial of the lab counts as three. `tools/test-seconds.txt` gives the order, and groups short classes; `./check --record` rewrites it.
+- One job runs for every two cores. A *heavy* class, which runs several clusters at once or a trial of the lab, counts as three, and only one runs for every ten cores. `tools/test-seconds.txt` gives the order, and groups short classes; `./check --record` rewrites it.
 - `FaultsIT` runs alone at the end, as before. It is the largest part that is left, and its planted bug is nearly half of it.
 - Three times as many clusters would take one another's ports while a node is stopped: by a rough count, in one run of three. So each job gets its own network namespace, where the user may make one.
 
@@ -30,10 +30,14 @@ No test, limit or seed changed.
 |---|--:|--:|--:|---|
 | The chain, with nothing beside it | | | 1,894 s | |
 | Side by side with no recorded times, beside other builds at a load of 90 to 150 | 622 s | 454 s | 1,076 s | 4,256 passed |
+| Longest first, with no limit on heavy classes, beside other work at a load up to 285; twice | 832 s; 700 s | 499 s | | `ProceduresIT` missed its 60 s both times, and [a server never stopped](../bugs/server-that-never-stopped.md) |
+| The same with nothing beside it | | | Stopped | The load still reached 226, and a trial's first recovery took 44 s of its 60 |
+| Heavy classes count as two, and the trials come late | Over 520 s | | Stopped | A load of 240. A plan of `StoredSamplesIT` was refused for want of time |
 
-We had expected the crowding to expose stalls. In that run it exposed none.
+**Wrong guesses.** After the first run we thought that crowding exposed nothing, and blamed the next failures on the other work. But the longest classes are those that run six clusters at once, so "longest first" starts them all together.
+We then meant to give the trials priority with `nice`. That does nothing here: `depot up` starts each node in a session of its own, and Linux shares the processor equally among sessions.
 
 ## The fast check
 
 `./check --fast PACKAGE` compiles only the edited files, puts those that differ from `main` through the formatter's check and Error Prone, and runs the package's unit tests. A one-line edit in `service` took 12 s,
-and a planted null in `core` was refused in 6 s. It misses the callers of a changed signature, which is why the whole check does not work this way.
+and a planted null in `core` was refused in 6 s. It misses the callers of a changed signature, which is why the whole check does not work this way. Once NullAway also refused a correct file that was compiled without its neighbours.
