@@ -19,7 +19,7 @@ then tested over processes. The proof of the covering lemma, 990 processor secon
 
 - A quick build takes 34 s. A module's unit tests begin as soon as it is packaged, and tests over processes once the AOT cache is trained, which their nodes then use.
 - One job runs for every two cores. A *heavy* class, which runs several clusters at once or a trial of the lab, counts as three, and only one runs for every ten cores. `tools/test-seconds.txt` gives the order, and groups short classes; `./check --record` rewrites it.
-- `FaultsIT` runs alone at the end, as before. It is the largest part that is left, and its planted bug is nearly half of it.
+- `FaultsIT` runs alone at the end, as before. It is the largest part that is left, and its planted bug is about half of it.
 - Three times as many clusters would take one another's ports while a node is stopped: by a rough count, in one run of three. So each job gets its own network namespace, where the user may make one.
 
 No test, limit or seed changed.
@@ -33,6 +33,10 @@ No test, limit or seed changed.
 | Longest first, with no limit on heavy classes, beside other work at a load up to 285; twice | 832 s; 700 s | 499 s | | `ProceduresIT` missed its 60 s both times, and [a server never stopped](../bugs/server-that-never-stopped.md) |
 | The same with nothing beside it | | | Stopped | The load still reached 226, and a trial's first recovery took 44 s of its 60 |
 | Heavy classes count as two, and the trials come late | Over 520 s | | Stopped | A load of 240. A plan of `StoredSamplesIT` was refused for want of time |
+| **At most three heavy classes, with nothing beside it** | 795 s | 599 s | **1,397 s** | 4,369 passed. The load still reached 160 |
+
+The aim was half of the chain's time, and this is three quarters. The first part is now bound by the processors, much of it in starting JVMs. `FaultsIT`'s planted bug took 337 s here and 213 s in the first run, mostly waiting for
+a recovery that cannot come; ending that trial at its first violation, or running it beside the others, is the next gain.
 
 **Wrong guesses.** After the first run we thought that crowding exposed nothing, and blamed the next failures on the other work. But the longest classes are those that run six clusters at once, so "longest first" starts them all together.
 We then meant to give the trials priority with `nice`. That does nothing here: `depot up` starts each node in a session of its own, and Linux shares the processor equally among sessions.
