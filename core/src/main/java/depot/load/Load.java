@@ -3,24 +3,43 @@ package depot.load;
 import depot.plan.OpenLoad;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.UnaryOperator;
 
-/// One file's rows in one partition, and how many of them are saved.
+/// One file's rows in one partition, and how many of them are saved. Once the partition has split,
+/// shard 0 has the load with its rows as they were last counted, and each other shard that has some
+/// has a copy with only its own.
 ///
 /// @param rowsBySender the rows that each of the latest senders was the first to save. A sender
 ///   that lost a reply cannot otherwise tell its own batch from an earlier sender's
 /// @param reopenings how often it was resumed after a closing. Clients are not told
+/// @param stage how far the other shards have been told of its state
+/// @param ownShare in shard 0, its own rows, once those of other shards have been counted too
 public record Load(
     int partition,
     LoadManifest manifest,
     State state,
     long savedRows,
     SequencedMap<String, Long> rowsBySender,
-    long reopenings) {
+    long reopenings,
+    Stage stage,
+    Optional<LoadShare> ownShare) {
 
+  /// The order is the encoding, and that in which one state passes through them.
+  public enum Stage {
+    /// Shard 0 has changed its state, and other shards may still act on the one before.
+    FENCING,
+    /// It has ended, and pins still list its shares: see [LoadShares].
+    LISTED,
+    /// Always so in a partition of one shard.
+    SETTLED
+  }
+
+  /// In the order of [#PROGRESS].
   public enum State {
     OPEN,
     /// All its rows are saved, or it was closed as it stood.
@@ -49,6 +68,12 @@ public record Load(
     }
   }
 
+  /// The order in which shard 0 changes a load. A shard never goes back in it.
+  public static final Comparator<Load> PROGRESS =
+      Comparator.comparingLong(Load::reopenings)
+          .thenComparing(Load::state)
+          .thenComparing(Load::stage);
+
   public Load {
     if (savedRows < 0 || savedRows > manifest.rows()) {
       throw new IllegalArgumentException(
@@ -64,6 +89,24 @@ public record Load(
       long savedRows,
       SequencedMap<String, Long> rowsBySender) {
     this(partition, manifest, state, savedRows, rowsBySender, 0);
+  }
+
+  public Load(
+      int partition,
+      LoadManifest manifest,
+      State state,
+      long savedRows,
+      SequencedMap<String, Long> rowsBySender,
+      long reopenings) {
+    this(
+        partition,
+        manifest,
+        state,
+        savedRows,
+        rowsBySender,
+        reopenings,
+        Stage.SETTLED,
+        Optional.empty());
   }
 
   public String id() {
@@ -83,14 +126,14 @@ public record Load(
     return 2 * reopenings + (isRetracted() ? 2 : 1);
   }
 
-  /// Whether it is open, or its retraction has begun and not ended.
+  /// Whether it is open, or its closing or its retraction has begun and not ended.
   public boolean isUnfinished() {
-    return isOpen() || (state == State.RETRACTED && savedRows > 0);
+    return isOpen() || stage == Stage.FENCING || (state == State.RETRACTED && savedRows > 0);
   }
 
   /// One that has ended with no rows, as a retracted one has, claims none and owns no days.
   public boolean claimsRows() {
-    return isOpen() || savedRows > 0;
+    return isUnfinished() || savedRows > 0;
   }
 
   /// Why another load of its partition may not be opened, if their periods overlap.
@@ -131,12 +174,61 @@ public record Load(
   }
 
   public Load withoutFingerprints() {
+    return withManifest(manifest.withoutFingerprints());
+  }
+
+  public Load withoutHashes() {
+    return withManifest(manifest.withoutHashes(id()));
+  }
+
+  private Load withManifest(LoadManifest other) {
+    return new Load(partition, other, state, savedRows, rowsBySender, reopenings, stage, ownShare);
+  }
+
+  public Load inState(State other) {
+    return withProgress(reopenings, other, stage);
+  }
+
+  public Load inStage(Stage other) {
+    return withProgress(reopenings, state, other);
+  }
+
+  public Load withProgress(long newReopenings, State newState, Stage newStage) {
     return new Load(
-        partition, manifest.withoutFingerprints(), state, savedRows, rowsBySender, reopenings);
+        partition, manifest, newState, savedRows, rowsBySender, newReopenings, newStage, ownShare);
+  }
+
+  /// All the rows that it counts.
+  public LoadShare total() {
+    return new LoadShare(savedRows, rowsBySender);
+  }
+
+  /// The rows in the shard that has this copy.
+  public LoadShare share() {
+    return ownShare.orElseGet(this::total);
+  }
+
+  /// After a lost seal two shards may have one batch, so the total stops at the manifest's.
+  public Load withRows(LoadShare total, Optional<LoadShare> own) {
+    long saved = Math.min(total.rows(), manifest.rows());
+    return new Load(partition, manifest, state, saved, total.rowsBySender(), reopenings, stage, own);
+  }
+
+  /// After a batch of its own shard was saved or taken back.
+  public Load withRows(UnaryOperator<LoadShare> change) {
+    return withRows(change.apply(total()), ownShare.map(change));
   }
 
   public boolean hasAllRows() {
     return savedRows == manifest.rows();
+  }
+
+  /// What the pin of its shard says of it, if anything. See [LoadShares].
+  public Optional<OpenLoad> asPinnedShare() {
+    boolean closedEarly = ownShare.isPresent() && stage == Stage.LISTED && !hasAllRows();
+    long rows = closedEarly ? savedRows : manifest.rows();
+    return Optional.of(new OpenLoad(partition, id(), rows, share().rows()))
+        .filter(it -> it.savedRows() > 0 || (closedEarly && rows > 0) || manifest.restore());
   }
 
   public OpenLoad asOpenLoad() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.load.LoadPeriod;
+import depot.load.LoadShare;
 import depot.load.StoredFingerprints;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -17,8 +18,9 @@ import java.util.Optional;
 /// The bytes of loads, in checkpoints, log entries and their answers. Big-endian:
 ///
 /// ```
-/// loads    = count:4 (partition:4 manifest ('N' reopenings:8)? state:1 savedRows:8
-///            count:1 (sender:text rows:8)*)*
+/// loads    = count:4 (partition:4 manifest ('N' reopenings:8)? ('G' stage:1)? ('S' rows)?
+///            state:1 rows)*
+/// rows     = savedRows:8 count:1 (sender:text rows:8)*        after 'S', shard 0's own
 /// manifest = id:text rows:8 batchRows:4 sha256:32
 ///            (restore + 2·hasPeriod + 4·hasParts + 8·hasFingerprints + 16·late
 ///            + 32·onlyIfFirst):1 period? parts? fingerprints:parts?
@@ -50,6 +52,10 @@ public final class LoadFormat {
       if (load.reopenings() > 0) {
         bytes.put((byte) 'N').putLong(load.reopenings());
       }
+      if (load.stage() != Load.Stage.SETTLED) {
+        bytes.put((byte) 'G').put((byte) load.stage().ordinal());
+      }
+      load.ownShare().ifPresent(own -> write(own, bytes.put((byte) 'S')));
       bytes.put(
           switch (load.state()) {
             case OPEN -> (byte) 'O';
@@ -57,8 +63,7 @@ public final class LoadFormat {
             case RETRACTED -> (byte) 'R';
             case RETRACTED_IN_PART -> (byte) 'P';
           });
-      bytes.putLong(load.savedRows()).put((byte) load.rowsBySender().size());
-      load.rowsBySender().forEach((sender, rows) -> bytes.put(encode(sender)).putLong(rows));
+      write(load.total(), bytes);
     }
     return bytes.array();
   }
@@ -68,24 +73,52 @@ public final class LoadFormat {
     for (int left = bytes.getInt(); left > 0; left--) {
       int partition = bytes.getInt();
       LoadManifest manifest = readManifest(bytes);
-      byte first = bytes.get();
-      long reopenings = first == 'N' ? bytes.getLong() : 0;
+      long reopenings = skips(bytes, 'N') ? bytes.getLong() : 0;
+      Load.Stage stage = skips(bytes, 'G') ? readStage(bytes) : Load.Stage.SETTLED;
+      Optional<LoadShare> own = skips(bytes, 'S') ? Optional.of(readRows(bytes)) : Optional.empty();
       Load.State state =
-          switch (first == 'N' ? bytes.get() : first) {
+          switch (bytes.get()) {
             case 'O' -> Load.State.OPEN;
             case 'C' -> Load.State.COMPLETE;
             case 'R' -> Load.State.RETRACTED;
             case 'P' -> Load.State.RETRACTED_IN_PART;
             default -> throw new IllegalArgumentException("a load in an unknown state");
           };
-      long savedRows = bytes.getLong();
-      var senders = new LinkedHashMap<String, Long>();
-      for (int more = Byte.toUnsignedInt(bytes.get()); more > 0; more--) {
-        senders.put(readText(bytes), bytes.getLong());
-      }
-      loads.add(new Load(partition, manifest, state, savedRows, senders, reopenings));
+      LoadShare all = readRows(bytes);
+      loads.add(
+          new Load(
+              partition, manifest, state, all.rows(), all.rowsBySender(), reopenings, stage, own));
     }
     return loads;
+  }
+
+  /// Reads the next byte only if it is this tag.
+  private static boolean skips(ByteBuffer bytes, char tag) {
+    boolean found = bytes.get() == tag;
+    bytes.position(bytes.position() - (found ? 0 : 1));
+    return found;
+  }
+
+  private static Load.Stage readStage(ByteBuffer bytes) {
+    int stage = Byte.toUnsignedInt(bytes.get());
+    if (stage >= Load.Stage.values().length) {
+      throw new IllegalArgumentException("a load in the unknown stage " + stage);
+    }
+    return Load.Stage.values()[stage];
+  }
+
+  private static void write(LoadShare share, ByteBuffer bytes) {
+    bytes.putLong(share.rows()).put((byte) share.rowsBySender().size());
+    share.rowsBySender().forEach((sender, rows) -> bytes.put(encode(sender)).putLong(rows));
+  }
+
+  private static LoadShare readRows(ByteBuffer bytes) {
+    long rows = bytes.getLong();
+    var senders = new LinkedHashMap<String, Long>();
+    for (int more = Byte.toUnsignedInt(bytes.get()); more > 0; more--) {
+      senders.put(readText(bytes), bytes.getLong());
+    }
+    return new LoadShare(rows, senders);
   }
 
   public static byte[] encode(LoadManifest manifest) {
@@ -162,12 +195,21 @@ public final class LoadFormat {
   }
 
   private static int size(Load load) {
-    int senders =
-        load.rowsBySender().keySet().stream()
+    return Integer.BYTES
+        + size(load.manifest())
+        + (load.reopenings() > 0 ? 1 + Long.BYTES : 0)
+        + (load.stage() == Load.Stage.SETTLED ? 0 : 2)
+        + load.ownShare().map(own -> 1 + size(own)).orElse(0)
+        + 1
+        + size(load.total());
+  }
+
+  private static int size(LoadShare share) {
+    return Long.BYTES
+        + 1
+        + share.rowsBySender().keySet().stream()
             .mapToInt(sender -> encode(sender).length + Long.BYTES)
             .sum();
-    int reopenings = load.reopenings() > 0 ? 1 + Long.BYTES : 0;
-    return Integer.BYTES + size(load.manifest()) + reopenings + 1 + Long.BYTES + 1 + senders;
   }
 
   private static int size(LoadManifest manifest) {
