@@ -2,6 +2,7 @@ package depot.store;
 
 import depot.geometry.Space;
 import depot.load.Load;
+import depot.plan.ShardId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
@@ -15,9 +16,10 @@ final class ImageCheck {
 
   /// @param restore the open load that it is to complete
   /// @throws IllegalArgumentException or [DamagedSegmentException] if it is not sound
-  static void requireSound(Path image, Space space, Load restore, Path scratch) throws IOException {
+  static void requireSound(Path image, ShardId shard, Space space, Load restore, Path scratch)
+      throws IOException {
     int partition = restore.partition();
-    StoreManifest manifest = StoreManifest.read(partition, image);
+    StoreManifest manifest = StoreManifest.read(shard, image);
     require(Set.copyOf(manifest.runs()).size() == manifest.runs().size(), "it lists a run twice");
     for (String name : manifest.runs()) {
       requireSoundRun(image.resolve(name));
@@ -32,7 +34,7 @@ final class ImageCheck {
         "it has a load of another partition");
     try (var store =
         new PartitionStore(
-            partition, space, image, scratch, StoreSettings.DEFAULT, InstantSource.system())) {
+            shard, space, image, scratch, StoreSettings.DEFAULT, InstantSource.system())) {
       require(
           store.openLoads().stream().noneMatch(load -> load.manifest().restore()),
           "it has an unfinished restore");

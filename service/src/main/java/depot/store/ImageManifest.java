@@ -5,6 +5,8 @@ import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.load.Load;
+import depot.plan.ShardId;
+import depot.shard.ShardState;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -35,6 +37,15 @@ public final class ImageManifest {
 
   public ImageManifest(byte[] encoded) {
     state = StoreManifest.decode(encoded);
+  }
+
+  public ShardId shard() {
+    return state.shard();
+  }
+
+  /// Its seal and its lineage.
+  public ShardState shardState() {
+    return state.state();
   }
 
   /// The version of the latest removal that took drops, or 0.
@@ -152,7 +163,7 @@ public final class ImageManifest {
             .toList();
     var manifest =
         new StoreManifest(
-            state.partition(),
+            state.shard(),
             range.to(),
             state.drops(),
             state.digest() + receipts.stream().mapToLong(BatchReceipt::shareOfDigest).sum(),
@@ -167,7 +178,8 @@ public final class ImageManifest {
                     .orElseGet(() -> UnpurgedPlaces.first(new RemovalTable(state.removals())))
                     .withErased(polygons, range.to())),
             state.forgottenErasure(),
-            state.masks());
+            state.masks(),
+            state.state());
     return new TreeMap<>(
         Map.of(run, runOf(receipts, range, space), PartitionImage.MANIFEST, manifest.encode()));
   }

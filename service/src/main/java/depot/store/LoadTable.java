@@ -307,6 +307,10 @@ final class LoadTable {
 
   /// Until a restore has brought the old batch ids back, a batch that is sent again would count
   /// twice.
+  boolean isRestoring() {
+    return openRestore.isPresent();
+  }
+
   void requireNoRestore() {
     if (openRestore.isPresent()) {
       throw new RefusedException(

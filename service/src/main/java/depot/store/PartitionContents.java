@@ -12,6 +12,8 @@ import depot.index.DatedSegments;
 import depot.index.Segment;
 import depot.load.Load;
 import depot.load.LoadManifest;
+import depot.plan.ShardId;
+import depot.shard.ShardState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,6 +40,8 @@ final class PartitionContents {
   /// Nor does any other id begin so.
   private static final byte[] SKIPPED_ID_PREFIX = {(byte) 0xF5};
 
+  private static final Digest SEAL_ID = skippedId("sealed");
+
   /// A backup or a verification uses its pin far more often.
   private static final Duration PIN_LIFETIME_IF_DISK_IS_SHORT = Duration.ofMinutes(1);
 
@@ -51,7 +55,7 @@ final class PartitionContents {
   Optional<UnpurgedPlaces> unpurged;
 
   private final PendingBatchParts pendingParts = new PendingBatchParts();
-  private final int partition;
+  private final ShardId shard;
   private final Space space;
   private final Path directory;
   private final StoreSettings settings;
@@ -69,6 +73,9 @@ final class PartitionContents {
   /// The same for erasures alone.
   long lastErasure;
 
+  /// Its seal and its lineage.
+  volatile ShardState state;
+
   /// That of the log entry which is being applied, if it has one.
   Optional<Salt> salt = Optional.empty();
 
@@ -84,12 +91,13 @@ final class PartitionContents {
       Path checkpoint,
       long nowMillis)
       throws IOException {
-    this.partition = manifest.partition();
+    this.shard = manifest.shard();
+    this.state = manifest.state();
     this.space = space;
     this.directory = directory;
     this.settings = settings;
     this.pins = new PinnedVersions(settings.maxPins(), manifest.pins(), nowMillis);
-    this.loads = new LoadTable(partition, manifest.loads());
+    this.loads = new LoadTable(shard.partition(), manifest.loads());
     this.removals = new RemovalTable(manifest.removals());
     removals.noteForgottenErasure(manifest.forgottenErasure());
     this.masks = new ReceiptMasks(manifest.masks());
@@ -189,7 +197,9 @@ final class PartitionContents {
     return files;
   }
 
-  SaveResult save(BatchPart part, Optional<LoadBatch> inLoad, Drops drops) throws IOException {
+  /// @param expiredAbove the latest expiry of its ancestors
+  SaveResult save(BatchPart part, Optional<LoadBatch> inLoad, Drops drops, int expiredAbove)
+      throws IOException {
     BatchKey batch = part.batch();
     inLoad.map(LoadBatch::loadId).ifPresent(loads::requireNotRetracted);
     Optional<BatchReceipt> earlier = find(batch.id());
@@ -206,8 +216,11 @@ final class PartitionContents {
     }
     loads.admit(inLoad);
     inLoad.ifPresent(position -> loads.requireInPeriod(position.loadId(), drops));
+    int expired = Math.max(expiredBefore, expiredAbove);
     SaveResult result =
-        part.count() == 1 ? append(batch, inLoad, drops) : savePart(part, inLoad, drops);
+        part.count() == 1
+            ? append(batch, inLoad, drops, expired)
+            : savePart(part, inLoad, drops, expired);
     if (result instanceof SaveResult.Saved) {
       inLoad.ifPresent(loads::count);
     }
@@ -375,6 +388,19 @@ final class PartitionContents {
     }
   }
 
+  /// The seal is an empty version, so that a record or a plan from after it shows its loss.
+  void seal(long split) throws IOException {
+    var seal = new ShardState.Seal(split, digest);
+    pendingParts.forgetAll();
+    var key = new BatchKey(SEAL_ID, skippedId("sealed %s %s".formatted(split, digest)));
+    appendEmpty(List.of(new BatchReceipt(key, version() + 1, 0)));
+    state = state.withSeal(seal);
+  }
+
+  Optional<Long> versionOfSeal() {
+    return find(SEAL_ID).map(BatchReceipt::version);
+  }
+
   void disown(long version) throws IOException {
     if (!isDisowned(version)) {
       skipAs(disowningId(version));
@@ -423,7 +449,7 @@ final class PartitionContents {
   StoreManifest manifest() {
     List<String> names = runs.all().stream().map(SortedRun::fileName).toList();
     return new StoreManifest(
-        partition,
+        shard,
         version(),
         drops(),
         digest,
@@ -434,7 +460,8 @@ final class PartitionContents {
         removals.pruned(runs.all()),
         unpurged,
         removals.forgottenErasure(),
-        masks.all());
+        masks.all(),
+        state);
   }
 
   /// Deletes the runs that no version needs.
@@ -514,25 +541,24 @@ final class PartitionContents {
     if (weightOfRuns() > room && removals.netWeight(runs.live(), space) > room) {
       throw new RefusedException(
           "the drops of partition %s may weigh %,d in all, and this batch would take them past that, so it was not saved. Give weights in a larger unit, or use more partitions"
-              .formatted(partition, Weights.MAX / Weights.UNIT));
+              .formatted(shard.partition(), Weights.MAX / Weights.UNIT));
     }
   }
 
   /// @param months those of a new batch's drops
-  private void requireUnexpired(Optional<LoadBatch> inLoad, IntStream months) {
-    if (expiredBefore != Days.NONE
-        && months.anyMatch(month -> month != Days.NONE && month < expiredBefore)) {
+  private void requireUnexpired(Optional<LoadBatch> inLoad, int expired, IntStream months) {
+    if (expired != Days.NONE && months.anyMatch(month -> month != Days.NONE && month < expired)) {
       inLoad.map(LoadBatch::loadId).ifPresent(loads::closeIfEmpty);
       throw new RefusedException(
           "the drops of partition %s before %s have expired, and this batch has such dates, so it was not saved. Leave those rows out"
-              .formatted(partition, Days.yearMonth(expiredBefore)));
+              .formatted(shard.partition(), Days.yearMonth(expired)));
     }
   }
 
-  private SaveResult append(BatchKey batch, Optional<LoadBatch> inLoad, Drops drops)
+  private SaveResult append(BatchKey batch, Optional<LoadBatch> inLoad, Drops drops, int expired)
       throws IOException {
     requireUnexpired(
-        inLoad, IntStream.range(0, drops.size()).map(row -> Days.monthOf(drops.day(row))));
+        inLoad, expired, IntStream.range(0, drops.size()).map(row -> Days.monthOf(drops.day(row))));
     requireRoomFor(drops.weight());
     var receipt = nextReceipt(batch, drops.size(), ReceiptMasks.isGuessable(drops.places()));
     append(List.of(receipt), drops);
@@ -552,14 +578,16 @@ final class PartitionContents {
     }
   }
 
-  private SaveResult savePart(BatchPart part, Optional<LoadBatch> inLoad, Drops drops)
+  private SaveResult savePart(BatchPart part, Optional<LoadBatch> inLoad, Drops drops, int expired)
       throws IOException {
     Optional<List<Segment>> parts = gather(part, drops);
     if (parts.isEmpty()) {
       return new SaveResult.Incomplete();
     }
     requireUnexpired(
-        inLoad, DatedSegments.dropsByMonth(parts.get()).keySet().stream().mapToInt(month -> month));
+        inLoad,
+        expired,
+        DatedSegments.dropsByMonth(parts.get()).keySet().stream().mapToInt(month -> month));
     requireRoomFor(
         parts.get().stream()
             .mapToLong(Segment::weight)

@@ -1,6 +1,7 @@
 package depot.store;
 
 import depot.index.DamagedSegmentException;
+import depot.shard.ShardState;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -45,6 +46,11 @@ public final class PartitionImage implements AutoCloseable {
 
   public long drops() {
     return state.drops();
+  }
+
+  /// Its seal and its lineage.
+  public ShardState shardState() {
+    return state.state();
   }
 
   /// See [VersionDigests#digestAt].

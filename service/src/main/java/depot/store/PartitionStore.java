@@ -2,6 +2,7 @@ package depot.store;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
@@ -11,7 +12,9 @@ import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.plan.Coverage;
 import depot.plan.OpenLoad;
+import depot.plan.ShardId;
 import depot.query.PartitionSnapshot;
+import depot.shard.ShardState;
 import depot.spatial.Area;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -61,6 +64,7 @@ public final class PartitionStore implements AutoCloseable {
   /// A few seconds of work.
   private static final long MAX_ERASURE_EDGE_TESTS = 200_000_000;
 
+  private final ShardId shard;
   private final int partition;
   private final Space space;
   private final Path directory;
@@ -76,9 +80,7 @@ public final class PartitionStore implements AutoCloseable {
   private long purgedRemoval;
   private volatile boolean closed;
 
-  /// Opens the state in a checkpoint, which is left as it is. An empty one is version 0.
-  ///
-  /// @param scratch where to make a working directory, on the checkpoints' file system
+  /// Opens a partition's first shard.
   public PartitionStore(
       int partition,
       Space space,
@@ -87,11 +89,27 @@ public final class PartitionStore implements AutoCloseable {
       StoreSettings settings,
       InstantSource clock)
       throws IOException {
-    StoreManifest manifest = StoreManifest.read(partition, checkpoint);
-    this.partition = partition;
+    this(ShardId.root(partition), space, checkpoint, scratch, settings, clock);
+  }
+
+  /// Opens the state in a checkpoint, which is left as it is. An empty one is version 0.
+  ///
+  /// @param scratch where to make a working directory, on the checkpoints' file system
+  public PartitionStore(
+      ShardId shard,
+      Space space,
+      Path checkpoint,
+      Path scratch,
+      StoreSettings settings,
+      InstantSource clock)
+      throws IOException {
+    StoreManifest manifest = StoreManifest.read(shard, checkpoint);
+    this.shard = shard;
+    this.partition = shard.partition();
     this.space = space;
     this.clock = clock;
-    this.directory = Files.createTempDirectory(Files.createDirectories(scratch), partition + "-");
+    this.directory =
+        Files.createTempDirectory(Files.createDirectories(scratch), shard.code() + "-");
     try {
       this.staged = new StagedImage(directory.resolve("staged"), checkpoint);
       this.contents =
@@ -104,7 +122,7 @@ public final class PartitionStore implements AutoCloseable {
     this.compaction = new Compactor(this, contents, views, directory, settings, clock);
     this.digests = new VersionDigests(this, contents);
     this.remover = new Remover(contents, space);
-    this.snapshots = new SnapshotReader(partition, contents, digests, views, clock);
+    this.snapshots = new SnapshotReader(shard.code(), contents, digests, views, clock);
   }
 
   /// Makes one change, whose receipt gets a [salt][BatchKey].
@@ -125,11 +143,65 @@ public final class PartitionStore implements AutoCloseable {
 
   /// @throws RefusedException if the load does not take the batch, a restore is under way, or the
   ///   partition would weigh too much
-  public synchronized SaveResult save(BatchPart part, Optional<LoadBatch> inLoad, Drops drops)
+  public SaveResult save(BatchPart part, Optional<LoadBatch> inLoad, Drops drops)
+      throws IOException {
+    return save(part, inLoad, drops, Days.NONE);
+  }
+
+  /// The same in any shard. The caller has checked that the batch [belongs here][WriteRules].
+  ///
+  /// @param expiredAbove the month of the latest expiry in its ancestors
+  public synchronized SaveResult save(
+      BatchPart part, Optional<LoadBatch> inLoad, Drops drops, int expiredAbove)
       throws IOException {
     requireOpen();
     notifyAll();
-    return contents.save(part, inLoad, drops);
+    return contents.save(part, inLoad, drops, expiredAbove);
+  }
+
+  public ShardId shard() {
+    return shard;
+  }
+
+  /// Does not wait for a batch that is being saved.
+  public boolean isSealed() {
+    return contents.state.isSealed();
+  }
+
+  public synchronized ShardState shardState() {
+    return contents.state.withExpiredBefore(contents.expiredBefore);
+  }
+
+  /// The same as a batch sees it, which may be of a load. Until a restore has ended, the lack of a
+  /// receipt proves nothing, so no seal shows and no batch passes.
+  public synchronized ShardState shardStateFor(Optional<String> loadId) {
+    return contents.loads.isRestoring() ? ShardState.OPENED : shardState();
+  }
+
+  public synchronized boolean hasReceipt(Digest id) throws IOException {
+    requireOpen();
+    return contents.find(id).isPresent();
+  }
+
+  /// Takes no new batch id from now on, and deletes the parts of unfinished batches. This makes a
+  /// version, unless it is sealed already.
+  ///
+  /// @param split the id of the catalog's split that has opened its children
+  /// @throws RefusedException if a restore is under way
+  public synchronized void seal(long split) throws IOException {
+    requireOpen();
+    contents.loads.requireNoRestore();
+    if (!contents.state.isSealed()) {
+      notifyAll();
+      contents.seal(split);
+    }
+  }
+
+  /// This makes no version. A root has no ancestors, and records none.
+  public synchronized void recordLineage(long lineage) {
+    if (!shard.isRoot()) {
+      contents.state = contents.state.withLineage(lineage);
+    }
   }
 
   /// Takes a batch back, once all its parts have come again, and ends its load if it has one. A dry
@@ -567,6 +639,7 @@ public final class PartitionStore implements AutoCloseable {
     LoadManifest restore = contents.loads.require(restoreId).manifest();
     return Optional.of(
         staged.assemble(
+            shard,
             new Load(
                 partition, restore, Load.State.COMPLETE, restore.rows(), new LinkedHashMap<>())));
   }
@@ -579,7 +652,7 @@ public final class PartitionStore implements AutoCloseable {
       Optional<Path> image = assembleImage(restoreId);
       if (image.isPresent()) {
         Load restore = loads(new LoadQuery("", restoreId, "", "")).getFirst();
-        ImageCheck.requireSound(image.get(), space, restore, directory);
+        ImageCheck.requireSound(image.get(), shard, space, restore, directory);
         DurableFiles.deleteTree(image.get());
       }
     } catch (RefusedException | UncheckedIOException other) {
@@ -612,7 +685,7 @@ public final class PartitionStore implements AutoCloseable {
   public synchronized Coverage.Entry pin() {
     contents.pins.use(contents.version(), contents.runs.lastVersion(), clock.millis());
     long digest = digests.remember(contents.version(), contents.digest());
-    return new Coverage.Entry(partition, contents.version(), contents.drops(), digest);
+    return new Coverage.Entry(shard.code(), contents.version(), contents.drops(), digest);
   }
 
   /// Pins a version that can still be read, or renews its pin.
@@ -625,7 +698,8 @@ public final class PartitionStore implements AutoCloseable {
   /// The current version and the loads that are open at it. It pins nothing.
   public synchronized Coverage current() {
     return Coverage.of(
-            new Coverage.Entry(partition, contents.version(), contents.drops(), contents.digest()))
+            new Coverage.Entry(
+                shard.code(), contents.version(), contents.drops(), contents.digest()))
         .withOpenLoads(openLoads().stream().map(Load::asOpenLoad).toList());
   }
 
@@ -665,9 +739,9 @@ public final class PartitionStore implements AutoCloseable {
   }
 
   /// The latest version in a checkpoint that is not above a limit. It only reads.
-  public static VersionDigest latestIn(int partition, Path checkpoint, long limit)
+  public static VersionDigest latestIn(ShardId shard, Path checkpoint, long limit)
       throws IOException {
-    return VersionDigests.latestIn(partition, checkpoint, limit);
+    return VersionDigests.latestIn(shard, checkpoint, limit);
   }
 
   /// Waits until the store has reached a version or is closed, but no longer than `timeout`.
@@ -700,7 +774,7 @@ public final class PartitionStore implements AutoCloseable {
     runs.forEach(SortedRun::retain);
     List<Segment> segments = runs.stream().map(SortedRun::segment).toList();
     return new SnapshotHandle(
-        PartitionSnapshot.of(partition, contents.runs.lastVersion(), segments), runs);
+        PartitionSnapshot.of(shard.code(), contents.runs.lastVersion(), segments), runs);
   }
 
   /// Puts the whole state into an empty directory, as hard links and a manifest. The caller syncs.

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 
 import depot.index.DamagedSegmentException;
 import depot.load.Load;
+import depot.plan.ShardId;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -152,9 +153,9 @@ final class StagedImage {
   /// Returns a checkpoint of the image, with one more load.
   ///
   /// @throws RefusedException if a file is not whole
-  Path assemble(Load restore) throws IOException {
+  Path assemble(ShardId shard, Load restore) throws IOException {
     requireWhole(List.of(PartitionImage.MANIFEST));
-    StoreManifest manifest = StoreManifest.read(restore.partition(), directory);
+    StoreManifest manifest = StoreManifest.read(shard, directory);
     requireWhole(manifest.runs());
     Path assembled = Files.createTempDirectory(directory, "assembled");
     for (String run : new TreeSet<>(manifest.runs())) {

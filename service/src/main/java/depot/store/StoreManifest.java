@@ -2,6 +2,8 @@ package depot.store;
 
 import depot.index.DamagedSegmentException;
 import depot.load.Load;
+import depot.plan.ShardId;
+import depot.shard.ShardState;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -17,18 +19,22 @@ import java.util.TreeMap;
 /// What a checkpoint holds. Big-endian:
 ///
 /// ```
-/// manifest = "DMAN" format:1 partition:4 version:8 drops:8 digest:8 runs parts pins loads
-///            removals? unpurged? forgetting? crc:4            from formats 4, 5 and 6
+/// manifest = "DMAN" format:1 shard:4 version:8 drops:8 digest:8 runs parts pins loads
+///            removals? unpurged? forgetting? state? crc:4     from formats 4, 5, 6 and 7
+/// shard    = see ShardId#code
 /// runs     = count:4 (length:1 file name)*
 /// parts    = count:4 (id:16 content:16 index:1 count:1)*      in order of arrival
 /// pins     = count:4 (version:8 usedAtMillis:8)*
 /// loads    = see LoadFormat
 /// removals = count:4 (version:8 since:8 drops:8 polygons)*    see PolygonCodec
-/// unpurged = see UnpurgedPlaces                               in format 6, (0 | 1 unpurged)
+/// unpurged = see UnpurgedPlaces                               from format 6, (0 | 1 unpurged)
 /// forgetting = forgottenErasure:8 masks                       see ReceiptMasks
+/// state    = see ShardStateFormat
 /// ```
+///
+/// @param state its seal and its lineage
 record StoreManifest(
-    int partition,
+    ShardId shard,
     long version,
     long drops,
     long digest,
@@ -39,7 +45,8 @@ record StoreManifest(
     List<Removal> removals,
     Optional<UnpurgedPlaces> unpurged,
     long forgottenErasure,
-    List<ReceiptMasks.Mask> masks) {
+    List<ReceiptMasks.Mask> masks,
+    ShardState state) {
   static final String FILE_NAME = "manifest";
 
   private static final int MAGIC = 'D' << 24 | 'M' << 16 | 'A' << 8 | 'N';
@@ -54,6 +61,9 @@ record StoreManifest(
   /// Written only once the partition has applied an entry of format level 7 that needs it.
   private static final byte FORMAT_WITH_MASKS = 6;
 
+  /// Written only for a shard that is sealed, or has a lineage.
+  private static final byte FORMAT_WITH_STATE = 7;
+
   private static final int FIXED_BYTES = 45 + RecordChecksum.BYTES;
 
   StoreManifest {
@@ -65,11 +75,11 @@ record StoreManifest(
   }
 
   /// An empty checkpoint stands for a partition with no batches.
-  static StoreManifest read(int partition, Path checkpoint) throws IOException {
+  static StoreManifest read(ShardId shard, Path checkpoint) throws IOException {
     try (var files = Files.list(checkpoint)) {
       if (files.findAny().isEmpty()) {
         return new StoreManifest(
-            partition,
+            shard,
             0,
             0,
             0,
@@ -80,13 +90,14 @@ record StoreManifest(
             List.of(),
             Optional.empty(),
             0,
-            List.of());
+            List.of(),
+            ShardState.OPENED);
       }
     }
     StoreManifest manifest = decode(Files.readAllBytes(checkpoint.resolve(FILE_NAME)));
-    if (manifest.partition != partition) {
+    if (!manifest.shard.equals(shard)) {
       throw new DamagedSegmentException(
-          "%s is of partition %s, not %s".formatted(checkpoint, manifest.partition, partition));
+          "%s is of partition %s, not %s".formatted(checkpoint, manifest.shard, shard));
     }
     return manifest;
   }
@@ -97,9 +108,9 @@ record StoreManifest(
       throw new DamagedSegmentException("the manifest does not begin with DMAN");
     }
     byte format = bytes.get();
-    if (format < FORMAT || format > FORMAT_WITH_MASKS) {
+    if (format < FORMAT || format > FORMAT_WITH_STATE) {
       throw new UnknownFormatException(
-          "a manifest of format %s, not %s to %s".formatted(format, FORMAT, FORMAT_WITH_MASKS));
+          "a manifest of format %s, not %s to %s".formatted(format, FORMAT, FORMAT_WITH_STATE));
     }
     try {
       return decodeBody(bytes, format);
@@ -109,7 +120,7 @@ record StoreManifest(
   }
 
   private static StoreManifest decodeBody(ByteBuffer bytes, byte format) {
-    int partition = bytes.getInt();
+    ShardId shard = ShardId.ofCode(bytes.getInt());
     long version = bytes.getLong();
     long drops = bytes.getLong();
     long digest = bytes.getLong();
@@ -132,13 +143,13 @@ record StoreManifest(
     for (int left = format == FORMAT ? 0 : bytes.getInt(); left > 0; left--) {
       removals.add(Removal.read(bytes));
     }
-    boolean withMasks = format == FORMAT_WITH_MASKS;
+    boolean withMasks = format >= FORMAT_WITH_MASKS;
     Optional<UnpurgedPlaces> unpurged =
         format == FORMAT_WITH_UNPURGED || (withMasks && bytes.get() != 0)
             ? Optional.of(UnpurgedPlaces.read(bytes))
             : Optional.empty();
     return new StoreManifest(
-        partition,
+        shard,
         version,
         drops,
         digest,
@@ -149,13 +160,14 @@ record StoreManifest(
         removals,
         unpurged,
         withMasks ? bytes.getLong() : 0,
-        withMasks ? ReceiptMasks.read(bytes) : List.of());
+        withMasks ? ReceiptMasks.read(bytes) : List.of(),
+        format >= FORMAT_WITH_STATE ? ShardStateFormat.read(bytes) : ShardState.OPENED);
   }
 
   /// The same version with other runs and loads, and with no pin and no part of a batch.
   StoreManifest withOnly(List<String> otherRuns, List<Load> otherLoads) {
     return new StoreManifest(
-        partition,
+        shard,
         version,
         drops,
         digest,
@@ -166,13 +178,16 @@ record StoreManifest(
         removals,
         unpurged,
         forgottenErasure,
-        masks);
+        masks,
+        state);
   }
 
   byte[] encode() {
     byte[] encodedLoads = LoadFormat.encode(loads);
     byte[] encodedPlaces = unpurged.map(UnpurgedPlaces::encode).orElse(new byte[0]);
-    boolean withMasks = forgottenErasure > 0 || !masks.isEmpty();
+    boolean withState = !state.equals(ShardState.OPENED);
+    byte[] encodedState = withState ? ShardStateFormat.encode(state) : new byte[0];
+    boolean withMasks = withState || forgottenErasure > 0 || !masks.isEmpty();
     boolean withRemovals =
         withMasks
             || unpurged.isPresent()
@@ -190,11 +205,13 @@ record StoreManifest(
                 + encodedLoads.length
                 + removalsBytes
                 + encodedPlaces.length
+                + encodedState.length
                 + (withMasks ? 1 + Long.BYTES + ReceiptMasks.bytesOf(masks) : 0));
     byte older = withRemovals ? FORMAT_WITH_REMOVALS : FORMAT;
     byte unmasked = unpurged.isPresent() ? FORMAT_WITH_UNPURGED : older;
-    bytes.putInt(MAGIC).put(withMasks ? FORMAT_WITH_MASKS : unmasked);
-    bytes.putInt(partition).putLong(version).putLong(drops);
+    byte stateless = withMasks ? FORMAT_WITH_MASKS : unmasked;
+    bytes.putInt(MAGIC).put(withState ? FORMAT_WITH_STATE : stateless);
+    bytes.putInt(shard.code()).putLong(version).putLong(drops);
     bytes.putLong(digest).putInt(runs.size());
     runs.forEach(
         name -> bytes.put((byte) name.length()).put(name.getBytes(StandardCharsets.US_ASCII)));
@@ -213,6 +230,6 @@ record StoreManifest(
     } else {
       bytes.put(encodedPlaces);
     }
-    return RecordChecksum.append(bytes, 0);
+    return RecordChecksum.append(bytes.put(encodedState), 0);
   }
 }

@@ -1,5 +1,6 @@
 package depot.store;
 
+import depot.plan.ShardId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -62,8 +63,8 @@ final class VersionDigests {
   }
 
   /// The latest version in a checkpoint that is not above a limit. It only reads.
-  static VersionDigest latestIn(int partition, Path checkpoint, long limit) throws IOException {
-    StoreManifest manifest = StoreManifest.read(partition, checkpoint);
+  static VersionDigest latestIn(ShardId shard, Path checkpoint, long limit) throws IOException {
+    StoreManifest manifest = StoreManifest.read(shard, checkpoint);
     if (manifest.version() <= limit) {
       return new VersionDigest(manifest.version(), manifest.digest());
     }

@@ -10,6 +10,7 @@ import depot.geometry.Space;
 import depot.index.Segment;
 import depot.load.Load;
 import depot.load.LoadManifest;
+import depot.plan.ShardId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -113,7 +114,7 @@ class RestoresInStoreTest {
     fresh.store.erase(StoreFixture.digest("e"), List.of(corner), false);
     long digest = fresh.store.pin().digest();
     Path checkpoint = fresh.checkpoint();
-    StoreManifest now = StoreManifest.read(StoreFixture.PARTITION, checkpoint);
+    StoreManifest now = StoreManifest.read(ShardId.root(StoreFixture.PARTITION), checkpoint);
     Path file = checkpoint.resolve("3-4.flushed");
     SortedRun retraction = SortedRun.open(file);
     Files.delete(file);
@@ -125,7 +126,7 @@ class RestoresInStoreTest {
     retraction.release();
     var before =
         new StoreManifest(
-            now.partition(),
+            now.shard(),
             now.version(),
             0,
             now.digest(),
@@ -136,14 +137,16 @@ class RestoresInStoreTest {
             List.of(new Removal(4, 0, 3, List.of()), new Removal(5, 2, 1, List.of(corner))),
             Optional.empty(),
             0,
-            List.of());
+            List.of(),
+            now.state());
     Files.write(checkpoint.resolve(StoreManifest.FILE_NAME), before.encode());
 
     fresh.restore(checkpoint);
     fresh.restore(fresh.checkpoint());
 
     assertThat(fresh.store.pin().digest()).isEqualTo(digest);
-    assertThat(StoreManifest.read(StoreFixture.PARTITION, fresh.checkpoint()).removals())
+    assertThat(
+            StoreManifest.read(ShardId.root(StoreFixture.PARTITION), fresh.checkpoint()).removals())
         .isEqualTo(now.removals());
     assertThat(fresh.store.statistics().drops()).isOne();
     assertThat(current()).isEqualTo(ONLY_KEPT);

@@ -72,11 +72,11 @@ public final class PartitionTargets {
     return List.of(
         log(save(1, 0, 1), pin, save(2, 0, 1), save(1, 0, 1)),
         log(
-            new PartitionCommand.OpenLoad(
+            new LoadCommand.OpenLoad(
                 ShardId.root(0), new LoadManifest("a", 3, 2, "0".repeat(64), false)),
-            new PartitionCommand.ListLoads(ShardId.root(0), new LoadQuery("open", "", "", "")),
-            new PartitionCommand.CloseLoad(ShardId.root(0), "a"),
-            new PartitionCommand.Restore(ShardId.root(0), "a", List.of(), List.of()),
+            new LoadCommand.ListLoads(ShardId.root(0), new LoadQuery("open", "", "", "")),
+            new LoadCommand.CloseLoad(ShardId.root(0), "a"),
+            new RestoreCommand.Restore(ShardId.root(0), "a", List.of(), List.of()),
             save(3, 0, 2),
             save(3, 1, 2),
             save(4, 2, 3)));

@@ -100,7 +100,10 @@ enum Hole {
               : lookup.lineage();
       int fence = hole == LOOKUP_IGNORES_FENCES ? 0 : lookup.fence();
       return super.write(
-          new Lookup(lookup.idHash(), lookup.shard(), lineage, fence), revision, state, hasReceipt);
+          new Lookup(lookup.idHash(), lookup.shard(), lineage, fence, lookup.expiredBefore()),
+          revision,
+          state,
+          hasReceipt);
     }
 
     @Override

@@ -2,6 +2,7 @@ package depot.cluster.catalog;
 
 import depot.cluster.catalog.CatalogState.Command;
 import depot.cluster.catalog.CatalogState.Verdict;
+import depot.cluster.rpc.Backoff;
 import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.LeaderSearches;
@@ -17,6 +18,7 @@ import depot.raft.Replica;
 import depot.raft.ReplicaStatus;
 import depot.runtime.Timing;
 import depot.search.Deadline;
+import depot.shard.ShardTree;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -180,6 +182,37 @@ public final class CatalogClient implements Catalog {
         .refusal()
         .<Outcome>map(Outcome.Refused::new)
         .orElse(new Outcome.Accepted());
+  }
+
+  /// Gives a partition these splits, as a restore does, and waits until this node's map has them
+  /// all open. It may be repeated.
+  public Outcome split(int partition, ShardTree tree, Duration timeout)
+      throws InterruptedException {
+    Deadline deadline = Timeouts.after(timeout);
+    var change =
+        new MapChange.SplitShards(
+            tree.splitByParent().entrySet().stream()
+                .map(it ->
+                    new MapChange.SplitShards.Step(partition, it.getKey(), it.getValue().id()))
+                .toList());
+    Backoff backoff = peers.detector().backoff();
+    while (!cache
+        .map()
+        .tree(partition)
+        .splitByParent()
+        .entrySet()
+        .containsAll(tree.splitByParent().entrySet())) {
+      if (confirmAndRefresh(change, deadline.timeLeft())) {
+        Optional<String> obstacle = change.obstacleIn(cache.map());
+        if (obstacle.isPresent()) {
+          return new Outcome.Refused(obstacle.get());
+        }
+      }
+      if (!backoff.await(deadline)) {
+        return new Outcome.Unknown();
+      }
+    }
+    return new Outcome.Accepted();
   }
 
   /// Whether a change was accepted, and this node's map is now the catalog's, and at least as new.

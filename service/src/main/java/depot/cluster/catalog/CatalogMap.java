@@ -3,6 +3,8 @@ package depot.cluster.catalog;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.rpc.GroupId;
 import depot.geometry.Space;
+import depot.plan.ShardId;
+import depot.shard.ShardTree;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -13,6 +15,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The whole [ClusterMap], as the catalog keeps it.
@@ -33,6 +36,7 @@ public final class CatalogMap implements ClusterMap {
   /// @param identity drawn at random when the cluster was founded
   /// @param growth absent until partitions are added, which needs format level 5
   /// @param backupStore absent below format level 6, and in a later cluster until it has one
+  /// @param splits absent if there are none, as below format level 7
   public record Update(
       String identity,
       ClusterConfig charter,
@@ -42,7 +46,31 @@ public final class CatalogMap implements ClusterMap {
       List<NodeRecord> enrolments,
       List<GroupAssignment> assignments,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PartitionGrowth growth,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BackupStoreMark backupStore) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BackupStoreMark backupStore,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<SplitRecord> splits) {
+    public Update(
+        String identity,
+        ClusterConfig charter,
+        int formatLevel,
+        long since,
+        long epoch,
+        List<NodeRecord> enrolments,
+        List<GroupAssignment> assignments,
+        @Nullable PartitionGrowth growth,
+        @Nullable BackupStoreMark backupStore) {
+      this(
+          identity,
+          charter,
+          formatLevel,
+          since,
+          epoch,
+          enrolments,
+          assignments,
+          growth,
+          backupStore,
+          null);
+    }
+
     public Update(
         String identity,
         ClusterConfig charter,
@@ -64,6 +92,7 @@ public final class CatalogMap implements ClusterMap {
   private final long epoch;
   private final SortedMap<String, NodeRecord> nodeRecords;
   private final SortedMap<GroupId, GroupAssignment> assignments;
+  private final ShardSplits splits;
 
   /// 0 until it is first asked for.
   private volatile int digest;
@@ -71,7 +100,8 @@ public final class CatalogMap implements ClusterMap {
   private CatalogMap(
       Update update,
       SortedMap<String, NodeRecord> nodeRecords,
-      SortedMap<GroupId, GroupAssignment> assignments) {
+      SortedMap<GroupId, GroupAssignment> assignments,
+      ShardSplits splits) {
     this.identity = update.identity();
     this.config = update.charter();
     this.growth = update.growth();
@@ -82,6 +112,7 @@ public final class CatalogMap implements ClusterMap {
     this.assignments = new TreeMap<>(assignments);
     update.enrolments().forEach(record -> this.nodeRecords.put(record.member().id(), record));
     update.assignments().forEach(record -> this.assignments.put(record.group(), record));
+    this.splits = splits.updatedBy(update, this.assignments);
     for (GroupAssignment record : update.assignments()) {
       if (!isPlanned(record.group()) || !this.nodeRecords.keySet().containsAll(record.hosts())) {
         throw new IllegalArgumentException(
@@ -94,7 +125,8 @@ public final class CatalogMap implements ClusterMap {
     if (whole.since() != 0) {
       throw new IllegalArgumentException("not a whole map: it follows epoch " + whole.since());
     }
-    return new CatalogMap(whole, Collections.emptySortedMap(), Collections.emptySortedMap());
+    return new CatalogMap(
+        whole, Collections.emptySortedMap(), Collections.emptySortedMap(), ShardSplits.NONE);
   }
 
   /// This map brought up to date; or itself if the update is old, foreign or leaves a gap.
@@ -104,7 +136,9 @@ public final class CatalogMap implements ClusterMap {
     if (!follows) {
       return this;
     }
-    return update.since() == 0 ? of(update) : new CatalogMap(update, nodeRecords, assignments);
+    return update.since() == 0
+        ? of(update)
+        : new CatalogMap(update, nodeRecords, assignments, splits);
   }
 
   /// What a node needs whose map has that epoch.
@@ -119,7 +153,8 @@ public final class CatalogMap implements ClusterMap {
         nodeRecords.values().stream().filter(record -> record.epoch() > known).toList(),
         assignments.values().stream().filter(record -> record.epoch() > known).toList(),
         growth,
-        backupStore);
+        backupStore,
+        splits.records().stream().filter(record -> record.epoch() > known).toList());
   }
 
   public long generation() {
@@ -261,6 +296,48 @@ public final class CatalogMap implements ClusterMap {
             backupStore));
   }
 
+  /// The next epoch's map, with records that carry that epoch; or this one if there are none.
+  CatalogMap withSplits(List<SplitRecord> added) {
+    return added.isEmpty()
+        ? this
+        : updatedBy(
+            new Update(
+                identity,
+                config,
+                formatLevel,
+                epoch,
+                epoch + 1,
+                List.of(),
+                List.of(),
+                growth,
+                backupStore,
+                added));
+  }
+
+  /// The shard's split, whether or not it is open.
+  public Optional<SplitRecord> splitOf(ShardId shard) {
+    return splits.of(shard);
+  }
+
+  @Override
+  public ShardTree tree(int partition) {
+    return splits.tree(partition);
+  }
+
+  @Override
+  public List<ShardId> plannedShards() {
+    return Stream.concat(
+            IntStream.range(0, plannedPartitions()).mapToObj(ShardId::root),
+            splits.records().stream().flatMap(split -> split.parent().children().stream()))
+        .toList();
+  }
+
+  /// How many more shards may split before the cluster has all the groups that it can.
+  public int splitsLeft() {
+    return Math.max(
+        0, (ClusterConfig.MAX_GROUPS - plannedPartitions()) / 2 - splits.records().size());
+  }
+
   CatalogMap withBackupStore(BackupStoreMark mark) {
     return updatedBy(
         new Update(
@@ -301,9 +378,12 @@ public final class CatalogMap implements ClusterMap {
         .toList();
   }
 
-  /// Whether the group is the catalog's, or that of a shard of a planned or open partition.
+  /// Whether the group is the catalog's, or that of a shard that is planned or open.
   boolean isPlanned(GroupId group) {
-    return shardOf(group).map(shard -> shard.partition() < plannedPartitions()).orElse(true);
+    return shardOf(group)
+        .map(it ->
+            it.isRoot() ? it.partition() < plannedPartitions() : splitOf(it.parent()).isPresent())
+        .orElse(true);
   }
 
   /// The records of all nodes, including removed ones.

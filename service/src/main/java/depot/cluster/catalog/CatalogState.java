@@ -137,6 +137,7 @@ public final class CatalogState implements StateMachine {
     if (next.partitions() > next.config().partitions()) {
       tables.values().forEach(table -> table.partitionsAdded(next.partitions()));
     }
+    tables.values().forEach(table -> table.mapChanged(next));
     onChange.accept(next);
   }
 

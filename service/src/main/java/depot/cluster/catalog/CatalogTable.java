@@ -26,6 +26,9 @@ public interface CatalogTable {
   /// [#restore].
   default void partitionsAdded(int partitions) {}
 
+  /// Gives the map as of this place in the log, after each change and each [#restore].
+  default void mapChanged(CatalogMap map) {}
+
   /// The id of the newest plan. Only one table has any.
   default long newestPlanId() {
     return 0;

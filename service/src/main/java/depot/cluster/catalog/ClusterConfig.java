@@ -10,6 +10,9 @@ import depot.geometry.Space;
 public record ClusterConfig(Space space, int partitions, int replicas, int nodesToForm) {
   public static final int MAX_PARTITIONS = 20_000;
 
+  /// No shard splits if the cluster would then have more.
+  public static final int MAX_GROUPS = MAX_PARTITIONS;
+
   public ClusterConfig {
     if (partitions < 1 || partitions > MAX_PARTITIONS) {
       throw new IllegalArgumentException(

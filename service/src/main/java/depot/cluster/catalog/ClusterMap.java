@@ -3,6 +3,7 @@ package depot.cluster.catalog;
 import depot.cluster.rpc.GroupId;
 import depot.geometry.Space;
 import depot.plan.ShardId;
+import depot.shard.ShardTree;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -63,12 +64,22 @@ public interface ClusterMap {
   /// Whether the operator has drained or removed a node, or declared it lost.
   boolean isLeaving(String id);
 
-  /// A partition's shards, the root first.
-  default List<ShardId> shards(int partition) {
-    return List.of(ShardId.only(partition));
+  /// A partition's open splits. It may have more by now: see [Topology#confirmPartitions].
+  default ShardTree tree(int partition) {
+    return ShardTree.UNSPLIT;
   }
 
-  /// The shards of all partitions, also of those that are being added.
+  /// A partition's open shards in order, and so each before its children.
+  default List<ShardId> shards(int partition) {
+    return tree(partition).shards().stream().map(it -> new ShardId(partition, it)).toList();
+  }
+
+  /// Those of all open partitions.
+  default List<ShardId> openShards() {
+    return IntStream.range(0, partitions()).mapToObj(this::shards).flatMap(List::stream).toList();
+  }
+
+  /// Also those that are being added, as partitions or by splits.
   default List<ShardId> plannedShards() {
     return IntStream.range(0, plannedPartitions())
         .mapToObj(this::shards)
@@ -77,17 +88,19 @@ public interface ClusterMap {
   }
 
   default GroupId groupOf(ShardId shard) {
-    return GroupId.of(shard.asPartition());
+    return GroupId.of(shard.code());
   }
 
   /// Empty for the catalog's group.
   default Optional<ShardId> shardOf(GroupId group) {
-    return group.isCatalog() ? Optional.empty() : Optional.of(ShardId.only(group.number()));
+    return group.isCatalog() ? Optional.empty() : Optional.of(ShardId.ofCode(group.number()));
   }
 
-  /// Whether the group is the catalog's, or that of a shard of an open partition.
+  /// Whether the group is the catalog's, or that of an open shard of an open partition.
   default boolean isOpen(GroupId group) {
-    return shardOf(group).map(shard -> shard.partition() < partitions()).orElse(true);
+    return shardOf(group)
+        .map(it -> it.partition() < partitions() && tree(it.partition()).has(it.number()))
+        .orElse(true);
   }
 
   /// The nodes that hold a group, its preferred leader first. Empty until the cluster has formed;

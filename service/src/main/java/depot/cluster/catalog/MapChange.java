@@ -4,10 +4,12 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import depot.cluster.rpc.GroupId;
 import depot.legacy.OldLevels;
+import depot.plan.ShardId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /// A command that changes the [CatalogMap]. Applying one twice is the same as applying it once.
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "change")
@@ -299,6 +301,64 @@ public sealed interface MapChange {
               && partitions == map.plannedPartitions()
               && map.unfoundedAdditions().isEmpty();
       return due ? map.with(map.growth().openedAfter(lastPlan)) : map;
+    }
+  }
+
+  /// Plans the children of shards; see [SplitRecord]. A step is skipped if its shard is not
+  /// planned, has a split already, or would take the cluster past [a limit][CatalogMap#splitsLeft].
+  ///
+  /// @param steps each before those of its children
+  @JsonTypeName("split-shards")
+  record SplitShards(List<Step> steps) implements MapChange {
+    public record Step(int partition, int shard, long id) {
+      public Step {
+        if (partition < 0 || !new ShardId(partition, shard).mayHaveChildren()) {
+          throw new IllegalArgumentException(
+              "shard %s of partition %s cannot split".formatted(shard, partition));
+        }
+      }
+    }
+
+    public SplitShards {
+      steps = List.copyOf(steps);
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_4;
+    }
+
+    @Override
+    public CatalogMap applyTo(CatalogMap map) {
+      var added = new TreeMap<ShardId, SplitRecord>();
+      for (Step step : steps) {
+        var split = new SplitRecord(step.partition(), step.shard(), step.id(), map.epoch() + 1);
+        ShardId shard = split.parent();
+        if (map.formed()
+            && added.size() < map.splitsLeft()
+            && map.splitOf(shard).isEmpty()
+            && (map.isPlanned(map.groupOf(shard))
+                || (!shard.isRoot() && added.containsKey(shard.parent())))) {
+          added.putIfAbsent(shard, split);
+        }
+      }
+      return map.withSplits(List.copyOf(added.values()));
+    }
+
+    /// Why a step was skipped, if one was.
+    Optional<String> obstacleIn(CatalogMap after) {
+      for (Step step : steps) {
+        var shard = new ShardId(step.partition(), step.shard());
+        Optional<SplitRecord> split = after.splitOf(shard);
+        if (split.isEmpty()) {
+          return Optional.of(
+              "partition %s cannot split: the cluster is still forming, or has %s groups"
+                  .formatted(shard, ClusterConfig.MAX_GROUPS));
+        } else if (split.get().id() != step.id()) {
+          return Optional.of("partition %s has other children already".formatted(shard));
+        }
+      }
+      return Optional.empty();
     }
   }
 

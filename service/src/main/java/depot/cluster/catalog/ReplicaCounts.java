@@ -147,7 +147,7 @@ final class ReplicaCounts {
 
   /// The usable nodes that are home to a partition.
   List<Member> homes(GroupId group) {
-    return map.shardOf(group).map(shard -> homes.get(shard.asPartition())).orElse(List.of());
+    return map.shardOf(group).map(shard -> homes.get(shard.partition())).orElse(List.of());
   }
 
   boolean isHome(GroupId group, String node) {

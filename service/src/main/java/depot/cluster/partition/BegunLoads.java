@@ -55,7 +55,7 @@ public final class BegunLoads {
           save.inLoad()
               .map(LoadBatch::loadId)
               .filter(id -> find(id, store).map(BegunLoads::awaitsFirstOfMany).orElse(true));
-      case PartitionCommand.OpenLoad open ->
+      case LoadCommand.OpenLoad open ->
           find(open.manifest().id(), store).filter(BegunLoads::wasClosedEarly).map(Load::id);
       default -> Optional.empty();
     };

@@ -209,7 +209,7 @@ public final class DropExporter {
   /// The same, with a page of that replica's loads.
   public Optional<PartitionReply> unconfirmedLoads(int partition, LoadQuery query) {
     List<String> replicas = replicasOf(partition);
-    byte[] command = new PartitionCommand.ListLoads(ShardId.only(partition), query).encode();
+    byte[] command = new LoadCommand.ListLoads(ShardId.only(partition), query).encode();
     List<PartitionReply> replies =
         ask(replicas, READ_UNCONFIRMED, command, _ -> false).stream()
             .filter(it ->
@@ -331,7 +331,7 @@ public final class DropExporter {
   private PartitionReply serveUnconfirmed(byte[] command) {
     Optional<PartitionReply> reply =
         PartitionCommand.decode(command)
-                instanceof PartitionCommand.ListLoads(ShardId shard, LoadQuery query)
+                instanceof LoadCommand.ListLoads(ShardId shard, LoadQuery query)
             ? host.find(shard).flatMap(here -> here.readUnconfirmed(query))
             : Optional.empty();
     return reply.orElse(PartitionReply.of(PartitionReply.Kind.UNKNOWN, ""));

@@ -19,8 +19,7 @@ final class ErasureFence {
 
   private final ReentrantLock turn = new ReentrantLock(true);
 
-  PartitionReply submit(
-      PartitionCommand.AtRevision erasure, HostedPartition leader, Duration timeout)
+  PartitionReply submit(LoadCommand.AtRevision erasure, HostedPartition leader, Duration timeout)
       throws InterruptedException {
     if (!turn.tryLock(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
       return PartitionReply.of(Kind.BUSY, "other erasures are under way");
@@ -34,10 +33,10 @@ final class ErasureFence {
       long latest =
           leader.machine().store().map(PartitionStore::lastErasure).orElse(pinned.version());
       if (erasure.expected().revision() <= latest) {
-        var erase = (PartitionCommand.Erase) erasure.unwrapped();
+        var erase = (RemovalCommand.Erase) erasure.unwrapped();
         PartitionReply made =
             commit(
-                new PartitionCommand.ReadErasureScope(
+                new RemovalCommand.ReadErasureScope(
                     erase.shard(), ErasureScope.keyOf(erase.id(), erase.polygons())),
                 leader,
                 timeout);

@@ -13,6 +13,7 @@ import depot.raft.ReplicaStatus;
 import depot.raft.ReplicaStatus.Phase;
 import depot.store.BackupReceipt;
 import depot.store.Digest;
+import depot.store.LoadBatch;
 import depot.store.LoadQuery;
 import depot.store.PartitionStore;
 import depot.store.RemovedPlaces;
@@ -60,12 +61,22 @@ record HostedPartition(
 
   PartitionReply submit(PartitionCommand command, byte[] encoded, Duration timeout)
       throws InterruptedException {
+    // A batch that only passes need not enter the log.
+    Optional<PartitionReply> passed =
+        BatchGate.batchOf(command.unwrapped())
+            .filter(_ -> machine.store().filter(PartitionStore::isSealed).isPresent())
+            .flatMap(
+                batch -> lookUp(batch.part().batch().id(), batch.inLoad().map(LoadBatch::loadId)))
+            .filter(reply -> reply.kind() == Kind.PASSED);
+    if (passed.isPresent()) {
+      return passed.get();
+    }
     ReplicaStatus status = replica.status();
     if (status.phase() != Phase.LEADING) {
       return PartitionReply.of(Kind.NOT_LEADER, status.leader().map(RaftMember::id).orElse(""));
     }
-    if (command instanceof PartitionCommand.AtRevision change
-        && command.unwrapped() instanceof PartitionCommand.Erase) {
+    if (command instanceof LoadCommand.AtRevision change
+        && command.unwrapped() instanceof RemovalCommand.Erase) {
       return erasures.submit(change, this, timeout);
     }
     try {
@@ -87,15 +98,26 @@ record HostedPartition(
     }
   }
 
+  /// See [BatchGate#lookUp]. Empty unless this replica runs.
+  Optional<PartitionReply> lookUp(Digest batchId, Optional<String> loadId) {
+    try {
+      return replica.status().phase().running()
+          ? machine.use(store -> Optional.of(BatchGate.lookUp(store, batchId, loadId)))
+          : Optional.empty();
+    } catch (IOException closed) {
+      return Optional.empty();
+    }
+  }
+
   private PartitionReply submitValid(PartitionCommand command, byte[] encoded, Duration timeout)
       throws InterruptedException {
     PartitionCommand entry = command.unwrapped();
-    if (entry instanceof PartitionCommand.Save || entry instanceof PartitionCommand.Restore) {
+    if (entry instanceof PartitionCommand.Save || entry instanceof RestoreCommand.Restore) {
       return write(salted(entry.shard(), encoded), 0, MAX_RUNS, timeout);
     }
     if (entry instanceof PartitionCommand.Skip
-        || entry instanceof PartitionCommand.StageImage
-        || (entry instanceof PartitionCommand.Expire expiry && !expiry.dryRun())) {
+        || entry instanceof RestoreCommand.StageImage
+        || (entry instanceof RemovalCommand.Expire expiry && !expiry.dryRun())) {
       return write(encoded, 0, MAX_RUNS, timeout);
     }
     if (isDryRun(entry)) {
@@ -103,36 +125,36 @@ record HostedPartition(
       PartitionReply pinned = commit(new PartitionCommand.Pin(entry.shard()).encode(), timeout);
       return pinned.kind() == Kind.DONE ? machine.rehearse(command) : pinned;
     }
-    if (entry instanceof PartitionCommand.FinishRestore) {
+    if (entry instanceof RestoreCommand.FinishRestore) {
       // From a node of release 0.3.0, which counts on the leader to check the receipts.
       return PartitionReply.of(
           Kind.REJECTED, "no restore ends during an upgrade; restore into a new cluster");
     }
-    if (entry instanceof PartitionCommand.InstallImage) {
+    if (entry instanceof RestoreCommand.InstallImage) {
       // A new leader may not have applied every chunk yet.
       PartitionReply pinned = commit(new PartitionCommand.Pin(entry.shard()).encode(), timeout);
       if (pinned.kind() != Kind.DONE) {
         return pinned;
       }
     }
-    if (entry instanceof PartitionCommand.Erase || entry instanceof PartitionCommand.InstallImage) {
+    if (entry instanceof RemovalCommand.Erase || entry instanceof RestoreCommand.InstallImage) {
       PartitionReply rehearsal = machine.rehearse(command);
       if (rehearsal.kind() != Kind.DONE) {
         return rehearsal;
       }
     }
-    if (entry instanceof PartitionCommand.OpenLoad open && lacksRoomFor(open.manifest())) {
+    if (entry instanceof LoadCommand.OpenLoad open && lacksRoomFor(open.manifest())) {
       return PartitionReply.of(
           Kind.REJECTED,
           "a node of partition %s keeps as many loads as its heap allows; give the nodes more memory, or send plain batches"
               .formatted(entry.shard()));
     }
-    if (entry instanceof PartitionCommand.Retract || entry instanceof PartitionCommand.Erase) {
+    if (entry instanceof RemovalCommand.Retract || entry instanceof RemovalCommand.Erase) {
       // The partition may have to be rewritten. Batches keep half of the runs for themselves.
       long liveBytes = machine.store().map(store -> store.statistics().liveBytes()).orElse(0L);
       return write(salted(entry.shard(), encoded), liveBytes, MAX_RUNS / 2, timeout);
     }
-    if (entry instanceof PartitionCommand.Purge) {
+    if (entry instanceof RemovalCommand.Purge) {
       return withAppliedIndex(write(encoded, 0, MAX_RUNS, timeout));
     }
     PartitionReply answer = commit(encoded, timeout);
@@ -147,9 +169,9 @@ record HostedPartition(
   }
 
   private static boolean isDryRun(PartitionCommand entry) {
-    return (entry instanceof PartitionCommand.Erase erase && erase.dryRun())
-        || (entry instanceof PartitionCommand.Expire expiry && expiry.dryRun())
-        || (entry instanceof PartitionCommand.Retract retract && retract.dryRun());
+    return (entry instanceof RemovalCommand.Erase erase && erase.dryRun())
+        || (entry instanceof RemovalCommand.Expire expiry && expiry.dryRun())
+        || (entry instanceof RemovalCommand.Retract retract && retract.dryRun());
   }
 
   /// A load that is open or has all its rows keeps its answer.

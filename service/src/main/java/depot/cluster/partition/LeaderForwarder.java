@@ -94,7 +94,7 @@ final class LeaderForwarder {
           lastLeader.put(shard, node);
           leaderless.remove(shard);
           searches.noteAnswer(group);
-          return reply.withLeader(node);
+          return reply.withLeader(node).from(shard);
         }
       }
       leaderless.add(shard);

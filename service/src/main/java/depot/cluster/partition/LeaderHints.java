@@ -20,9 +20,10 @@ final class LeaderHints {
 
   private static final long CACHE_MILLIS = 50;
 
+  /// @param partition the shard's [code][ShardId#code]
   record Request(int partition) {
     ShardId shard() {
-      return ShardId.only(partition);
+      return ShardId.ofCode(partition);
     }
   }
 
@@ -60,7 +61,7 @@ final class LeaderHints {
           peers.call(
               key.node(),
               WHO_LEADS,
-              new Request(key.shard().asPartition()),
+              new Request(key.shard().code()),
               peers.detector().stretch(Timeouts.LEADER_HINT)));
     } catch (RpcException failure) {
       return failure.kind() == RpcException.Kind.UNREACHABLE

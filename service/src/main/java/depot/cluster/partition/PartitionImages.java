@@ -119,25 +119,25 @@ public final class PartitionImages {
         .isPresent();
   }
 
-  /// See [PartitionCommand.StageImage]. From any node.
+  /// See [RestoreCommand.StageImage]. From any node.
   public PartitionReply stage(ShardId shard, String restoreId, ImageChunk chunk, Duration timeout)
       throws InterruptedException {
     return leaders.submitDespiteBusy(
-        new PartitionCommand.StageImage(shard, restoreId, chunk), Timeouts.after(timeout));
+        new RestoreCommand.StageImage(shard, restoreId, chunk), Timeouts.after(timeout));
   }
 
-  /// See [PartitionCommand.ClearRestore]. From any node.
+  /// See [RestoreCommand.ClearRestore]. From any node.
   public PartitionReply clear(ShardId shard, String restoreId, long savedDrops, Duration timeout)
       throws InterruptedException {
     return leaders.submitDespiteBusy(
-        new PartitionCommand.ClearRestore(shard, restoreId, savedDrops), Timeouts.after(timeout));
+        new RestoreCommand.ClearRestore(shard, restoreId, savedDrops), Timeouts.after(timeout));
   }
 
   /// Notes what an abandoned restore has left a partition without. From any node.
   public PartitionReply note(ShardId shard, List<RestoreGap> gaps, Duration timeout)
       throws InterruptedException {
     return leaders.submitDespiteBusy(
-        new PartitionCommand.Exempt(shard, gaps.stream().map(RestoreGap::hash).toList()),
+        new RemovalCommand.Exempt(shard, gaps.stream().map(RestoreGap::hash).toList()),
         Timeouts.after(timeout));
   }
 
@@ -145,16 +145,15 @@ public final class PartitionImages {
   public PartitionReply findNote(ShardId shard, RestoreGap gap, Duration timeout)
       throws InterruptedException {
     return leaders.submitDespiteBusy(
-        new PartitionCommand.ReadErasureScope(shard, gap.key()), Timeouts.after(timeout));
+        new RemovalCommand.ReadErasureScope(shard, gap.key()), Timeouts.after(timeout));
   }
 
-  /// See [PartitionCommand.InstallImage]. From any node. Files that the leader rejects are deleted,
+  /// See [RestoreCommand.InstallImage]. From any node. Files that the leader rejects are deleted,
   /// so that they can be sent again.
   public PartitionReply install(ShardId shard, String restoreId) throws InterruptedException {
     PartitionReply reply =
         leaders.submitDespiteBusy(
-            new PartitionCommand.InstallImage(shard, restoreId),
-            Timeouts.after(Timing.IMAGE_CHECK));
+            new RestoreCommand.InstallImage(shard, restoreId), Timeouts.after(Timing.IMAGE_CHECK));
     if (reply.kind() == PartitionReply.Kind.REJECTED) {
       // If this fails, the next attempt is rejected too, and tries again.
       var _ = clear(shard, restoreId, 0, Timing.CLIENT_COMMIT);

@@ -16,22 +16,19 @@ import depot.plan.ShardId;
 import depot.raft.Replica;
 import depot.runtime.Timing;
 import depot.search.Deadline;
-import depot.store.BatchPart;
+import depot.shard.ShardState;
 import depot.store.Digest;
 import depot.store.LoadBatch;
 import depot.store.LoadQuery;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.YearMonth;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /// Has the shards' leaders carry out commands, from any node. What a client asks names a partition,
 /// and gets its shard here. What concerns one log, such as a pin or a purge, names the shard.
@@ -39,15 +36,13 @@ public final class PartitionLeaders {
   private static final Duration BUSY_PAUSE = Duration.ofMillis(10);
   private static final int PURGE_PADDING_BYTES = 1 << 20;
 
-  private static final PartitionReply NO_ROOM =
-      PartitionReply.of(Kind.BUSY, "this node has too many batches in flight");
-
   /// No load has this hash.
   static final LoadQuery NO_LOAD = new LoadQuery("", "", "none", "");
 
   private final Topology topology;
   private final Function<ShardId, Optional<HostedPartition>> local;
-  private final BatchAdmission admission = new BatchAdmission();
+  private final BatchRouter batches;
+  private final ShardLookups lookups;
   private final LeaderForwarder forwarder;
   private final QuorumPins quorumPins;
 
@@ -57,12 +52,14 @@ public final class PartitionLeaders {
     this.topology = topology;
     this.local = local;
     this.forwarder = new LeaderForwarder(topology, peers, local);
+    this.lookups = new ShardLookups(topology, peers, local);
+    this.batches = new BatchRouter(topology, forwarder, lookups);
     this.quorumPins = new QuorumPins(topology, peers, local);
   }
 
   /// The refusal that a batch would get now, if any, so that it need not be parsed first.
   public Optional<PartitionReply> earlyRefusal(int partition) {
-    return admission.hasRoom(partition) ? Optional.empty() : Optional.of(NO_ROOM);
+    return batches.earlyRefusal(partition);
   }
 
   /// Waits for the leader of a partition that is known to lack one. A batch does so before it takes
@@ -71,7 +68,7 @@ public final class PartitionLeaders {
   /// @return the refusal, if there is still no leader
   public Optional<PartitionReply> awaitLeader(int partition, Duration timeout)
       throws InterruptedException {
-    var probe = new PartitionCommand.ListLoads(ShardId.only(partition), NO_LOAD);
+    var probe = new LoadCommand.ListLoads(ShardId.only(partition), NO_LOAD);
     return forwarder.awaitLeader(probe, Timeouts.after(timeout))
         ? Optional.empty()
         : Optional.of(PartitionReply.of(Kind.UNKNOWN, "it has no leader"));
@@ -82,13 +79,13 @@ public final class PartitionLeaders {
   /// @param timeout for each part of the batch
   public PartitionReply save(int partition, Batch batch, Duration timeout)
       throws InterruptedException {
-    return save(partition, batch, Optional.empty(), timeout);
+    return batches.save(partition, batch, Optional.empty(), timeout);
   }
 
   /// Saves a batch of a load, under the id that follows from its position in the load.
   public PartitionReply save(int partition, Batch batch, LoadBatch position, Duration timeout)
       throws InterruptedException {
-    return save(partition, batch.in(position), Optional.of(position), timeout);
+    return batches.save(partition, batch.in(position), Optional.of(position), timeout);
   }
 
   /// Has the partition's leader take a batch back, from any node. The answer holds the drops that
@@ -98,12 +95,7 @@ public final class PartitionLeaders {
   public PartitionReply retract(
       int partition, Batch batch, Optional<LoadBatch> inLoad, boolean dryRun, Duration timeout)
       throws InterruptedException {
-    List<PartitionCommand> parts =
-        parts(shardOfBatch(partition), inLoad.map(batch::in).orElse(batch), inLoad).stream()
-            .<PartitionCommand>map(
-                part -> new PartitionCommand.Ordered(new PartitionCommand.Retract(dryRun, part)))
-            .toList();
-    return dryRun ? sumOf(parts, timeout) : submitParts(parts, timeout);
+    return batches.retract(partition, inLoad.map(batch::in).orElse(batch), inLoad, dryRun, timeout);
   }
 
   /// Has the partition's leader remove the drops in some polygons, from any node, unless the
@@ -119,7 +111,7 @@ public final class PartitionLeaders {
       Duration timeout)
       throws InterruptedException {
     Digest digest = Digest.of(List.of(id.getBytes(UTF_8)));
-    var erase = new PartitionCommand.Erase(ShardId.only(partition), dryRun, digest, polygons);
+    var erase = new RemovalCommand.Erase(ShardId.only(partition), dryRun, digest, polygons);
     Deadline deadline = Timeouts.after(timeout);
     return new ScopedErasures(topology, forwarder, id, expected).submit(erase, deadline);
   }
@@ -127,14 +119,14 @@ public final class PartitionLeaders {
   /// Has the partition's leader remove the dated drops before a month, from any node.
   public PartitionReply expire(int partition, YearMonth before, boolean dryRun, Duration timeout)
       throws InterruptedException {
-    var expire = new PartitionCommand.Expire(ShardId.only(partition), dryRun, Days.monthOf(before));
+    var expire = new RemovalCommand.Expire(ShardId.only(partition), dryRun, Days.monthOf(before));
     return forwarder.submit(new PartitionCommand.Ordered(expire), Timeouts.after(timeout));
   }
 
   /// The answer's `drops` is the month of the partition's latest expiry, or [Days#NONE].
   public PartitionReply latestExpiry(int partition, Duration timeout) throws InterruptedException {
     return forwarder.submit(
-        new PartitionCommand.ListLoads(ShardId.only(partition), NO_LOAD), Timeouts.after(timeout));
+        new LoadCommand.ListLoads(ShardId.only(partition), NO_LOAD), Timeouts.after(timeout));
   }
 
   /// Begins to purge a shard, from any node. Empty if it has no leader that takes the entries.
@@ -142,7 +134,7 @@ public final class PartitionLeaders {
       throws InterruptedException {
     PartitionReply begun =
         submitDespiteBusy(
-            new PartitionCommand.Recorded(new PartitionCommand.Purge(shard, 0)),
+            new PartitionCommand.Recorded(new RemovalCommand.Purge(shard, 0)),
             Timeouts.after(timeout));
     PartitionReply last = begun;
     for (long padded = 0;
@@ -150,7 +142,7 @@ public final class PartitionLeaders {
         padded += PURGE_PADDING_BYTES) {
       last =
           submitDespiteBusy(
-              new PartitionCommand.Recorded(new PartitionCommand.Purge(shard, PURGE_PADDING_BYTES)),
+              new PartitionCommand.Recorded(new RemovalCommand.Purge(shard, PURGE_PADDING_BYTES)),
               Timeouts.after(timeout));
     }
     return last.kind() == Kind.DONE
@@ -160,17 +152,17 @@ public final class PartitionLeaders {
 
   /// See [PartitionStore#sealRemovedPlaces]. From any node; empty if the shard does not answer.
   public Optional<Long> sealRemovedPlaces(ShardId shard, Duration timeout) {
-    return versionAfter(new PartitionCommand.SealPlaces(shard), timeout);
+    return versionAfter(new RemovalCommand.SealPlaces(shard), timeout);
   }
 
   /// The same for [PartitionStore#endPurge]. Returns the seal.
   public Optional<Long> endPurge(ShardId shard, long seal, Duration timeout) {
-    return versionAfter(new PartitionCommand.EndPurge(shard, seal), timeout);
+    return versionAfter(new RemovalCommand.EndPurge(shard, seal), timeout);
   }
 
   /// The same for [PartitionStore#forgetRemovedPlaces]. Returns the seal.
   public Optional<Long> forgetRemovedPlaces(ShardId shard, long seal, Duration timeout) {
-    return versionAfter(new PartitionCommand.ForgetPlaces(shard, seal), timeout);
+    return versionAfter(new RemovalCommand.ForgetPlaces(shard, seal), timeout);
   }
 
   private Optional<Long> versionAfter(PartitionCommand command, Duration timeout) {
@@ -184,68 +176,6 @@ public final class PartitionLeaders {
     }
   }
 
-  private PartitionReply sumOf(List<PartitionCommand> counts, Duration timeout)
-      throws InterruptedException {
-    PartitionReply sum = PartitionReply.of(List.of());
-    for (PartitionCommand count : counts) {
-      PartitionReply part = forwarder.submit(count, Timeouts.after(timeout));
-      if (part.kind() != Kind.DONE) {
-        return part;
-      }
-      sum =
-          new PartitionReply(Kind.DONE, part.version(), sum.drops() + part.drops(), 0, part.text());
-    }
-    return sum;
-  }
-
-  private PartitionReply save(
-      int partition, Batch batch, Optional<LoadBatch> inLoad, Duration timeout)
-      throws InterruptedException {
-    if (!admission.tryEnter(partition)) {
-      return NO_ROOM;
-    }
-    boolean leaderWasBusy = false;
-    try {
-      PartitionReply reply = submitParts(parts(shardOfBatch(partition), batch, inLoad), timeout);
-      leaderWasBusy = reply.kind() == Kind.BUSY;
-      return reply;
-    } finally {
-      admission.leave(partition, leaderWasBusy);
-    }
-  }
-
-  /// The shard that has a batch, or else takes it. Saving and retracting must agree on it.
-  private static ShardId shardOfBatch(int partition) {
-    return ShardId.only(partition);
-  }
-
-  private static List<PartitionCommand.Save> parts(
-      ShardId shard, Batch batch, Optional<LoadBatch> inLoad) {
-    long request = ThreadLocalRandom.current().nextLong();
-    int count = batch.blocks().size();
-    return IntStream.range(0, count)
-        .mapToObj(index ->
-            new PartitionCommand.Save(
-                shard,
-                new BatchPart(batch.key(), index, count),
-                request,
-                inLoad,
-                ByteBuffer.wrap(batch.blocks().get(index))))
-        .toList();
-  }
-
-  private PartitionReply submitParts(List<? extends PartitionCommand> parts, Duration timeout)
-      throws InterruptedException {
-    PartitionReply answer = PartitionReply.of(Kind.INCOMPLETE, "it has no drops");
-    for (int index = 0; index < parts.size() && answer.kind() == Kind.INCOMPLETE; index++) {
-      answer = forwarder.submit(parts.get(index), Timeouts.after(timeout));
-    }
-    // A repeat of an evicted part may still be on its way, and would complete the batch.
-    return answer.kind() == Kind.INCOMPLETE
-        ? PartitionReply.of(Kind.UNKNOWN, answer.text())
-        : answer;
-  }
-
   /// Has the partition's leader begin a load, from any node. The answer holds the load.
   public PartitionReply openLoad(int partition, LoadManifest manifest, Duration timeout)
       throws InterruptedException {
@@ -257,7 +187,7 @@ public final class PartitionLeaders {
       int partition, LoadManifest manifest, ExpectedRevision expected, Duration timeout)
       throws InterruptedException {
     return changeLoad(
-        new PartitionCommand.OpenLoad(ShardId.root(partition), manifest), expected, timeout);
+        new LoadCommand.OpenLoad(ShardId.root(partition), manifest), expected, timeout);
   }
 
   /// Ends a load as it stands. The answer holds the load.
@@ -266,8 +196,7 @@ public final class PartitionLeaders {
   public PartitionReply closeLoad(
       int partition, String id, ExpectedRevision expected, Duration timeout)
       throws InterruptedException {
-    return changeLoad(
-        new PartitionCommand.CloseLoad(ShardId.root(partition), id), expected, timeout);
+    return changeLoad(new LoadCommand.CloseLoad(ShardId.root(partition), id), expected, timeout);
   }
 
   private PartitionReply changeLoad(
@@ -275,8 +204,7 @@ public final class PartitionLeaders {
       throws InterruptedException {
     var strict = new PartitionCommand.Strict(change);
     PartitionReply reply =
-        forwarder.submit(
-            new PartitionCommand.AtRevision(expected, strict), Timeouts.after(timeout));
+        forwarder.submit(new LoadCommand.AtRevision(expected, strict), Timeouts.after(timeout));
     if (reply.kind() == Kind.CONFLICT) {
       expected.require(reply.version(), false);
     }
@@ -287,15 +215,25 @@ public final class PartitionLeaders {
   public PartitionReply listLoads(int partition, LoadQuery query, Duration timeout)
       throws InterruptedException {
     return forwarder.submit(
-        new PartitionCommand.ListLoads(ShardId.root(partition), query), Timeouts.after(timeout));
+        new LoadCommand.ListLoads(ShardId.root(partition), query), Timeouts.after(timeout));
   }
 
   /// Ends a restore as it stands, which the strict rules would refuse. The answer holds the load.
   public PartitionReply abandonRestore(int partition, String restoreId, Duration timeout)
       throws InterruptedException {
     return submitDespiteBusy(
-        new PartitionCommand.CloseLoad(ShardId.only(partition), restoreId),
-        Timeouts.after(timeout));
+        new LoadCommand.CloseLoad(ShardId.only(partition), restoreId), Timeouts.after(timeout));
+  }
+
+  /// Seals a shard whose children are open. The answer's state has the seal.
+  public PartitionReply seal(ShardId shard, long split, Duration timeout)
+      throws InterruptedException {
+    return submitDespiteBusy(new PartitionCommand.Seal(shard, split), Timeouts.after(timeout));
+  }
+
+  /// A shard's state in any running replica, which may be behind. Empty if none answers.
+  public Optional<ShardState> stateOf(ShardId shard) {
+    return lookups.stateOf(shard);
   }
 
   /// Raises a shard to a version without changing a drop. Returns whether it is there or above.

@@ -3,7 +3,11 @@ package depot.cluster.partition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.load.Load;
+import depot.plan.ShardId;
+import depot.shard.ShardState;
+import depot.shard.ShardTree;
 import depot.store.LoadFormat;
+import depot.store.ShardStateFormat;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -19,6 +23,9 @@ import java.util.Optional;
 ///   [Kind#NOT_LEADER], and otherwise the reason; empty if unknown
 /// @param replayed whether an earlier request saved the batch
 /// @param loads those that the command asked for
+/// @param state the shard's, once the command was applied. A root that is not sealed gives
+///   [ShardState#OPENED]
+/// @param shard the number of the shard that answered. The node that asked fills it in
 public record PartitionReply(
     Kind kind,
     long version,
@@ -26,7 +33,14 @@ public record PartitionReply(
     long digest,
     String text,
     boolean replayed,
-    List<Load> loads) {
+    List<Load> loads,
+    ShardState state,
+    int shard) {
+  private static final int REPLAYED = 1;
+
+  /// Never set below format level 7.
+  private static final int WITH_STATE = 2;
+
   private static final int FIXED_BYTES = 2 + 3 * Long.BYTES;
 
   /// New kinds go last: the order is the encoding.
@@ -48,7 +62,20 @@ public record PartitionReply(
     /// The partition's loads do not allow the command, and sending it again will not help.
     REJECTED,
     /// The batch at this version, or a load, has the same id, and a purge has forgotten its rows.
-    FORGOTTEN
+    FORGOTTEN,
+    /// The shard is sealed, and has no such batch: it is for a child. Any replica may say so.
+    PASSED
+  }
+
+  public PartitionReply(
+      Kind kind,
+      long version,
+      long drops,
+      long digest,
+      String text,
+      boolean replayed,
+      List<Load> loads) {
+    this(kind, version, drops, digest, text, replayed, loads, ShardState.OPENED, ShardTree.ROOT);
   }
 
   public PartitionReply(Kind kind, long version, long drops, long digest, String text) {
@@ -74,10 +101,21 @@ public record PartitionReply(
       long version = bytes.getLong();
       long drops = bytes.getLong();
       long digest = bytes.getLong();
-      boolean replayed = bytes.get() != 0;
+      int flags = bytes.get();
+      ShardState state =
+          (flags & WITH_STATE) == 0 ? ShardState.OPENED : ShardStateFormat.read(bytes);
       List<Load> loads = LoadFormat.readLoads(bytes);
       String text = new String(answer, bytes.position(), bytes.remaining(), UTF_8);
-      return new PartitionReply(kind, version, drops, digest, text, replayed, loads);
+      return new PartitionReply(
+          kind,
+          version,
+          drops,
+          digest,
+          text,
+          (flags & REPLAYED) != 0,
+          loads,
+          state,
+          ShardTree.ROOT);
     } catch (BufferUnderflowException e) {
       throw new IllegalArgumentException("an answer of only %s bytes".formatted(answer.length), e);
     }
@@ -89,7 +127,16 @@ public record PartitionReply(
   }
 
   PartitionReply withRemovedBefore(long removed) {
-    return new PartitionReply(kind, version, drops, removed, text, replayed, loads);
+    return new PartitionReply(kind, version, drops, removed, text, replayed, loads, state, shard);
+  }
+
+  PartitionReply withState(ShardState now) {
+    return new PartitionReply(kind, version, drops, digest, text, replayed, loads, now, shard);
+  }
+
+  PartitionReply from(ShardId origin) {
+    return new PartitionReply(
+        kind, version, drops, digest, text, replayed, loads, state, origin.number());
   }
 
   /// For the kinds whose text names a node.
@@ -99,20 +146,24 @@ public record PartitionReply(
 
   PartitionReply withLeader(String leader) {
     return text.isEmpty()
-        ? new PartitionReply(kind, version, drops, digest, leader, replayed, loads)
+        ? new PartitionReply(kind, version, drops, digest, leader, replayed, loads, state, shard)
         : this;
   }
 
   byte[] encode() {
     byte[] encodedLoads = LoadFormat.encode(loads);
     byte[] utf8 = text.getBytes(UTF_8);
-    var bytes = ByteBuffer.allocate(FIXED_BYTES + encodedLoads.length + utf8.length);
+    boolean withState = !state.equals(ShardState.OPENED);
+    byte[] encodedState = withState ? ShardStateFormat.encode(state) : new byte[0];
+    var bytes =
+        ByteBuffer.allocate(FIXED_BYTES + encodedState.length + encodedLoads.length + utf8.length);
     return bytes
         .put((byte) kind.ordinal())
         .putLong(version)
         .putLong(drops)
         .putLong(digest)
-        .put((byte) (replayed ? 1 : 0))
+        .put((byte) ((replayed ? REPLAYED : 0) | (withState ? WITH_STATE : 0)))
+        .put(encodedState)
         .put(encodedLoads)
         .put(utf8)
         .array();

@@ -9,6 +9,8 @@ import depot.load.Load;
 import depot.plan.Coverage;
 import depot.plan.ShardId;
 import depot.raft.StateMachine;
+import depot.shard.Lookup;
+import depot.shard.ShardState;
 import depot.store.DurableFiles;
 import depot.store.EntryRules;
 import depot.store.LoadQuery;
@@ -94,7 +96,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       damaged = false;
       forgetPurgedCheckpoints();
       checkpointed = names(checkpoint);
-      store = new PartitionStore(shard.asPartition(), space, checkpoint, scratch, settings, clock);
+      store = new PartitionStore(shard, space, checkpoint, scratch, settings, clock);
     } catch (UnknownFormatException unknown) {
       throw unknown;
     } catch (DamagedSegmentException | IllegalArgumentException damage) {
@@ -131,7 +133,8 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   /// command must not be logged.
   PartitionReply rehearse(PartitionCommand command) {
     try {
-      return use(current -> Optional.of(rehearse(current, command))).orElseThrow(this::unusable);
+      return use(current -> Optional.of(withState(rehearse(current, command), current)))
+          .orElseThrow(this::unusable);
     } catch (RefusedException refusal) {
       return refused(refusal);
     } catch (IOException failure) {
@@ -142,15 +145,19 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   private PartitionReply rehearse(PartitionStore current, PartitionCommand command)
       throws IOException {
     PartitionCommand entry = command.unwrapped();
-    if (entry instanceof PartitionCommand.Erase erase) {
+    if (entry instanceof RemovalCommand.Erase erase) {
       return answer(current.countErasure(erase.id(), erase.polygons(), command.rules()))
           .withRemovedBefore(current.erasedBy(erase.id()));
-    } else if (entry instanceof PartitionCommand.Retract(boolean dryRun, var batch) && dryRun) {
-      return retract(current, batch, dropsOf(batch), true, command.rules());
-    } else if (entry instanceof PartitionCommand.Expire expiry) {
+    } else if (entry instanceof RemovalCommand.Retract(boolean dryRun, var batch) && dryRun) {
+      Optional<PartitionReply> diversion =
+          BatchGate.diversion(current, BatchGate.lookupOf(command), entry);
+      return diversion.isPresent()
+          ? diversion.get()
+          : retract(current, batch, dropsOf(batch), true, command.rules());
+    } else if (entry instanceof RemovalCommand.Expire expiry) {
       return answer(current.expire(expiry.before(), true))
           .withRemovedBefore(current.expiredBy(expiry.before()));
-    } else if (entry instanceof PartitionCommand.InstallImage(ShardId _, String id)) {
+    } else if (entry instanceof RestoreCommand.InstallImage(ShardId _, String id)) {
       current.checkImage(id);
     }
     return PartitionReply.of(List.of());
@@ -208,7 +215,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   @Override
   public VersionDigest latestIn(Path checkpoint, long limit) throws IOException {
     try {
-      return PartitionStore.latestIn(shard.asPartition(), checkpoint, limit);
+      return PartitionStore.latestIn(shard, checkpoint, limit);
     } catch (DamagedSegmentException | InternalError damage) {
       throw new IOException("%s is damaged: %s".formatted(checkpoint, damage.getMessage()), damage);
     }
@@ -268,55 +275,83 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       throw new IllegalArgumentException(
           "it is for partition %s, not %s".formatted(command.shard(), shard));
     }
-    return step(command, EntryRules.ORIGINAL);
+    StoreAction<PartitionReply> step = step(command, EntryRules.ORIGINAL);
+    return current -> step.run(current).map(reply -> withState(reply, current));
+  }
+
+  /// Until it is sealed, a root answers as it did before format level 7.
+  private PartitionReply withState(PartitionReply reply, PartitionStore current) {
+    if (reply.kind() == Kind.PASSED) {
+      return reply;
+    }
+    ShardState state = current.shardState();
+    return shard.isRoot() && !state.isSealed() ? reply : reply.withState(state);
+  }
+
+  /// A batch or its retraction, unless it belongs in another shard.
+  private StoreAction<PartitionReply> routed(
+      Lookup lookup, PartitionCommand command, EntryRules rules) {
+    if (lookup.shard() != shard.number()) {
+      throw new IllegalArgumentException("it has not passed the ancestors of partition " + shard);
+    }
+    PartitionCommand entry = command.unwrapped();
+    PartitionCommand.Save batch =
+        BatchGate.batchOf(entry)
+            .orElseThrow(() -> new IllegalArgumentException("only a batch has a path"));
+    Drops drops = dropsOf(batch);
+    return current -> {
+      Optional<PartitionReply> diversion = BatchGate.diversion(current, lookup, entry);
+      if (diversion.isPresent()) {
+        return diversion;
+      }
+      return Optional.of(
+          entry instanceof RemovalCommand.Retract retract
+              ? retract(current, batch, drops, retract.dryRun(), rules)
+              : save(current, batch, drops, lookup));
+    };
   }
 
   private StoreAction<PartitionReply> step(PartitionCommand command, EntryRules rules) {
     return switch (command) {
       case PartitionCommand.Strict(var entry) -> step(entry, EntryRules.STRICT);
-      case PartitionCommand.FinishRestore(ShardId _, String id, long version) ->
+      case RestoreCommand.FinishRestore(ShardId _, String id, long version) ->
           current -> Optional.of(PartitionReply.of(List.of(current.finishRestore(id, version))));
-      case PartitionCommand.DiscardRestore(ShardId _, String id) ->
+      case RestoreCommand.DiscardRestore(ShardId _, String id) ->
           current -> Optional.of(PartitionReply.of(List.of(current.discardRestore(id))));
-      case PartitionCommand.ClearRestore(ShardId _, String id, long savedDrops) ->
+      case RestoreCommand.ClearRestore(ShardId _, String id, long savedDrops) ->
           current -> {
             current.clearRestore(id, savedDrops);
             return Optional.of(PartitionReply.of(List.of()));
           };
-      case PartitionCommand.Exempt(ShardId _, var erasures) ->
+      case RemovalCommand.Exempt(ShardId _, var erasures) ->
           current -> {
             current.exemptFrom(erasures);
             return Optional.of(PartitionReply.of(List.of()));
           };
-      case PartitionCommand.Recorded _, PartitionCommand.Ordered _ -> {
-        StoreAction<PartitionReply> strict = step(command.unwrapped(), command.rules());
-        yield current -> {
-          current.recordRemovedPlaces();
-          return strict.run(current);
-        };
-      }
+      case PartitionCommand.Recorded _, PartitionCommand.Ordered _ ->
+          recordingPlaces(step(command.unwrapped(), command.rules()));
       case PartitionCommand.Salted(var salt, var entry) -> {
         StoreAction<PartitionReply> change = step(entry, rules);
         yield current -> current.withSalt(salt, () -> change.run(current));
       }
-      case PartitionCommand.EndPurge(ShardId _, long seal) ->
+      case RemovalCommand.EndPurge(ShardId _, long seal) ->
           current -> {
             forgetPurgedCheckpoints();
             current.endPurge(seal);
             return Optional.of(new PartitionReply(Kind.DONE, seal, 0, 0, ""));
           };
-      case PartitionCommand.SealPlaces _ ->
+      case RemovalCommand.SealPlaces _ ->
           current ->
               Optional.of(new PartitionReply(Kind.DONE, current.sealRemovedPlaces(), 0, 0, ""));
-      case PartitionCommand.ForgetPlaces(ShardId _, long seal) ->
+      case RemovalCommand.ForgetPlaces(ShardId _, long seal) ->
           current -> {
             forgetPurgedCheckpoints();
             current.forgetRemovedPlaces(seal);
             return Optional.of(new PartitionReply(Kind.DONE, seal, 0, 0, ""));
           };
-      case PartitionCommand.StageImage(ShardId _, String id, var chunk) ->
+      case RestoreCommand.StageImage(ShardId _, String id, var chunk) ->
           current -> Optional.of(new PartitionReply(Kind.DONE, 0, current.stage(id, chunk), 0, ""));
-      case PartitionCommand.InstallImage(ShardId _, String id) ->
+      case RestoreCommand.InstallImage(ShardId _, String id) ->
           current -> Optional.of(installImage(current, id));
       case PartitionCommand.Pin _ -> current -> Optional.of(pin(current));
       case PartitionCommand.Retain(ShardId _, long version) ->
@@ -335,17 +370,20 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
             current.disown(version);
             return Optional.of(new PartitionReply(Kind.DONE, current.version(), 0, 0, ""));
           };
-      case PartitionCommand.Save save -> {
-        Drops drops = dropsOf(save);
-        yield current -> Optional.of(save(current, save, drops));
+      case PartitionCommand.Save _, RemovalCommand.Retract _ ->
+          routed(BatchGate.lookupOf(command), command, rules);
+      case PartitionCommand.Routed(Lookup lookup, var entry) -> {
+        StoreAction<PartitionReply> change = routed(lookup, entry, entry.rules());
+        yield entry instanceof PartitionCommand.Ordered ? recordingPlaces(change) : change;
       }
-      case PartitionCommand.Retract(boolean dryRun, var batch) -> {
-        Drops drops = dropsOf(batch);
-        yield current -> Optional.of(retract(current, batch, drops, dryRun, rules));
-      }
-      case PartitionCommand.Erase(ShardId _, boolean dryRun, var id, var polygons, var scope) ->
+      case PartitionCommand.Seal(ShardId _, long split) ->
+          current -> {
+            current.seal(split);
+            return Optional.of(new PartitionReply(Kind.DONE, current.version(), 0, 0, ""));
+          };
+      case RemovalCommand.Erase(ShardId _, boolean dryRun, var id, var polygons, var scope) ->
           current -> Optional.of(answer(current.erase(id, polygons, scope, dryRun, rules)));
-      case PartitionCommand.ReadErasureScope(ShardId _, var erasure) ->
+      case RemovalCommand.ReadErasureScope(ShardId _, var erasure) ->
           current ->
               current
                   .scopeOfErasure(erasure)
@@ -357,19 +395,19 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
                           0,
                           ""))
                   .or(() -> Optional.of(PartitionReply.of(List.of())));
-      case PartitionCommand.AtRevision change -> atRevision(change);
-      case PartitionCommand.Expire(ShardId _, boolean dryRun, int before) ->
+      case LoadCommand.AtRevision change -> atRevision(change);
+      case RemovalCommand.Expire(ShardId _, boolean dryRun, int before) ->
           current -> Optional.of(answer(current.expire(before, dryRun, rules)));
-      case PartitionCommand.Purge _ ->
+      case RemovalCommand.Purge _ ->
           current -> {
             forgetPurgedCheckpoints();
             return Optional.of(new PartitionReply(Kind.DONE, current.beginPurge(rules), 0, 0, ""));
           };
-      case PartitionCommand.OpenLoad(ShardId _, var manifest) ->
+      case LoadCommand.OpenLoad(ShardId _, var manifest) ->
           current -> Optional.of(PartitionReply.of(List.of(current.openLoad(manifest, rules))));
-      case PartitionCommand.CloseLoad(ShardId _, String id) ->
+      case LoadCommand.CloseLoad(ShardId _, String id) ->
           current -> Optional.of(PartitionReply.of(List.of(current.closeLoad(id, rules))));
-      case PartitionCommand.ListLoads(ShardId _, var query) ->
+      case LoadCommand.ListLoads(ShardId _, var query) ->
           current ->
               Optional.of(
                   new PartitionReply(
@@ -380,7 +418,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
                       "",
                       false,
                       current.loads(query)));
-      case PartitionCommand.Restore(ShardId _, String restoreId, var loads, var receipts) ->
+      case RestoreCommand.Restore(ShardId _, String restoreId, var loads, var receipts) ->
           current -> {
             current.restore(restoreId, receipts, loads, rules);
             return Optional.of(PartitionReply.of(List.of()));
@@ -388,9 +426,16 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
     };
   }
 
-  private StoreAction<PartitionReply> atRevision(PartitionCommand.AtRevision change) {
+  private static StoreAction<PartitionReply> recordingPlaces(StoreAction<PartitionReply> step) {
+    return current -> {
+      current.recordRemovedPlaces();
+      return step.run(current);
+    };
+  }
+
+  private StoreAction<PartitionReply> atRevision(LoadCommand.AtRevision change) {
     StoreAction<PartitionReply> step = step(change.entry(), change.rules());
-    boolean opens = change.unwrapped() instanceof PartitionCommand.OpenLoad;
+    boolean opens = change.unwrapped() instanceof LoadCommand.OpenLoad;
     var query = new LoadQuery("", change.loadId(), "", "");
     return current -> {
       Optional<Load> known = current.loads(query).stream().findFirst();
@@ -416,7 +461,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   private PartitionReply installImage(PartitionStore current, String restoreId) throws IOException {
     Optional<Path> image = current.assembleImage(restoreId);
     if (image.isPresent()) {
-      store = new PartitionStore(shard.asPartition(), space, image.get(), scratch, settings, clock);
+      store = new PartitionStore(shard, space, image.get(), scratch, settings, clock);
       forgetPurgedCheckpoints();
       current.close();
     }
@@ -426,7 +471,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   /// Pins the version that this replica has, whether or not it is current.
   Optional<PartitionReply> pinLocally() {
     try {
-      return use(current -> Optional.of(pin(current)));
+      return use(current -> Optional.of(withState(pin(current), current)));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -442,11 +487,15 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
         Kind.DONE, pinned.version(), pinned.drops(), pinned.digest(), "", false, begun);
   }
 
-  private PartitionReply save(PartitionStore current, PartitionCommand.Save save, Drops block)
+  private PartitionReply save(
+      PartitionStore current, PartitionCommand.Save save, Drops block, Lookup lookup)
       throws IOException {
     long before = current.version();
-    return switch (current.save(save.part(), save.inLoad(), block)) {
+    return switch (current.save(save.part(), save.inLoad(), block, lookup.expiredBefore())) {
       case SaveResult.Saved(long version, int drops) -> {
+        if (version > before) {
+          current.recordLineage(lookup.lineage());
+        }
         boolean replayed = isReplay(version, version > before, save.request());
         yield new PartitionReply(Kind.DONE, version, drops, 0, "", replayed, List.of());
       }

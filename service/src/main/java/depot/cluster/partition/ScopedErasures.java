@@ -2,10 +2,10 @@ package depot.cluster.partition;
 
 import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.Topology;
-import depot.cluster.partition.PartitionCommand.Erase;
 import depot.cluster.partition.PartitionCommand.Ordered;
-import depot.cluster.partition.PartitionCommand.ReadErasureScope;
 import depot.cluster.partition.PartitionReply.Kind;
+import depot.cluster.partition.RemovalCommand.Erase;
+import depot.cluster.partition.RemovalCommand.ReadErasureScope;
 import depot.plan.ShardId;
 import depot.search.Deadline;
 import depot.store.BatchKey;
@@ -16,7 +16,7 @@ import java.util.Optional;
 /// Keeps an erasure that is sent again from the partitions that were added since it was made, which
 /// have no receipt for it. Partition 0 records its [ErasureScope], since only that one is in every
 /// cluster and every backup. The catalog has the latest too, in case that partition loses changes.
-/// A partition is [exempted][PartitionCommand.Exempt] from those when it opens, so that its own
+/// A partition is [exempted][RemovalCommand.Exempt] from those when it opens, so that its own
 /// backup says so. Where an abandoned restore has [lost all that][RestoreGap#ERASURE_IDS], only an
 /// erasure whose id shows it to be new takes drops.
 record ScopedErasures(
@@ -62,7 +62,7 @@ record ScopedErasures(
     var entry = new Ordered(erase);
     PartitionReply reply =
         forwarder.submit(
-            erase.dryRun() ? entry : new PartitionCommand.AtRevision(expected, entry), deadline);
+            erase.dryRun() ? entry : new LoadCommand.AtRevision(expected, entry), deadline);
     if (reply.kind() == Kind.CONFLICT && reply.text().equals(ErasureFence.STALE)) {
       throw new ExpectedRevision.StaleException(reply.version());
     }

@@ -281,7 +281,7 @@ public final class LoadRoutes {
       case DONE -> answer.loads();
       case FORGOTTEN -> throw new ProblemException(410, answer.text());
       case REJECTED, CONFLICT -> throw new ProblemException(409, answer.text());
-      case BUSY, INCOMPLETE, REFUSED, UNKNOWN, NOT_LEADER ->
+      case BUSY, INCOMPLETE, REFUSED, UNKNOWN, NOT_LEADER, PASSED ->
           throw new ProblemException(
               answer.kind() == PartitionReply.Kind.BUSY ? 429 : 503,
               "partition %s is unavailable: %s. It is safe to ask again"

@@ -283,7 +283,8 @@ public final class PartitionRoutes {
               .with("drops", outcome.drops());
       case REJECTED -> throw new ProblemException(409, outcome.text());
       case BUSY -> throw tryAgain(429, partition, outcome);
-      case INCOMPLETE, REFUSED, UNKNOWN, NOT_LEADER -> throw tryAgain(503, partition, outcome);
+      case INCOMPLETE, REFUSED, UNKNOWN, NOT_LEADER, PASSED ->
+          throw tryAgain(503, partition, outcome);
     };
   }
 

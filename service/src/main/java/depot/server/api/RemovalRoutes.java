@@ -247,7 +247,7 @@ public final class RemovalRoutes {
                       .formatted(conflict, outcome.version(), partition))
               .with("version", outcome.version());
       case REJECTED, FORGOTTEN -> throw new ProblemException(409, outcome.text());
-      case BUSY, INCOMPLETE, REFUSED, UNKNOWN, NOT_LEADER ->
+      case BUSY, INCOMPLETE, REFUSED, UNKNOWN, NOT_LEADER, PASSED ->
           throw new ProblemException(
               outcome.kind() == PartitionReply.Kind.BUSY ? 429 : 503,
               "partition %s has not confirmed the removal: %s. It is safe to send it again"

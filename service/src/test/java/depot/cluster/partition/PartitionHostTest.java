@@ -440,10 +440,10 @@ class PartitionHostTest {
               new ErasureFence(),
               () -> FormatLevels.RELEASE_0_4);
       var known =
-          new PartitionCommand.OpenLoad(
+          new LoadCommand.OpenLoad(
               ShardId.root(0), new LoadManifest("a", 1, 1, "0".repeat(64), false));
       var other =
-          new PartitionCommand.OpenLoad(
+          new LoadCommand.OpenLoad(
               ShardId.root(0), new LoadManifest("b", 1, 1, "0".repeat(64), false));
       assertThat(leader.submit(known, known.encode(), TIMEOUT).kind()).isEqualTo(Kind.DONE);
       hasRoom.set(false);
@@ -458,11 +458,10 @@ class PartitionHostTest {
 
     outsider().leaders().closeLoad(0, "a", ExpectedRevision.NONE, TIMEOUT);
 
-    var close = new PartitionCommand.CloseLoad(ShardId.root(0), "a");
+    var close = new LoadCommand.CloseLoad(ShardId.root(0), "a");
     assertThat(group.applied)
         .containsExactly(
-            new PartitionCommand.AtRevision(
-                ExpectedRevision.NONE, new PartitionCommand.Strict(close)));
+            new LoadCommand.AtRevision(ExpectedRevision.NONE, new PartitionCommand.Strict(close)));
   }
 
   /// The first body is no CSV, so a route that had taken it into memory would answer 400.

@@ -160,13 +160,13 @@ class RandomLogsTest {
     PartitionCommand next(int index, long version) {
       if (restores && index < 4) {
         return index == 0
-            ? new PartitionCommand.OpenLoad(ShardId.root(0), manifest("restore"))
+            ? new LoadCommand.OpenLoad(ShardId.root(0), manifest("restore"))
             : whole(index - 1);
       }
       return switch (random.nextInt(16)) {
         case 0, 1, 2, 3, 4 -> any(any(batches));
         case 5 ->
-            new PartitionCommand.FinishRestore(
+            new RestoreCommand.FinishRestore(
                 ShardId.root(0), any(LOADS), version - random.nextInt(2));
         case 6 -> new PartitionCommand.Pin(ShardId.root(0));
         default -> {
@@ -178,13 +178,13 @@ class RandomLogsTest {
 
     private PartitionCommand withRules() {
       return switch (random.nextInt(13)) {
-        case 0, 1 -> new PartitionCommand.OpenLoad(ShardId.root(0), manifest(any(LOADS)));
-        case 2 -> new PartitionCommand.CloseLoad(ShardId.root(0), any(LOADS));
-        case 3 -> new PartitionCommand.CloseLoad(ShardId.root(0), "restore");
+        case 0, 1 -> new LoadCommand.OpenLoad(ShardId.root(0), manifest(any(LOADS)));
+        case 2 -> new LoadCommand.CloseLoad(ShardId.root(0), any(LOADS));
+        case 3 -> new LoadCommand.CloseLoad(ShardId.root(0), "restore");
         case 4, 5 -> restore();
         case 6, 7 -> erase();
-        case 8 -> new PartitionCommand.Purge(ShardId.root(0), 0);
-        default -> new PartitionCommand.Retract(random.nextInt(8) == 0, any(any(batches)));
+        case 8 -> new RemovalCommand.Purge(ShardId.root(0), 0);
+        default -> new RemovalCommand.Retract(random.nextInt(8) == 0, any(any(batches)));
       };
     }
 
@@ -196,7 +196,7 @@ class RandomLogsTest {
       double x = random.nextInt(3);
       double y = random.nextInt(3);
       var triangle = new Polygon(List.of(Points.of(SPACE, x, y, x + 1, y, x, y + 1, x, y)));
-      return new PartitionCommand.Erase(
+      return new RemovalCommand.Erase(
           ShardId.root(0),
           random.nextInt(8) == 0,
           digest("erasure " + random.nextInt(30)),
@@ -224,7 +224,7 @@ class RandomLogsTest {
               any(List.of(Load.State.values())),
               random.nextInt(13),
               new LinkedHashMap<>());
-      return new PartitionCommand.Restore(
+      return new RestoreCommand.Restore(
           ShardId.root(0), "restore", random.nextBoolean() ? List.of(load) : List.of(), receipts);
     }
 

@@ -78,22 +78,22 @@ final class RandomPartitionCommands {
       case 2 -> new PartitionCommand.Pin(ShardId.root(partition));
       case 3 -> new PartitionCommand.Retain(ShardId.root(partition), someVersion);
       case 4 -> new PartitionCommand.Skip(ShardId.root(partition), someVersion);
-      case 5, 6 -> new PartitionCommand.SealPlaces(ShardId.root(partition));
-      case 7, 8 -> new PartitionCommand.ForgetPlaces(ShardId.root(partition), someVersion);
-      case 9 -> underAnyRules(new PartitionCommand.Purge(ShardId.root(partition), 3));
+      case 5, 6 -> new RemovalCommand.SealPlaces(ShardId.root(partition));
+      case 7, 8 -> new RemovalCommand.ForgetPlaces(ShardId.root(partition), someVersion);
+      case 9 -> underAnyRules(new RemovalCommand.Purge(ShardId.root(partition), 3));
       case 10 -> underAnyRules(erasure(random.nextInt(12), dryRun));
       case 11 -> {
         var expire =
-            new PartitionCommand.Expire(
+            new RemovalCommand.Expire(
                 ShardId.root(partition),
                 dryRun,
                 Days.monthOf(FIRST_DAY) - 2 + (int) (someVersion / 16));
         yield random.nextBoolean() ? expire : new PartitionCommand.Recorded(expire);
       }
-      case 12, 13 -> underAnyRules(new PartitionCommand.Retract(dryRun, save()));
+      case 12, 13 -> underAnyRules(new RemovalCommand.Retract(dryRun, save()));
       case 14, 15 -> perhapsAtRevision(opening(load, BATCHES_PER_LOAD * BATCH_ROWS, false));
-      case 16 -> perhapsAtRevision(new PartitionCommand.CloseLoad(ShardId.root(partition), load));
-      case 17 -> new PartitionCommand.ListLoads(ShardId.root(partition), ALL_LOADS);
+      case 16 -> perhapsAtRevision(new LoadCommand.CloseLoad(ShardId.root(partition), load));
+      case 17 -> new LoadCommand.ListLoads(ShardId.root(partition), ALL_LOADS);
       default -> save();
     };
   }
@@ -113,11 +113,11 @@ final class RandomPartitionCommands {
       for (int from = 0, length = bytes.length / 2 + 1; from < bytes.length; from += length) {
         var piece = ByteBuffer.wrap(bytes, from, Math.min(length, bytes.length - from));
         entries.add(
-            new PartitionCommand.StageImage(
+            new RestoreCommand.StageImage(
                 ShardId.root(partition), RESTORE, new ImageChunk(name, bytes.length, from, piece)));
       }
     });
-    entries.add(new PartitionCommand.InstallImage(ShardId.root(partition), RESTORE));
+    entries.add(new RestoreCommand.InstallImage(ShardId.root(partition), RESTORE));
     return entries;
   }
 
@@ -126,17 +126,17 @@ final class RandomPartitionCommands {
     return List.of(
         opening(RESTORE, 0, true),
         perhapsStrict(
-            new PartitionCommand.Restore(
+            new RestoreCommand.Restore(
                 ShardId.root(partition),
                 RESTORE,
                 source.loads(ALL_LOADS),
                 source.receipts(source.version(), Optional.empty()).orElseThrow())),
-        new PartitionCommand.FinishRestore(ShardId.root(partition), RESTORE, 1),
-        new PartitionCommand.CloseLoad(ShardId.root(partition), RESTORE));
+        new RestoreCommand.FinishRestore(ShardId.root(partition), RESTORE, 1),
+        new LoadCommand.CloseLoad(ShardId.root(partition), RESTORE));
   }
 
   private PartitionCommand opening(String id, long rows, boolean restore) {
-    return new PartitionCommand.OpenLoad(
+    return new LoadCommand.OpenLoad(
         ShardId.root(partition), new LoadManifest(id, rows, BATCH_ROWS, "0".repeat(64), restore));
   }
 
@@ -144,7 +144,7 @@ final class RandomPartitionCommands {
     int x = number % 4;
     int y = number / 4;
     Polygon around = Polygon.rectangle(x - 0.5, y - 0.5, x + 0.5, y + 0.5);
-    return new PartitionCommand.Erase(
+    return new RemovalCommand.Erase(
         ShardId.root(partition), dryRun, new Digest(9, number), List.of(around));
   }
 
@@ -186,7 +186,7 @@ final class RandomPartitionCommands {
   private PartitionCommand perhapsAtRevision(PartitionCommand entry) {
     return random.nextBoolean()
         ? perhapsStrict(entry)
-        : new PartitionCommand.AtRevision(
+        : new LoadCommand.AtRevision(
             new ExpectedRevision(random.nextInt(-1, 3)), new PartitionCommand.Strict(entry));
   }
 
@@ -194,7 +194,7 @@ final class RandomPartitionCommands {
     if (random.nextBoolean()) {
       return perhapsStrict(entry);
     }
-    return entry instanceof PartitionCommand.Purge || recordedRemovals++ % 2 == 0
+    return entry instanceof RemovalCommand.Purge || recordedRemovals++ % 2 == 0
         ? new PartitionCommand.Recorded(entry)
         : new PartitionCommand.Ordered(entry);
   }

@@ -275,7 +275,7 @@ class RecordedCutsTest {
             .version();
     for (String id : List.of("made", "missed")) {
       var first =
-          new PartitionCommand.Erase(
+          new RemovalCommand.Erase(
               ShardId.root(0),
               false,
               Digest.of(List.of(id.getBytes(UTF_8))),
@@ -455,7 +455,7 @@ class RecordedCutsTest {
     for (ErasureScope scope : List.of(new ErasureScope(1, true), ErasureScope.UNKNOWN)) {
       String id = scope.toString();
       var first =
-          new PartitionCommand.Erase(
+          new RemovalCommand.Erase(
               ShardId.root(0),
               false,
               Digest.of(List.of(id.getBytes(UTF_8))),
@@ -730,7 +730,7 @@ class RecordedCutsTest {
   void aNodeOfAnEarlierReleaseEndsNoRestoreUnchecked() throws Exception {
     leaders().openLoad(0, RESTORE, TIMEOUT);
 
-    assertThat(submit(new PartitionCommand.FinishRestore(ShardId.root(0), RESTORE.id(), 0)).kind())
+    assertThat(submit(new RestoreCommand.FinishRestore(ShardId.root(0), RESTORE.id(), 0)).kind())
         .isEqualTo(PartitionReply.Kind.REJECTED);
     assertThat(pin(0).openLoads()).hasSize(1);
   }
@@ -770,7 +770,7 @@ class RecordedCutsTest {
     saveInLoad(restore, 1, 4);
     submit(
         new PartitionCommand.Strict(
-            new PartitionCommand.Restore(ShardId.root(0), id, List.of(), receipts)));
+            new RestoreCommand.Restore(ShardId.root(0), id, List.of(), receipts)));
     save(1, 2);
 
     if (kept) {

@@ -1,5 +1,6 @@
 package depot.shard;
 
+import depot.geometry.Days;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -8,12 +9,14 @@ import java.util.OptionalLong;
 /// @param lineage its ancestors' seals, as its first batch found them
 /// @param fence the least revision of the load whose batches may still be new. A real shard has one
 ///   for each load
-public record ShardState(Optional<Seal> seal, OptionalLong lineage, Erasures erasures, int fence) {
+/// @param expiredBefore the month of its latest expiry, or [Days#NONE]
+public record ShardState(
+    Optional<Seal> seal, OptionalLong lineage, Erasures erasures, int fence, int expiredBefore) {
   /// The lineage of shard 0.
   public static final long NO_ANCESTORS = 0;
 
   public static final ShardState OPENED =
-      new ShardState(Optional.empty(), OptionalLong.empty(), Erasures.NONE, 0);
+      new ShardState(Optional.empty(), OptionalLong.empty(), Erasures.NONE, 0, Days.NONE);
 
   /// After it the shard takes no new batch id, and everything else as before.
   ///
@@ -31,18 +34,22 @@ public record ShardState(Optional<Seal> seal, OptionalLong lineage, Erasures era
   }
 
   public ShardState withSeal(Seal made) {
-    return new ShardState(Optional.of(made), lineage, erasures, fence);
+    return new ShardState(Optional.of(made), lineage, erasures, fence, expiredBefore);
   }
 
   public ShardState withLineage(long found) {
-    return new ShardState(seal, OptionalLong.of(found), erasures, fence);
+    return new ShardState(seal, OptionalLong.of(found), erasures, fence, expiredBefore);
   }
 
   public ShardState withErasures(Erasures now) {
-    return new ShardState(seal, lineage, now, fence);
+    return new ShardState(seal, lineage, now, fence, expiredBefore);
   }
 
   public ShardState withFence(int revision) {
-    return new ShardState(seal, lineage, erasures, Math.max(fence, revision));
+    return new ShardState(seal, lineage, erasures, Math.max(fence, revision), expiredBefore);
+  }
+
+  public ShardState withExpiredBefore(int month) {
+    return new ShardState(seal, lineage, erasures, fence, month);
   }
 }

@@ -1,5 +1,6 @@
 package depot.shard;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
@@ -52,6 +53,15 @@ public record ShardTree(SortedMap<Integer, Split> splitByParent, boolean restori
       shards.add(firstChildOf(parent) + 1);
     }
     return shards;
+  }
+
+  /// The shards from the root to the leaf whose range has this hash.
+  public List<Integer> pathOf(long idHash) {
+    var path = new ArrayList<>(List.of(ROOT));
+    while (isSplit(path.getLast())) {
+      path.add(childOnPath(path.getLast(), idHash));
+    }
+    return path;
   }
 
   public boolean has(int shard) {

@@ -1,0 +1,138 @@
+package depot.cluster.partition;
+
+import depot.cluster.catalog.Topology;
+import depot.cluster.partition.PartitionReply.Kind;
+import depot.cluster.rpc.Timeouts;
+import depot.plan.ShardId;
+import depot.shard.Lookup;
+import depot.store.BatchPart;
+import depot.store.LoadBatch;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/// Takes a batch, or its retraction, down its path to the shard that has its id or else takes it,
+/// from any node. A batch passes a shard only on "sealed, and not here".
+final class BatchRouter {
+  private static final PartitionReply NO_ROOM =
+      PartitionReply.of(Kind.BUSY, "this node has too many batches in flight");
+
+  /// Sends the entries of a batch to one shard.
+  private interface Submission {
+    PartitionReply send(List<PartitionCommand> parts) throws InterruptedException;
+  }
+
+  private final Topology topology;
+  private final LeaderForwarder forwarder;
+  private final ShardLookups lookups;
+  private final BatchAdmission admission = new BatchAdmission();
+
+  BatchRouter(Topology topology, LeaderForwarder forwarder, ShardLookups lookups) {
+    this.topology = topology;
+    this.forwarder = forwarder;
+    this.lookups = lookups;
+  }
+
+  Optional<PartitionReply> earlyRefusal(int partition) {
+    return admission.hasRoom(partition) ? Optional.empty() : Optional.of(NO_ROOM);
+  }
+
+  PartitionReply save(int partition, Batch batch, Optional<LoadBatch> inLoad, Duration timeout)
+      throws InterruptedException {
+    if (!admission.tryEnter(partition)) {
+      return NO_ROOM;
+    }
+    boolean leaderWasBusy = false;
+    try {
+      PartitionReply reply =
+          route(partition, batch, inLoad, part -> part, parts -> submitParts(parts, timeout));
+      leaderWasBusy = reply.kind() == Kind.BUSY;
+      return reply;
+    } finally {
+      admission.leave(partition, leaderWasBusy);
+    }
+  }
+
+  PartitionReply retract(
+      int partition, Batch batch, Optional<LoadBatch> inLoad, boolean dryRun, Duration timeout)
+      throws InterruptedException {
+    return route(
+        partition,
+        batch,
+        inLoad,
+        part -> new PartitionCommand.Ordered(new RemovalCommand.Retract(dryRun, part)),
+        parts -> dryRun ? sumOf(parts, timeout) : submitParts(parts, timeout));
+  }
+
+  /// A seal deletes the parts that have come, so a batch that meets one starts again in the child.
+  private PartitionReply route(
+      int partition,
+      Batch batch,
+      Optional<LoadBatch> inLoad,
+      Function<PartitionCommand.Save, PartitionCommand> entryOf,
+      Submission submission)
+      throws InterruptedException {
+    long request = ThreadLocalRandom.current().nextLong();
+    Lookup next = lookups.descend(partition, batch.key().id(), inLoad.map(LoadBatch::loadId));
+    while (true) {
+      Lookup lookup = next;
+      var shard = new ShardId(partition, lookup.shard());
+      if (!topology.map().tree(partition).has(shard.number())) {
+        topology.doubt();
+      }
+      PartitionReply reply =
+          submission.send(
+              parts(shard, batch, request, inLoad).stream()
+                  .map(part -> PartitionCommand.Routed.of(lookup, entryOf.apply(part)))
+                  .toList());
+      if (reply.kind() != Kind.PASSED) {
+        return reply.from(shard);
+      }
+      next = lookup.past(reply.state());
+    }
+  }
+
+  private static List<PartitionCommand.Save> parts(
+      ShardId shard, Batch batch, long request, Optional<LoadBatch> inLoad) {
+    int count = batch.blocks().size();
+    return IntStream.range(0, count)
+        .mapToObj(index ->
+            new PartitionCommand.Save(
+                shard,
+                new BatchPart(batch.key(), index, count),
+                request,
+                inLoad,
+                ByteBuffer.wrap(batch.blocks().get(index))))
+        .toList();
+  }
+
+  private PartitionReply submitParts(List<PartitionCommand> parts, Duration timeout)
+      throws InterruptedException {
+    PartitionReply answer = PartitionReply.of(Kind.INCOMPLETE, "it has no drops");
+    for (int index = 0; index < parts.size() && answer.kind() == Kind.INCOMPLETE; index++) {
+      answer = forwarder.submit(parts.get(index), Timeouts.after(timeout));
+    }
+    // A repeat of an evicted part may still be on its way, and would complete the batch.
+    return answer.kind() == Kind.INCOMPLETE
+        ? PartitionReply.of(Kind.UNKNOWN, answer.text())
+        : answer;
+  }
+
+  private PartitionReply sumOf(List<PartitionCommand> counts, Duration timeout)
+      throws InterruptedException {
+    PartitionReply sum = PartitionReply.of(List.of());
+    for (PartitionCommand count : counts) {
+      PartitionReply part = forwarder.submit(count, Timeouts.after(timeout));
+      if (part.kind() != Kind.DONE) {
+        return part;
+      }
+      sum =
+          new PartitionReply(Kind.DONE, part.version(), sum.drops() + part.drops(), 0, part.text());
+    }
+    return sum;
+  }
+}
