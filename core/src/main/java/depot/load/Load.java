@@ -33,7 +33,7 @@ public record Load(
   public enum Stage {
     /// Shard 0 has changed its state, and other shards may still act on the one before.
     FENCING,
-    /// It has ended, and pins still list its shares: see [LoadShares].
+    /// It has ended or is being retracted, and pins list its shares: see [LoadShares].
     LISTED,
     /// Always so in a partition of one shard.
     SETTLED
@@ -136,6 +136,12 @@ public record Load(
     return isUnfinished() || savedRows > 0;
   }
 
+  /// Why it takes no new batch, if it is neither open nor retracted.
+  public String whyClosed() {
+    return "load '%s' of partition %s was closed with %s of its %s rows; open it again to resume"
+        .formatted(id(), partition, savedRows, manifest.rows());
+  }
+
   /// Why another load of its partition may not be opened, if their periods overlap.
   public Optional<String> overlapWith(LoadManifest other) {
     return manifest
@@ -225,10 +231,10 @@ public record Load(
 
   /// What the pin of its shard says of it, if anything. See [LoadShares].
   public Optional<OpenLoad> asPinnedShare() {
-    boolean closedEarly = ownShare.isPresent() && stage == Stage.LISTED && !hasAllRows();
-    long rows = closedEarly ? savedRows : manifest.rows();
+    boolean closed = ownShare.isPresent() && stage == Stage.LISTED && state != State.RETRACTED;
+    long rows = closed && savedRows > 0 ? savedRows : manifest.rows();
     return Optional.of(new OpenLoad(partition, id(), rows, share().rows()))
-        .filter(it -> it.savedRows() > 0 || (closedEarly && rows > 0) || manifest.restore());
+        .filter(it -> it.savedRows() > 0 || stage == Stage.LISTED || manifest.restore());
   }
 
   public OpenLoad asOpenLoad() {

@@ -86,6 +86,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   private final GrowthRoutes growthRoutes;
   private final PeriodicTask opening;
   private final PeriodicTask migration;
+  private final PeriodicTask walks;
   private final Backups backups;
   private final JitWarmUp warmUp;
   private final String allowedAreaDigest;
@@ -161,6 +162,9 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             Timing.Membership.RECONCILE_PERIOD,
             new PartitionOpener(topology, catalog, catalogReplica, partitions.leaders())
                 ::openIfDue);
+    walks =
+        new PeriodicTask(
+            "finishing-walks", Timing.Membership.RECONCILE_PERIOD, partitions.walkKeeper()::run);
     var lostErasureIds = new LostErasureIds(planning.records(), partitions);
     migration =
         new PeriodicTask(
@@ -297,6 +301,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     warmUp.close();
     opening.close();
     migration.close();
+    walks.close();
     planning.close();
     roads.close();
     partitions.close();

@@ -179,7 +179,8 @@ public final class ImageManifest {
                     .withErased(polygons, range.to())),
             state.forgottenErasure(),
             state.masks(),
-            state.state());
+            state.state(),
+            state.walks());
     return new TreeMap<>(
         Map.of(run, runOf(receipts, range, space), PartitionImage.MANIFEST, manifest.encode()));
   }

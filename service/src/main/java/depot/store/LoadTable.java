@@ -1,5 +1,8 @@
 package depot.store;
 
+import java.util.stream.Stream;
+import java.util.function.BooleanSupplier;
+import depot.load.LoadShare;
 import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.load.Load;
@@ -14,7 +17,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/// The loads of one partition. It depends on the log alone. Which batches of a load are saved is in
+/// The loads of one partition, or one shard's [shares][ShardLoads] of them. It depends on the log alone. Which batches of a load are saved is in
 /// their receipts; see [LoadBatch#batchId]. Not thread-safe; [PartitionStore] guards it.
 ///
 /// A change that is not allowed throws [RefusedException].
@@ -22,16 +25,19 @@ final class LoadTable {
   /// Bounds what a pin and the status carry.
   private static final int MAX_OPEN_LOADS = 4096;
 
-  private static final int MAX_SENDERS = 32;
 
   /// Loads are on the heap for ever. See [Load#records].
   static final int MAX_RECORDS = 1 << 17;
 
   private final int partition;
+  private final BooleanSupplier split;
   private final NavigableMap<String, Load> all = new TreeMap<>();
 
   /// The [unfinished][Load#isUnfinished] ones, so that pins and the status pass over no other.
   private final NavigableMap<String, Load> open = new TreeMap<>();
+
+  /// The others in the stage [Load.Stage#LISTED].
+  private final NavigableMap<String, Load> listed = new TreeMap<>();
 
   private final NavigableMap<String, Load> withPeriod = new TreeMap<>();
 
@@ -41,8 +47,10 @@ final class LoadTable {
   private long records;
   private volatile long recordsOnceComplete;
 
-  LoadTable(int partition, List<Load> loads) {
+  /// @param split whether the partition has other shards than this, which may have rows of a load
+  LoadTable(int partition, BooleanSupplier split, List<Load> loads) {
     this.partition = partition;
+    this.split = split;
     loads.forEach(this::put);
   }
 
@@ -67,6 +75,15 @@ final class LoadTable {
 
   List<Load> openLoads() {
     return List.copyOf(open.values());
+  }
+
+  /// The unfinished ones, and then those that pins still list.
+  List<Load> unsettled() {
+    return Stream.concat(open.values().stream(), listed.values().stream()).toList();
+  }
+
+  boolean isSplit() {
+    return split.getAsBoolean();
   }
 
   List<Load> list(LoadQuery query) {
@@ -138,7 +155,7 @@ final class LoadTable {
         known == null
             ? new Load(
                 partition, manifest.withOnlyIfFirst(false), State.OPEN, 0, new LinkedHashMap<>())
-            : inState(known, State.OPEN));
+            : changed(known, State.OPEN));
   }
 
   private void requireNoOverlap(LoadManifest manifest) {
@@ -175,29 +192,28 @@ final class LoadTable {
         throw new RefusedException(
             "load '%s' is a restore; run 'depot restore --resume'".formatted(id));
       } else if (load.isRetracted()) {
-        return put(inState(load, State.RETRACTED_IN_PART));
+        return put(changed(load, State.RETRACTED_IN_PART));
       }
     }
-    return load.isRetracted() ? load : put(inState(load, State.COMPLETE));
+    return load.isOpen() ? put(changed(load, State.COMPLETE)) : load;
+  }
+
+  /// Every shard has a restore of its own.
+  private Load changed(Load load, State state) {
+    boolean tellsOthers = isSplit() && !load.manifest().restore();
+    return load.inState(state).inStage(tellsOthers ? Load.Stage.FENCING : Load.Stage.SETTLED);
   }
 
   void countReopening(String id) {
     Load load = require(id);
-    put(
-        new Load(
-            partition,
-            load.manifest(),
-            load.state(),
-            load.savedRows(),
-            load.rowsBySender(),
-            load.reopenings() + 1));
+    put(load.withProgress(load.reopenings() + 1, load.state(), load.stage()));
   }
 
   /// For a load that can never finish. One that has saved rows stays open, so that plans report it.
   void closeIfEmpty(String id) {
     Load load = require(id);
-    if (load.savedRows() == 0 && !load.manifest().restore()) {
-      put(inState(load, State.COMPLETE));
+    if (load.savedRows() == 0 && !load.manifest().restore() && !isSplit()) {
+      put(load.inState(State.COMPLETE));
     }
   }
 
@@ -215,10 +231,8 @@ final class LoadTable {
   /// @param rows those of the batch that has just been taken back, if one has
   void retract(String id, int rows) {
     Load load = require(id);
-    // A restored receipt may be of a batch that its load never counted.
-    long left = Math.max(0, load.savedRows() - rows);
     State state = load.isRetracted() && rows == 0 ? load.state() : State.RETRACTED;
-    put(new Load(partition, load.manifest(), state, left, load.rowsBySender(), load.reopenings()));
+    put(load.withRows(saved -> saved.less(rows)).inState(state));
   }
 
   /// Checks a batch that the partition does not have yet.
@@ -229,9 +243,7 @@ final class LoadTable {
     }
     Load load = require(batch.get().loadId());
     if (!load.isOpen()) {
-      throw new RefusedException(
-          "load '%s' of partition %s was closed with %s of its %s rows; open it again to resume"
-              .formatted(load.id(), partition, load.savedRows(), load.manifest().rows()));
+      throw new RefusedException(load.whyClosed());
     }
     if (!load.manifest().restore()) {
       requireNoRestore();
@@ -246,24 +258,9 @@ final class LoadTable {
 
   /// Counts a batch that was admitted and is now saved.
   void count(LoadBatch batch) {
-    Load load = require(batch.loadId());
-    var senders = new LinkedHashMap<>(load.rowsBySender());
-    if (!batch.sender().isEmpty()) {
-      senders.putLast(batch.sender(), senders.getOrDefault(batch.sender(), 0L) + batch.rows());
-    }
-    if (senders.size() > MAX_SENDERS) {
-      senders.pollFirstEntry();
-    }
-    long saved = load.savedRows() + batch.rows();
-    boolean complete = saved == load.manifest().rows() && !load.manifest().restore();
-    put(
-        new Load(
-            partition,
-            load.manifest(),
-            complete ? State.COMPLETE : State.OPEN,
-            saved,
-            senders,
-            load.reopenings()));
+    var saved = LoadShare.ofBatch(batch.rows(), batch.sender());
+    Load load = require(batch.loadId()).withRows(before -> before.plus(saved));
+    put(load.hasAllRows() && !load.manifest().restore() ? load.inState(State.COMPLETE) : load);
   }
 
   /// A backup's receipts and loads may be restored only once all of its drops are here.
@@ -298,19 +295,19 @@ final class LoadTable {
 
   /// Forgets the loads that a restore has brought.
   void keepOnly(Load restore) {
-    List.of(all, open, withPeriod).forEach(Map::clear);
+    List.of(all, open, listed, withPeriod).forEach(Map::clear);
     retracted = 0;
     records = 0;
     recordsOnceComplete = 0;
     put(restore);
   }
 
-  /// Until a restore has brought the old batch ids back, a batch that is sent again would count
-  /// twice.
   boolean isRestoring() {
     return openRestore.isPresent();
   }
 
+  /// Until a restore has brought the old batch ids back, a batch that is sent again would count
+  /// twice.
   void requireNoRestore() {
     if (openRestore.isPresent()) {
       throw new RefusedException(
@@ -321,6 +318,10 @@ final class LoadTable {
 
   boolean has(String id) {
     return all.containsKey(id);
+  }
+
+  Optional<Load> find(String id) {
+    return Optional.ofNullable(all.get(id));
   }
 
   Optional<Load> findOpen(String id) {
@@ -335,23 +336,11 @@ final class LoadTable {
     return load;
   }
 
-  /// From now on no rows can be compared with it.
-  void forgetHash(Load load) {
-    put(
-        new Load(
-            partition,
-            load.manifest().withoutHashes(load.id()),
-            load.state(),
-            load.savedRows(),
-            load.rowsBySender(),
-            load.reopenings()));
-  }
-
   boolean hasHash(String id) {
     return Optional.ofNullable(all.get(id)).filter(it -> !it.manifest().lacksHashes()).isPresent();
   }
 
-  private Load put(Load load) {
+  Load put(Load load) {
     Load before = all.put(load.id(), load);
     records = records + load.records() - (before == null ? 0 : before.records());
     if (load.manifest().period().isPresent()) {
@@ -368,6 +357,11 @@ final class LoadTable {
     } else {
       open.remove(load.id());
     }
+    if (load.stage() == Load.Stage.LISTED && !load.isUnfinished()) {
+      listed.put(load.id(), load);
+    } else {
+      listed.remove(load.id());
+    }
     if (load.isOpen() && load.manifest().restore()) {
       openRestore = Optional.of(load.id());
     } else {
@@ -380,17 +374,7 @@ final class LoadTable {
     return load.isOpen()
         ? load.records()
             - load.rowsBySender().size()
-            + Math.min(MAX_SENDERS, load.manifest().batches())
+            + Math.min(LoadShare.MAX_SENDERS, load.manifest().batches())
         : load.records();
-  }
-
-  private static Load inState(Load load, State state) {
-    return new Load(
-        load.partition(),
-        load.manifest(),
-        state,
-        load.savedRows(),
-        load.rowsBySender(),
-        load.reopenings());
   }
 }

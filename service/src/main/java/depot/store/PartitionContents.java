@@ -76,6 +76,8 @@ final class PartitionContents {
   /// Its seal and its lineage.
   volatile ShardState state;
 
+  volatile UnfinishedWalks walks;
+
   /// That of the log entry which is being applied, if it has one.
   Optional<Salt> salt = Optional.empty();
 
@@ -97,7 +99,8 @@ final class PartitionContents {
     this.directory = directory;
     this.settings = settings;
     this.pins = new PinnedVersions(settings.maxPins(), manifest.pins(), nowMillis);
-    this.loads = new LoadTable(shard.partition(), manifest.loads());
+    this.loads = new LoadTable(shard.partition(), () -> !shard.isRoot() || state.isSealed(), manifest.loads());
+    this.walks = manifest.walks();
     this.removals = new RemovalTable(manifest.removals());
     removals.noteForgottenErasure(manifest.forgottenErasure());
     this.masks = new ReceiptMasks(manifest.masks());
@@ -461,7 +464,8 @@ final class PartitionContents {
         unpurged,
         removals.forgottenErasure(),
         masks.all(),
-        state);
+        state,
+        walks);
   }
 
   /// Deletes the runs that no version needs.
@@ -550,8 +554,8 @@ final class PartitionContents {
     if (expired != Days.NONE && months.anyMatch(month -> month != Days.NONE && month < expired)) {
       inLoad.map(LoadBatch::loadId).ifPresent(loads::closeIfEmpty);
       throw new RefusedException(
-          "the drops of partition %s before %s have expired, and this batch has such dates, so it was not saved. Leave those rows out"
-              .formatted(shard.partition(), Days.yearMonth(expired)));
+          "the drops of partition %s before %s %s"
+              .formatted(shard.partition(), Days.yearMonth(expired), RefusedException.EXPIRED));
     }
   }
 

@@ -45,6 +45,7 @@ import java.util.function.Supplier;
 /// Safe for any number of threads. Whatever reads a file may throw [DamagedSegmentException].
 public final class PartitionStore implements AutoCloseable {
   /// @param runs the live ones, which every read and every new batch must consult
+  /// @param openLoads shard 0 has those of all the shards, as it last counted them
   public record Statistics(
       long version,
       long drops,
@@ -73,6 +74,7 @@ public final class PartitionStore implements AutoCloseable {
   private final Compactor compaction;
   private final VersionDigests digests;
   private final Remover remover;
+  private final ShardLoads shares;
   private final SnapshotReader snapshots;
   private final StagedImage staged;
   private final Set<PartitionImage> openImages = ConcurrentHashMap.newKeySet();
@@ -121,7 +123,8 @@ public final class PartitionStore implements AutoCloseable {
     var views = new RemovalViews(settings.heap());
     this.compaction = new Compactor(this, contents, views, directory, settings, clock);
     this.digests = new VersionDigests(this, contents);
-    this.remover = new Remover(contents, space);
+    this.remover = new Remover(contents, space, shard.isRoot());
+    this.shares = new ShardLoads(contents, remover, shard.isRoot());
     this.snapshots = new SnapshotReader(shard.code(), contents, digests, views, clock);
   }
 
@@ -172,9 +175,9 @@ public final class PartitionStore implements AutoCloseable {
     return contents.state.withExpiredBefore(contents.expiredBefore);
   }
 
-  /// The same as a batch sees it, which may be of a load. Until a restore has ended, the lack of a
+  /// The same as a batch sees it. Until a restore has ended, the lack of a
   /// receipt proves nothing, so no seal shows and no batch passes.
-  public synchronized ShardState shardStateFor(Optional<String> loadId) {
+  public synchronized ShardState shardStateForBatches() {
     return contents.loads.isRestoring() ? ShardState.OPENED : shardState();
   }
 
@@ -266,6 +269,22 @@ public final class PartitionStore implements AutoCloseable {
 
   public RemovalResult expire(int before, boolean dryRun) throws IOException {
     return expire(before, dryRun, EntryRules.STRICT);
+  }
+
+  /// Whether an erasure, or its repeat, goes on to the children.
+  public synchronized boolean passesOn(Digest id, List<Polygon> polygons) {
+    return remover.passesOn(id, polygons);
+  }
+
+  /// Does not wait for a batch that is being saved.
+  public UnfinishedWalks unfinishedWalks() {
+    return contents.walks;
+  }
+
+  /// Notes that an erasure, and the expiries up to a month, have reached every leaf. This makes no
+  /// version.
+  public synchronized void finishWalks(Optional<Digest> erasure, int expiredBefore) {
+    contents.walks = contents.walks.without(erasure, expiredBefore);
   }
 
   /// The drops that the erasure with an id has taken; 0 if there is none.
@@ -476,6 +495,23 @@ public final class PartitionStore implements AutoCloseable {
   /// @throws RefusedException if there is no such load, or it is an unfinished restore
   public synchronized Load closeLoad(String id, EntryRules rules) {
     return contents.loads.close(id, rules);
+  }
+
+  /// Returns the loads of its answer, without their hashes. This makes no new version.
+  ///
+  /// @param purged see [ShardLoads#apply]
+  public synchronized List<Load> applyToLoads(LoadStep step, List<Load> loads, long purged) {
+    return shares.apply(step, loads, purged);
+  }
+
+  /// Before a batch of a load, or its retraction: takes over what shard 0 has of that load.
+  public synchronized void followLoad(Load granted) {
+    shares.followGrant(granted);
+  }
+
+  /// The unfinished loads, and those that pins still list.
+  public synchronized List<Load> unsettledLoads() {
+    return contents.loads.unsettled();
   }
 
   /// Adds one to a load's [Load#reopenings].
@@ -856,7 +892,10 @@ public final class PartitionStore implements AutoCloseable {
         runs.live().size(),
         runs.liveBytes(),
         runs.retainedBytes(),
-        openLoads().stream().map(Load::asOpenLoad).toList());
+        openLoads().stream()
+            .filter(load -> shard.isRoot() || load.manifest().restore())
+            .map(Load::asOpenLoad)
+            .toList());
   }
 
   /// Deletes the working directory. Open snapshots and checkpoints stay good.

@@ -99,6 +99,13 @@ final class ReceiptMasks {
     }
   }
 
+  /// Whether a receipt's hash is forgotten, once the secrets up to a version are.
+  boolean isClosedBy(BatchReceipt receipt, long version) {
+    Map.Entry<Long, Mask> mask = byFirstVersion.floorEntry(receipt.version());
+    return receipt.batch().isForgotten()
+        || (receipt.masked() && mask != null && mask.getValue().closedAt() <= version);
+  }
+
   /// Deletes the secrets that were closed up to a version. Those are the oldest, so none is left
   /// before a receipt of theirs.
   void forgetUpTo(long version) {

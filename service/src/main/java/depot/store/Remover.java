@@ -46,8 +46,11 @@ final class Remover {
   private final PartitionContents contents;
   private final Space space;
   private final ErasureHistory history;
+  private final boolean root;
 
-  Remover(PartitionContents contents, Space space) {
+  /// @param root whether it is shard 0
+  Remover(PartitionContents contents, Space space, boolean root) {
+    this.root = root;
     this.contents = contents;
     this.space = space;
     this.history = new ErasureHistory(contents);
@@ -57,13 +60,18 @@ final class Remover {
     return derive(RETRACTION_PREFIX, batchId);
   }
 
-  /// Any batch of a load, saved or not, ends that load. So a batch that is found unsaved stays so.
+  /// Any batch of a load, saved or not, ends that load, or in a partition that has split awaits its
+  /// fence. So a batch that is found unsaved stays so.
   RemovalResult retract(
       BatchPart part, Optional<LoadBatch> inLoad, Drops drops, boolean dryRun, EntryRules rules)
       throws IOException {
     contents.loads.requireNoRestore();
-    inLoad.ifPresent(batch -> requireRetractable(batch, dryRun, rules));
     Optional<BatchReceipt> saved = contents.find(part.batch().id());
+    if (inLoad.isPresent() && !contents.loads.isSplit()) {
+      requireRetractable(inLoad.get(), dryRun, rules);
+    } else if (inLoad.isPresent() && !dryRun) {
+      requireFenced(contents.loads.require(inLoad.get().loadId()), saved);
+    }
     if (saved.isPresent() && saved.get().batch().isForgotten()) {
       BatchReceipt earlier =
           contents.find(retractionId(saved.get().id())).orElseThrow(Remover::rowsAreForgotten);
@@ -93,11 +101,15 @@ final class Remover {
     Optional<RemovalResult> repeated = repeatOfErasure(id, polygons, dryRun);
     if (repeated.isPresent()) {
       return repeated.get();
+    } else if (!dryRun && contents.walks.erasure().isPresent()) {
+      // The rest of that one's walk could otherwise come after this one's acknowledgment.
+      throw new RefusedException(RefusedException.ERASING, true);
     }
     contents.flush();
     Optional<Removal> erasure =
         contents.removals.erasureOf(new Area(space, polygons, List.of()), contents.runs.live());
-    if (rules.areStrict() && erasure.isPresent()) {
+    // The dry run has checked every shard. A refusal below shard 0 would block all later erasures.
+    if (rules.areStrict() && erasure.isPresent() && root) {
       contents.removals.requireRoomFor(polygons);
     }
     if (dryRun) {
@@ -106,7 +118,22 @@ final class Remover {
       record(places -> places.withErased(polygons, contents.version() + 1));
     }
     contents.lastErasure = contents.version() + 1;
+    if (root && contents.state.isSealed()) {
+      contents.walks = contents.walks.withErasure(id, polygons);
+    }
     return append(erasureKey(id, polygons), scope.encode(), erasure, Optional.empty(), rules);
+  }
+
+  /// Whether an erasure goes on to the children: if the shard was sealed when it first came. A
+  /// restored receipt is of one that had ended everywhere.
+  boolean passesOn(Digest id, List<Polygon> polygons) {
+    BatchKey key = erasureKey(id, polygons);
+    return contents.state.isSealed()
+        && contents.find(exemptionId(ErasureScope.hashOf(key))).isEmpty()
+        && contents
+            .find(key.id())
+            .filter(it -> it.restored() || it.version() < contents.versionOfSeal().orElse(0L))
+            .isEmpty();
   }
 
   /// Takes the dated drops before a month, and refuses any such from now on.
@@ -138,6 +165,9 @@ final class Remover {
       record(places -> places.withRetracted(expired));
     }
     contents.expiredBefore = before;
+    if (root && contents.state.isSealed()) {
+      contents.walks = contents.walks.withExpiry(before);
+    }
     return append(
         key,
         rules.areStrict() ? Expiry.PLACES_RECORDED : NOMINAL_DROPS,
@@ -167,13 +197,16 @@ final class Remover {
   }
 
   /// Forgets what could give away a drop that was removed up to a version: the polygons, and the
-  /// hashes of the earlier small batches and of the loads that have no others.
+  /// hashes of the earlier small batches and of the loads that have no others. Once the partition has
+  /// split, [LoadStep#FORGET_HASHES] does the latter.
   void forgetUpTo(long seal) {
     contents.removals.forgetErasuresUpTo(seal);
     contents.masks.forgetUpTo(seal);
-    List.copyOf(contents.loads.all()).stream()
-        .filter(this::isGuessable)
-        .forEach(contents.loads::forgetHash);
+    if (!contents.loads.isSplit()) {
+      List.copyOf(contents.loads.all()).stream()
+          .filter(this::isGuessable)
+          .forEach(load -> contents.loads.put(load.withoutHashes()));
+    }
   }
 
   /// A load that is still being sent or retracted needs its hash.
@@ -376,17 +409,32 @@ final class Remover {
   /// Checks all of a load before any of it is taken back. A dry run does so at its first batch.
   private void requireRetractable(LoadBatch batch, boolean dryRun, EntryRules rules) {
     Load load = contents.loads.require(batch.loadId());
+    if (load.manifest().restore() || !dryRun || batch.index() == 0) {
+      requireRetractable(load, rules);
+    }
+  }
+
+  void requireRetractable(Load load, EntryRules rules) {
     if (load.manifest().restore()) {
       throw new RefusedException(
           "load '%s' is a restore; retract the loads that the backup held instead"
               .formatted(load.id()));
-    }
-    if (!load.isRetracted() && (!dryRun || batch.index() == 0)) {
+    } else if (!load.isRetracted()) {
       receiptsOf(load).forEach(saved -> requireKnownErasures(saved, rules));
     }
   }
 
-  private Stream<BatchReceipt> receiptsOf(Load load) {
+  /// Shard 0 has counted the rows that a closed retraction has left, so it must resume that first.
+  private void requireFenced(Load load, Optional<BatchReceipt> saved) {
+    boolean takesRows = saved.filter(it -> contents.find(retractionId(it.id())).isEmpty()).isPresent();
+    if (!load.isRetracted()
+        || load.stage() == Load.Stage.FENCING
+        || (takesRows && load.state() == Load.State.RETRACTED_IN_PART)) {
+      throw new RefusedException(RefusedException.NOT_FENCED, true);
+    }
+  }
+
+  Stream<BatchReceipt> receiptsOf(Load load) {
     return IntStream.range(0, load.manifest().batches())
         .mapToObj(index -> contents.find(LoadBatch.batchId(load.id(), index)))
         .flatMap(Optional::stream);

@@ -29,7 +29,7 @@ import java.util.TreeMap;
 /// removals = count:4 (version:8 since:8 drops:8 polygons)*    see PolygonCodec
 /// unpurged = see UnpurgedPlaces                               from format 6, (0 | 1 unpurged)
 /// forgetting = forgottenErasure:8 masks                       see ReceiptMasks
-/// state    = see ShardStateFormat
+/// state    = see ShardStateFormat, and then UnfinishedWalks
 /// ```
 ///
 /// @param state its seal and its lineage
@@ -46,7 +46,8 @@ record StoreManifest(
     Optional<UnpurgedPlaces> unpurged,
     long forgottenErasure,
     List<ReceiptMasks.Mask> masks,
-    ShardState state) {
+    ShardState state,
+    UnfinishedWalks walks) {
   static final String FILE_NAME = "manifest";
 
   private static final int MAGIC = 'D' << 24 | 'M' << 16 | 'A' << 8 | 'N';
@@ -91,7 +92,8 @@ record StoreManifest(
             Optional.empty(),
             0,
             List.of(),
-            ShardState.OPENED);
+            ShardState.OPENED,
+            UnfinishedWalks.NONE);
       }
     }
     StoreManifest manifest = decode(Files.readAllBytes(checkpoint.resolve(FILE_NAME)));
@@ -161,7 +163,8 @@ record StoreManifest(
         unpurged,
         withMasks ? bytes.getLong() : 0,
         withMasks ? ReceiptMasks.read(bytes) : List.of(),
-        format >= FORMAT_WITH_STATE ? ShardStateFormat.read(bytes) : ShardState.OPENED);
+        format >= FORMAT_WITH_STATE ? ShardStateFormat.read(bytes) : ShardState.OPENED,
+        format >= FORMAT_WITH_STATE ? UnfinishedWalks.read(bytes) : UnfinishedWalks.NONE);
   }
 
   /// The same version with other runs and loads, and with no pin and no part of a batch.
@@ -179,7 +182,8 @@ record StoreManifest(
         unpurged,
         forgottenErasure,
         masks,
-        state);
+        state,
+        walks);
   }
 
   byte[] encode() {
@@ -187,6 +191,7 @@ record StoreManifest(
     byte[] encodedPlaces = unpurged.map(UnpurgedPlaces::encode).orElse(new byte[0]);
     boolean withState = !state.equals(ShardState.OPENED);
     byte[] encodedState = withState ? ShardStateFormat.encode(state) : new byte[0];
+    byte[] encodedWalks = withState ? walks.encode() : new byte[0];
     boolean withMasks = withState || forgottenErasure > 0 || !masks.isEmpty();
     boolean withRemovals =
         withMasks
@@ -206,6 +211,7 @@ record StoreManifest(
                 + removalsBytes
                 + encodedPlaces.length
                 + encodedState.length
+                + encodedWalks.length
                 + (withMasks ? 1 + Long.BYTES + ReceiptMasks.bytesOf(masks) : 0));
     byte older = withRemovals ? FORMAT_WITH_REMOVALS : FORMAT;
     byte unmasked = unpurged.isPresent() ? FORMAT_WITH_UNPURGED : older;
@@ -230,6 +236,6 @@ record StoreManifest(
     } else {
       bytes.put(encodedPlaces);
     }
-    return RecordChecksum.append(bytes.put(encodedState), 0);
+    return RecordChecksum.append(bytes.put(encodedState).put(encodedWalks), 0);
   }
 }

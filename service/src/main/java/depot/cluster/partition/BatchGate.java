@@ -40,10 +40,10 @@ final class BatchGate {
 
   /// The answer of any running replica: [Kind#PASSED], or else [Kind#DONE], which leaves all to the
   /// leader.
-  static PartitionReply lookUp(PartitionStore store, Digest batchId, Optional<String> loadId)
+  static PartitionReply lookUp(PartitionStore store, Digest batchId)
       throws IOException {
     // The state is read first: after a seal, the receipts of batches no longer change.
-    ShardState state = store.shardStateFor(loadId);
+    ShardState state = store.shardStateForBatches();
     Outcome outcome =
         RULES.lookUp(lookupOf(batchId), state, state.isSealed() && store.hasReceipt(batchId));
     return PartitionReply.of(outcome instanceof Outcome.Pass ? Kind.PASSED : Kind.DONE, "")
@@ -54,7 +54,7 @@ final class BatchGate {
   static Optional<PartitionReply> diversion(
       PartitionStore store, Lookup lookup, PartitionCommand entry) throws IOException {
     PartitionCommand.Save batch = batchOf(entry).orElseThrow();
-    ShardState state = store.shardStateFor(batch.inLoad().map(LoadBatch::loadId));
+    ShardState state = store.shardStateForBatches();
     if (store.shard().isRoot() && !state.isSealed()) {
       return Optional.empty();
     }

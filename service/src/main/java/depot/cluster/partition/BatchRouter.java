@@ -1,5 +1,9 @@
 package depot.cluster.partition;
 
+import depot.cluster.partition.ShardWalk.StoppedException;
+import depot.store.RefusedException;
+import depot.shard.ShardTree;
+import depot.load.Load;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.cluster.rpc.Timeouts;
@@ -29,6 +33,7 @@ final class BatchRouter {
   private final Topology topology;
   private final LeaderForwarder forwarder;
   private final ShardLookups lookups;
+  private final LoadGrants grants = new LoadGrants();
   private final BatchAdmission admission = new BatchAdmission();
 
   BatchRouter(Topology topology, LeaderForwarder forwarder, ShardLookups lookups) {
@@ -49,7 +54,7 @@ final class BatchRouter {
     boolean leaderWasBusy = false;
     try {
       PartitionReply reply =
-          route(partition, batch, inLoad, part -> part, parts -> submitParts(parts, timeout));
+          ShardWalk.orRefusal(() -> saveAdmitted(loadsOf(partition, timeout), batch, inLoad));
       leaderWasBusy = reply.kind() == Kind.BUSY;
       return reply;
     } finally {
@@ -57,37 +62,113 @@ final class BatchRouter {
     }
   }
 
+  /// Only shard 0 knows why a load takes no batch, and whether it does again.
+  private PartitionReply saveAdmitted(LoadWalks loads, Batch batch, Optional<LoadBatch> inLoad)
+      throws StoppedException, InterruptedException {
+    Submission submission = parts -> submitParts(parts, loads.walk().timeout());
+    PartitionReply reply = route(loads, batch, inLoad, part -> part, submission);
+    if (reply.kind() != Kind.REJECTED || reply.shard() == ShardTree.ROOT || inLoad.isEmpty()) {
+      return reply;
+    }
+    String id = inLoad.get().loadId();
+    grants.forget(loads.root().partition(), id);
+    reply = route(loads, batch, inLoad, part -> part, submission);
+    if (reply.kind() != Kind.REJECTED) {
+      return reply;
+    } else if (reply.text().endsWith(RefusedException.EXPIRED)) {
+      loads.closeIfEmpty(id);
+      return reply;
+    }
+    return loads
+        .findCounted(id)
+        .filter(load -> load.state() == Load.State.COMPLETE)
+        .map(load -> PartitionReply.of(Kind.REJECTED, load.whyClosed()))
+        .orElse(reply);
+  }
+
+  /// Once the partition has split, a load's first retraction checks and fences every shard. As in
+  /// one shard, a batch that conflicts does not end its load, and a dry run checks at batch 0.
   PartitionReply retract(
       int partition, Batch batch, Optional<LoadBatch> inLoad, boolean dryRun, Duration timeout)
       throws InterruptedException {
+    LoadWalks loads = loadsOf(partition, timeout);
+    return ShardWalk.orRefusal(() -> {
+      PartitionReply reply = routeRetraction(loads, batch, inLoad, dryRun);
+      if (inLoad.isEmpty()) {
+        return reply;
+      }
+      String id = inLoad.get().loadId();
+      if (reply.text().equals(RefusedException.NOT_FENCED)) {
+        ShardWalk.requireDone(routeRetraction(loads, batch, inLoad, true));
+        loads.beginRetraction(id);
+        grants.forget(partition, id);
+        return routeRetraction(loads, batch, inLoad, false);
+      } else if (dryRun && inLoad.get().index() == 0 && isOfSplitPartition(reply)) {
+        loads.requireRetractable(id);
+      }
+      return reply;
+    });
+  }
+
+  private static boolean isOfSplitPartition(PartitionReply reply) {
+    return reply.kind() == Kind.DONE
+        && (reply.shard() != ShardTree.ROOT || reply.state().isSealed());
+  }
+
+  private PartitionReply routeRetraction(
+      LoadWalks loads, Batch batch, Optional<LoadBatch> inLoad, boolean dryRun)
+      throws StoppedException, InterruptedException {
+    Duration timeout = loads.walk().timeout();
     return route(
-        partition,
+        loads,
         batch,
         inLoad,
         part -> new PartitionCommand.Ordered(new RemovalCommand.Retract(dryRun, part)),
-        parts -> dryRun ? sumOf(parts, timeout) : submitParts(parts, timeout));
+        parts -> {
+          if (dryRun) {
+            return sumOf(parts, timeout);
+          }
+          return awaitsFence(parts.getFirst())
+              ? PartitionReply.of(Kind.REFUSED, RefusedException.NOT_FENCED)
+              : submitParts(parts, timeout);
+        });
+  }
+
+  private static boolean awaitsFence(PartitionCommand retraction) {
+    return retraction instanceof PartitionCommand.Routed routed
+        && routed.grant().stream()
+            .anyMatch(load -> !load.isRetracted() || load.stage() == Load.Stage.FENCING);
+  }
+
+  private LoadWalks loadsOf(int partition, Duration timeout) {
+    return new LoadWalks(new ShardWalk(topology, forwarder, timeout), ShardId.root(partition));
   }
 
   /// A seal deletes the parts that have come, so a batch that meets one starts again in the child.
   private PartitionReply route(
-      int partition,
+      LoadWalks loads,
       Batch batch,
       Optional<LoadBatch> inLoad,
       Function<PartitionCommand.Save, PartitionCommand> entryOf,
       Submission submission)
-      throws InterruptedException {
+      throws StoppedException, InterruptedException {
+    int partition = loads.root().partition();
     long request = ThreadLocalRandom.current().nextLong();
-    Lookup next = lookups.descend(partition, batch.key().id(), inLoad.map(LoadBatch::loadId));
+    Lookup next = lookups.descend(partition, batch.key().id());
     while (true) {
       Lookup lookup = next;
       var shard = new ShardId(partition, lookup.shard());
       if (!topology.map().tree(partition).has(shard.number())) {
         topology.doubt();
       }
+      List<Load> grant =
+          inLoad.isEmpty() || shard.isRoot()
+              ? List.of()
+              : List.of(grants.forBatch(shard, inLoad.get().loadId(), loads));
       PartitionReply reply =
           submission.send(
               parts(shard, batch, request, inLoad).stream()
-                  .map(part -> PartitionCommand.Routed.of(lookup, entryOf.apply(part)))
+                  .map(part -> PartitionCommand.Routed.of(lookup, grant, entryOf.apply(part)))
                   .toList());
       if (reply.kind() != Kind.PASSED) {
         return reply.from(shard);
@@ -131,7 +212,7 @@ final class BatchRouter {
         return part;
       }
       sum =
-          new PartitionReply(Kind.DONE, part.version(), sum.drops() + part.drops(), 0, part.text());
+          new PartitionReply(Kind.DONE, part.version(), sum.drops() + part.drops(), 0, part.text()).withState(part.state());
     }
     return sum;
   }

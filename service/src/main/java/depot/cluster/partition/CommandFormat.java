@@ -51,7 +51,7 @@ import java.util.stream.Stream;
 /// command = format:1 shard:4     (pin | retain | save | open | close | list | restore
 ///                                 | retract | erase | purge | strict | record | seal | forget
 ///                                 | finish | skip | expire | stage | install | scope | revised
-///                                 | routed | sealed)
+///                                 | routed | sealed | shares | walked)
 /// pin     = 'P'
 /// retain  = 'K' version:8
 /// save    = 'S' part request:8 (0 | 1 load:text sender:text index:4 rows:4) block
@@ -76,8 +76,10 @@ import java.util.stream.Stream;
 /// clear   = 'a' load:text savedDrops:8
 /// salted  = 's' share:8 secret:16 (save | strict | record | routed)
 /// purged  = 'g' version:8
-/// routed  = 'r' idHash:8 lineage:8 fence:4 expiredBefore:4 (save | record)
+/// routed  = 'r' idHash:8 lineage:8 expiredBefore:4 loads (save | record)
 /// sealed  = 'z' split:8
+/// shares  = 'l' step:1 version:8 loads
+/// walked  = 'f' month:4 erasure:16?
 /// ```
 ///
 /// See [ShardId#code] for a shard, [DropBinary] for a block, [BackupReceipt] for a receipt,
@@ -136,7 +138,9 @@ final class CommandFormat {
       case 'Y' -> new Recorded(readWrapped(shard, "TEAMU", bytes));
       case 'N' -> new Ordered(readWrapped(shard, "TEAM", bytes));
       case 's' -> new Salted(Salt.read(bytes), readWrapped(shard, "STEARXYNr", bytes));
-      case 'r' -> new Routed(Routed.readLookup(shard, bytes), readWrapped(shard, "SN", bytes));
+      case 'r' -> new Routed(Routed.readLookup(shard, bytes), LoadFormat.readLoads(bytes), readWrapped(shard, "SN", bytes));
+      case 'l' -> WalkCommand.ApplyToLoads.read(shard, bytes);
+      case 'f' -> WalkCommand.FinishWalks.read(shard, bytes);
       case 'z' -> new Seal(shard, bytes.getLong());
       case 'g' -> new EndPurge(shard, bytes.getLong());
       case 'H' -> Exempt.read(shard, bytes);

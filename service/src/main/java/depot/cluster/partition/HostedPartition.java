@@ -66,7 +66,7 @@ record HostedPartition(
         BatchGate.batchOf(command.unwrapped())
             .filter(_ -> machine.store().filter(PartitionStore::isSealed).isPresent())
             .flatMap(
-                batch -> lookUp(batch.part().batch().id(), batch.inLoad().map(LoadBatch::loadId)))
+                batch -> lookUp(batch.part().batch().id()))
             .filter(reply -> reply.kind() == Kind.PASSED);
     if (passed.isPresent()) {
       return passed.get();
@@ -99,10 +99,10 @@ record HostedPartition(
   }
 
   /// See [BatchGate#lookUp]. Empty unless this replica runs.
-  Optional<PartitionReply> lookUp(Digest batchId, Optional<String> loadId) {
+  Optional<PartitionReply> lookUp(Digest batchId) {
     try {
       return replica.status().phase().running()
-          ? machine.use(store -> Optional.of(BatchGate.lookUp(store, batchId, loadId)))
+          ? machine.use(store -> Optional.of(BatchGate.lookUp(store, batchId)))
           : Optional.empty();
     } catch (IOException closed) {
       return Optional.empty();
@@ -136,6 +136,10 @@ record HostedPartition(
       if (pinned.kind() != Kind.DONE) {
         return pinned;
       }
+    }
+    if (entry instanceof RemovalCommand.Erase && !entry.shard().isRoot()) {
+      // Shard 0 has made it, and takes no other until every shard has.
+      return write(salted(entry.shard(), encoded), 0, MAX_RUNS, timeout);
     }
     if (entry instanceof RemovalCommand.Erase || entry instanceof RestoreCommand.InstallImage) {
       PartitionReply rehearsal = machine.rehearse(command);

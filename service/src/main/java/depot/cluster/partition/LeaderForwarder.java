@@ -38,6 +38,7 @@ final class LeaderForwarder {
           MessageCodec.LOG_ENTRY,
           new MessageCodec<>(PartitionReply::encode, PartitionReply::decode));
 
+  private static final Duration BUSY_PAUSE = Duration.ofMillis(10);
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
 
   private final Topology topology;
@@ -101,6 +102,16 @@ final class LeaderForwarder {
       searches.noteFailure(group);
     }
     return PartitionReply.of(Kind.UNKNOWN, reason);
+  }
+
+  PartitionReply submitDespiteBusy(PartitionCommand command, Deadline deadline)
+      throws InterruptedException {
+    PartitionReply answer = submit(command, deadline);
+    while (answer.kind() == Kind.BUSY && !deadline.passed()) {
+      Thread.sleep(BUSY_PAUSE);
+      answer = submit(command, deadline);
+    }
+    return answer;
   }
 
   /// Waits until a shard that seems to have no leader answers. Those who wait share one command,

@@ -5,6 +5,8 @@ import static depot.cluster.partition.CommandFormat.command;
 import static depot.cluster.partition.CommandFormat.header;
 import static depot.cluster.partition.CommandFormat.wrapped;
 
+import java.util.List;
+import depot.load.Load;
 import depot.cluster.catalog.FormatLevels;
 import depot.formats.DropBinary;
 import depot.plan.ShardId;
@@ -24,6 +26,7 @@ sealed interface PartitionCommand
     permits LoadCommand,
         RemovalCommand,
         RestoreCommand,
+        WalkCommand,
         PartitionCommand.Pin,
         PartitionCommand.Retain,
         PartitionCommand.Save,
@@ -118,10 +121,13 @@ sealed interface PartitionCommand
   }
 
   /// A batch or its retraction that has passed the shard's ancestors, with what they said.
-  record Routed(Lookup lookup, PartitionCommand entry) implements PartitionCommand {
+  ///
+  /// @param grant its load, if it has one; see [LoadGrants]
+  record Routed(Lookup lookup, List<Load> grant, PartitionCommand entry)
+      implements PartitionCommand {
     /// An entry for the root needs no lookup, and is as it was before format level 7.
-    static PartitionCommand of(Lookup lookup, PartitionCommand entry) {
-      return entry.shard().isRoot() ? entry : new Routed(lookup, entry);
+    static PartitionCommand of(Lookup lookup, List<Load> grant, PartitionCommand entry) {
+      return entry.shard().isRoot() ? entry : new Routed(lookup, grant, entry);
     }
 
     @Override
@@ -133,18 +139,19 @@ sealed interface PartitionCommand
     public byte[] encode() {
       byte[] inner = entry.encode();
       int length = inner.length - HEADER_BYTES + 1;
-      return header(shard(), 'r', 2 * Long.BYTES + 2 * Integer.BYTES + length)
+      byte[] load = LoadFormat.encode(grant);
+      return header(shard(), 'r', 2 * Long.BYTES + Integer.BYTES + load.length + length)
           .putLong(lookup.idHash())
           .putLong(lookup.lineage())
-          .putInt(lookup.fence())
           .putInt(lookup.expiredBefore())
+          .put(load)
           .put(inner, HEADER_BYTES - 1, length)
           .array();
     }
 
     static Lookup readLookup(ShardId shard, ByteBuffer bytes) {
       return new Lookup(
-          bytes.getLong(), shard.number(), bytes.getLong(), bytes.getInt(), bytes.getInt());
+          bytes.getLong(), shard.number(), bytes.getLong(), 0, bytes.getInt());
     }
 
     @Override

@@ -79,6 +79,10 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     return leaders;
   }
 
+  public WalkKeeper walkKeeper() {
+    return new WalkKeeper(hosted, leaders.walks(), WalkKeeper.LISTING);
+  }
+
   /// From now on it keeps summaries of its large replicas, in a directory of their own.
   public void keepSummariesIn(Path directory) {
     upkeep = Optional.of(new SummaryUpkeep(topology, hosted, mergeThrottle, directory));

@@ -33,7 +33,6 @@ import java.util.function.Function;
 /// Has the shards' leaders carry out commands, from any node. What a client asks names a partition,
 /// and gets its shard here. What concerns one log, such as a pin or a purge, names the shard.
 public final class PartitionLeaders {
-  private static final Duration BUSY_PAUSE = Duration.ofMillis(10);
   private static final int PURGE_PADDING_BYTES = 1 << 20;
 
   /// No load has this hash.
@@ -111,22 +110,22 @@ public final class PartitionLeaders {
       Duration timeout)
       throws InterruptedException {
     Digest digest = Digest.of(List.of(id.getBytes(UTF_8)));
-    var erase = new RemovalCommand.Erase(ShardId.only(partition), dryRun, digest, polygons);
+    var erase = new RemovalCommand.Erase(ShardId.root(partition), dryRun, digest, polygons);
     Deadline deadline = Timeouts.after(timeout);
-    return new ScopedErasures(topology, forwarder, id, expected).submit(erase, deadline);
+    return new ScopedErasures(topology, forwarder, new RemovalWalks(walk(timeout)), id, expected).submit(erase, deadline);
   }
 
   /// Has the partition's leader remove the dated drops before a month, from any node.
   public PartitionReply expire(int partition, YearMonth before, boolean dryRun, Duration timeout)
       throws InterruptedException {
-    var expire = new RemovalCommand.Expire(ShardId.only(partition), dryRun, Days.monthOf(before));
-    return forwarder.submit(new PartitionCommand.Ordered(expire), Timeouts.after(timeout));
+    var expire = new RemovalCommand.Expire(ShardId.root(partition), dryRun, Days.monthOf(before));
+    return new RemovalWalks(walk(timeout)).expire(expire);
   }
 
   /// The answer's `drops` is the month of the partition's latest expiry, or [Days#NONE].
   public PartitionReply latestExpiry(int partition, Duration timeout) throws InterruptedException {
     return forwarder.submit(
-        new LoadCommand.ListLoads(ShardId.only(partition), NO_LOAD), Timeouts.after(timeout));
+        new LoadCommand.ListLoads(ShardId.root(partition), NO_LOAD), Timeouts.after(timeout));
   }
 
   /// Begins to purge a shard, from any node. Empty if it has no leader that takes the entries.
@@ -186,8 +185,7 @@ public final class PartitionLeaders {
   public PartitionReply openLoad(
       int partition, LoadManifest manifest, ExpectedRevision expected, Duration timeout)
       throws InterruptedException {
-    return changeLoad(
-        new LoadCommand.OpenLoad(ShardId.root(partition), manifest), expected, timeout);
+    return ShardWalk.orRefusal(() -> loadsOf(partition, timeout).open(manifest, expected));
   }
 
   /// Ends a load as it stands. The answer holds the load.
@@ -196,26 +194,25 @@ public final class PartitionLeaders {
   public PartitionReply closeLoad(
       int partition, String id, ExpectedRevision expected, Duration timeout)
       throws InterruptedException {
-    return changeLoad(new LoadCommand.CloseLoad(ShardId.root(partition), id), expected, timeout);
-  }
-
-  private PartitionReply changeLoad(
-      PartitionCommand change, ExpectedRevision expected, Duration timeout)
-      throws InterruptedException {
-    var strict = new PartitionCommand.Strict(change);
-    PartitionReply reply =
-        forwarder.submit(new LoadCommand.AtRevision(expected, strict), Timeouts.after(timeout));
-    if (reply.kind() == Kind.CONFLICT) {
-      expected.require(reply.version(), false);
-    }
-    return reply;
+    return ShardWalk.orRefusal(() -> loadsOf(partition, timeout).close(id, expected));
   }
 
   /// The answer holds a page of loads, read through the log and so never stale.
   public PartitionReply listLoads(int partition, LoadQuery query, Duration timeout)
       throws InterruptedException {
-    return forwarder.submit(
-        new LoadCommand.ListLoads(ShardId.root(partition), query), Timeouts.after(timeout));
+    return ShardWalk.orRefusal(() -> loadsOf(partition, timeout).list(query));
+  }
+
+  public PartitionWalks walks() {
+    return new PartitionWalks(topology, forwarder);
+  }
+
+  private LoadWalks loadsOf(int partition, Duration timeout) {
+    return new LoadWalks(walk(timeout), ShardId.root(partition));
+  }
+
+  private ShardWalk walk(Duration timeout) {
+    return new ShardWalk(topology, forwarder, timeout);
   }
 
   /// Ends a restore as it stands, which the strict rules would refuse. The answer holds the load.
@@ -264,7 +261,7 @@ public final class PartitionLeaders {
               Coverage.of(
                       new Coverage.Entry(
                           shard.asPartition(), answer.version(), answer.drops(), answer.digest()))
-                  .withOpenLoads(answer.loads().stream().map(Load::asOpenLoad).toList()))
+                  .withOpenLoads(answer.loads().stream().flatMap(it -> it.asPinnedShare().stream()).toList()))
           : Optional.empty();
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
@@ -338,11 +335,6 @@ public final class PartitionLeaders {
 
   PartitionReply submitDespiteBusy(PartitionCommand command, Deadline deadline)
       throws InterruptedException {
-    PartitionReply answer = forwarder.submit(command, deadline);
-    while (answer.kind() == Kind.BUSY && !deadline.passed()) {
-      Thread.sleep(BUSY_PAUSE);
-      answer = forwarder.submit(command, deadline);
-    }
-    return answer;
+    return forwarder.submitDespiteBusy(command, deadline);
   }
 }

@@ -56,7 +56,7 @@ public record PartitionOpener(
       requireDone(
           partition,
           leaders.submitDespiteBusy(
-              new RemovalCommand.Exempt(ShardId.only(partition), erasures),
+              new RemovalCommand.Exempt(ShardId.root(partition), erasures),
               Timeouts.after(Timing.CLIENT_COMMIT)));
     }
     catalog.change(

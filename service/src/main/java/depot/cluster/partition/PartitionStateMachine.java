@@ -133,7 +133,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   /// command must not be logged.
   PartitionReply rehearse(PartitionCommand command) {
     try {
-      return use(current -> Optional.of(withState(rehearse(current, command), current)))
+      return use(current -> Optional.of(withState(command, rehearse(current, command), current)))
           .orElseThrow(this::unusable);
     } catch (RefusedException refusal) {
       return refused(refusal);
@@ -276,7 +276,16 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
           "it is for partition %s, not %s".formatted(command.shard(), shard));
     }
     StoreAction<PartitionReply> step = step(command, EntryRules.ORIGINAL);
-    return current -> step.run(current).map(reply -> withState(reply, current));
+    return current -> step.run(current).map(reply -> withState(command, reply, current));
+  }
+
+  /// The reply to an erasure shows a seal only if that erasure goes on to the children.
+  private PartitionReply withState(
+      PartitionCommand command, PartitionReply reply, PartitionStore current) {
+    return command.unwrapped() instanceof RemovalCommand.Erase erase
+            && !current.passesOn(erase.id(), erase.polygons())
+        ? reply
+        : withState(reply, current);
   }
 
   /// Until it is sealed, a root answers as it did before format level 7.
@@ -290,7 +299,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
 
   /// A batch or its retraction, unless it belongs in another shard.
   private StoreAction<PartitionReply> routed(
-      Lookup lookup, PartitionCommand command, EntryRules rules) {
+      Lookup lookup, List<Load> grant, PartitionCommand command, EntryRules rules) {
     if (lookup.shard() != shard.number()) {
       throw new IllegalArgumentException("it has not passed the ancestors of partition " + shard);
     }
@@ -304,6 +313,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       if (diversion.isPresent()) {
         return diversion;
       }
+      grant.forEach(current::followLoad);
       return Optional.of(
           entry instanceof RemovalCommand.Retract retract
               ? retract(current, batch, drops, retract.dryRun(), rules)
@@ -371,11 +381,18 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
             return Optional.of(new PartitionReply(Kind.DONE, current.version(), 0, 0, ""));
           };
       case PartitionCommand.Save _, RemovalCommand.Retract _ ->
-          routed(BatchGate.lookupOf(command), command, rules);
-      case PartitionCommand.Routed(Lookup lookup, var entry) -> {
-        StoreAction<PartitionReply> change = routed(lookup, entry, entry.rules());
+          routed(BatchGate.lookupOf(command), List.of(), command, rules);
+      case PartitionCommand.Routed(Lookup lookup, var grant, var entry) -> {
+        StoreAction<PartitionReply> change = routed(lookup, grant, entry, entry.rules());
         yield entry instanceof PartitionCommand.Ordered ? recordingPlaces(change) : change;
       }
+      case WalkCommand.ApplyToLoads(ShardId _, var step, var loads, long purged) ->
+          current -> Optional.of(PartitionReply.of(current.applyToLoads(step, loads, purged)));
+      case WalkCommand.FinishWalks(ShardId _, var erasure, int expiredBefore) ->
+          current -> {
+            current.finishWalks(erasure, expiredBefore);
+            return Optional.of(WalkCommand.FinishWalks.answer(current.unfinishedWalks()));
+          };
       case PartitionCommand.Seal(ShardId _, long split) ->
           current -> {
             current.seal(split);
@@ -480,9 +497,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   private static PartitionReply pin(PartitionStore current) {
     Coverage.Entry pinned = current.pin();
     List<Load> begun =
-        current.openLoads().stream()
-            .filter(load -> load.savedRows() > 0 || load.manifest().restore())
-            .toList();
+        current.unsettledLoads().stream().filter(load -> load.asPinnedShare().isPresent()).toList();
     return new PartitionReply(
         Kind.DONE, pinned.version(), pinned.drops(), pinned.digest(), "", false, begun);
   }

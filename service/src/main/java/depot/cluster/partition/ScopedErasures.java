@@ -20,7 +20,7 @@ import java.util.Optional;
 /// backup says so. Where an abandoned restore has [lost all that][RestoreGap#ERASURE_IDS], only an
 /// erasure whose id shows it to be new takes drops.
 record ScopedErasures(
-    Topology topology, LeaderForwarder forwarder, String id, ExpectedRevision expected) {
+    Topology topology, LeaderForwarder forwarder, RemovalWalks walks, String id, ExpectedRevision expected) {
   private static final PartitionReply OUT_OF_SCOPE = new PartitionReply(Kind.DONE, 0, 0, 0, "");
 
   PartitionReply submit(Erase erase, Deadline deadline) throws InterruptedException {
@@ -61,8 +61,7 @@ record ScopedErasures(
     }
     var entry = new Ordered(erase);
     PartitionReply reply =
-        forwarder.submit(
-            erase.dryRun() ? entry : new LoadCommand.AtRevision(expected, entry), deadline);
+        walks.erase(erase.dryRun() ? entry : new LoadCommand.AtRevision(expected, entry));
     if (reply.kind() == Kind.CONFLICT && reply.text().equals(ErasureFence.STALE)) {
       throw new ExpectedRevision.StaleException(reply.version());
     }
@@ -80,9 +79,7 @@ record ScopedErasures(
     PartitionReply found =
         forwarder.submit(new ReadErasureScope(shard, RestoreGap.ERASURE_IDS.key()), deadline);
     if (found.kind() == Kind.DONE && found.drops() > 0) {
-      found =
-          forwarder.submit(
-              new Ordered(new Erase(shard, true, erase.id(), erase.polygons())), deadline);
+      found = walks.erase(new Ordered(new Erase(shard, true, erase.id(), erase.polygons())));
     }
     if (found.kind() != Kind.DONE) {
       return Optional.of(found);
@@ -128,7 +125,7 @@ record ScopedErasures(
       return own;
     }
     return own.drops() > 0
-        ? forwarder.submit(new Ordered(erase), deadline)
+        ? walks.erase(new Ordered(erase))
         : PartitionReply.of(
             Kind.REJECTED,
             "%s, and partition %s may have been added since. Nothing was erased there; to erase what it has now, use a new id"

@@ -23,7 +23,7 @@ import java.util.function.Function;
 /// nothing is written, so all of them together cost one round trip.
 final class ShardLookups {
   /// @param shard its [code][ShardId#code]
-  record Request(int shard, Digest batch, Optional<String> load) {}
+  record Request(int shard, Digest batch) {}
 
   /// Empty from a node with no running replica.
   static final RpcMethod<Request, Optional<PartitionReply>> LOOK_UP =
@@ -44,12 +44,12 @@ final class ShardLookups {
   }
 
   /// As far down as replicas let the batch pass, in the tree that this node knows.
-  Lookup descend(int partition, Digest batch, Optional<String> load) throws InterruptedException {
+  Lookup descend(int partition, Digest batch) throws InterruptedException {
     Lookup lookup = BatchGate.lookupOf(batch);
     List<Integer> path = topology.map().tree(partition).pathOf(lookup.idHash());
     var answers = new ArrayList<FutureTask<Optional<PartitionReply>>>();
     for (int ancestor : path.subList(0, path.size() - 1)) {
-      var request = new Request(new ShardId(partition, ancestor).code(), batch, load);
+      var request = new Request(new ShardId(partition, ancestor).code(), batch);
       answers.add(new FutureTask<>(() -> ask(request)));
       Thread.startVirtualThread(answers.getLast());
     }
@@ -68,7 +68,7 @@ final class ShardLookups {
   }
 
   Optional<ShardState> stateOf(ShardId shard) {
-    return ask(new Request(shard.code(), new Digest(0, 0), Optional.empty()))
+    return ask(new Request(shard.code(), new Digest(0, 0)))
         .map(PartitionReply::state);
   }
 
@@ -103,6 +103,6 @@ final class ShardLookups {
   private Optional<PartitionReply> answerHere(Request request) {
     return local
         .apply(ShardId.ofCode(request.shard()))
-        .flatMap(here -> here.lookUp(request.batch(), request.load()));
+        .flatMap(here -> here.lookUp(request.batch()));
   }
 }

@@ -34,14 +34,14 @@ record GuardedRemoval(
     }
   }
 
-  /// A repeat takes nothing, and so is never refused.
+  /// A repeat takes only what an unfinished one has left, and so is never refused.
   PartitionReply submit(Removal removal) throws InterruptedException {
     PartitionReply count = removal.submit(true);
     if (dryRun || count.kind() != PartitionReply.Kind.DONE) {
       return count;
     }
     long drops = count.drops();
-    if (drops > 0 && expected.map(it -> !it.matches(drops)).orElseGet(() -> isLarge(drops))) {
+    if (drops > 0 && !count.replayed() && expected.map(it -> !it.matches(drops)).orElseGet(() -> isLarge(drops))) {
       throw new ProblemException(
           409,
           "this would take %,d drops of partition %s, %s; nothing was changed. Check the request with ?dryRun=true, and then give that count as ?expect="
