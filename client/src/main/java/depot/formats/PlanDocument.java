@@ -1,5 +1,6 @@
 package depot.formats;
 
+import depot.plan.ShardId;
 import static depot.formats.BadInputException.quote;
 
 import depot.geometry.Points;
@@ -116,24 +117,54 @@ record PlanDocument(
 
   record SuspectEntry(int site, List<Double> at, long drops, double isolation) {}
 
+  /// @param shards absent until the partition splits. `version` and `drops` are then their sums
   record PartitionEntry(
-      int partition, long version, long drops, Optional<String> digest, Optional<Long> leftOut) {
-    static PartitionEntry of(Plan plan, Coverage.Entry entry) {
+      int partition, long version, long drops, Optional<String> digest, Optional<Long> leftOut, Optional<List<ShardEntry>> shards) {
+    static PartitionEntry of(Plan plan, int partition) {
+      List<ShardEntry> shards = plan.coverage().entriesOf(partition).stream().map(ShardEntry::of).toList();
+      boolean split = shards.getLast().shard() > 0;
       return new PartitionEntry(
-          entry.partition(),
-          entry.version(),
-          entry.drops(),
-          onlyIf(entry.digest() != 0, HexFormat.of().toHexDigits(entry.digest())),
-          onlyIf(
-              leavesDropsOut(plan.question()), plan.leftOut().getOrDefault(entry.partition(), 0L)));
+          partition,
+          shards.stream().mapToLong(ShardEntry::version).sum(),
+          shards.stream().mapToLong(ShardEntry::drops).sum(),
+          shards.getFirst().digest().filter(_ -> !split),
+          onlyIf(leavesDropsOut(plan.question()), plan.leftOut().getOrDefault(partition, 0L)),
+          onlyIf(split, shards));
     }
 
-    Coverage.Entry toEntry(int index) {
+    List<Coverage.Entry> toEntries(int index) {
+      String field = "partitions[%s]".formatted(index);
+      List<ShardEntry> all = shards.orElse(List.of(new ShardEntry(0, version, drops, digest)));
+      long versions = all.stream().mapToLong(ShardEntry::version).sum();
+      long held = all.stream().mapToLong(ShardEntry::drops).sum();
+      if (all.stream().noneMatch(it -> it.shard() == 0)) {
+        throw mustBe(field + ".shards", "a list with shard 0", "one without");
+      } else if (versions != version) {
+        throw mustBe(field + ".version", "the sum of its shards', " + versions, Long.toString(version));
+      } else if (held != drops) {
+        throw mustBe(field + ".drops", "the sum of its shards', " + held, Long.toString(drops));
+      }
+      return IntStream.range(0, all.size())
+          .mapToObj(i -> all.get(i).toEntry(partition, shards.isEmpty() ? field : "%s.shards[%s]".formatted(field, i)))
+          .toList();
+    }
+  }
+
+  record ShardEntry(int shard, long version, long drops, Optional<String> digest) {
+    static ShardEntry of(Coverage.Entry entry) {
+      return new ShardEntry(
+          entry.shard().number(),
+          entry.version(),
+          entry.drops(),
+          onlyIf(entry.digest() != 0, HexFormat.of().toHexDigits(entry.digest())));
+    }
+
+    Coverage.Entry toEntry(int partition, String field) {
       String hex = digest.orElse("0");
       if (digest.isPresent() && !hex.matches("[0-9a-f]{16}")) {
-        throw mustBe("partitions[%s].digest".formatted(index), "16 hexadecimal digits", hex);
+        throw mustBe(field + ".digest", "16 hexadecimal digits", hex);
       }
-      return new Coverage.Entry(partition, version, drops, HexFormat.fromHexDigitsToLong(hex));
+      return new Coverage.Entry(new ShardId(partition, shard), version, drops, HexFormat.fromHexDigitsToLong(hex));
     }
   }
 
@@ -228,7 +259,7 @@ record PlanDocument(
         Optional.of(plan.steps()),
         Optional.of(SuspectSite.of(plan).stream().map(site -> entryOf(plan, site)).toList()),
         Optional.of(MisplacedDepot.of(plan)).filter(all -> !all.isEmpty()),
-        plan.coverage().entries().stream().map(entry -> PartitionEntry.of(plan, entry)).toList(),
+        plan.coverage().partitions().stream().map(it -> PartitionEntry.of(plan, it)).toList(),
         IntStream.range(0, plan.sites().size()).mapToObj(site -> SiteEntry.of(plan, site)).toList(),
         onlyIf(
             !plan.smallerPlans().isEmpty(),
@@ -393,7 +424,7 @@ record PlanDocument(
 
   private Coverage coverage() {
     return new Coverage(
-        IntStream.range(0, partitions.size()).mapToObj(i -> partitions.get(i).toEntry(i)).toList(),
+        IntStream.range(0, partitions.size()).mapToObj(i -> partitions.get(i).toEntries(i)).flatMap(List::stream).toList(),
         openLoads.orElse(List.of()));
   }
 

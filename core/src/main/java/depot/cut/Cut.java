@@ -1,5 +1,6 @@
 package depot.cut;
 
+import depot.plan.ShardId;
 import depot.audit.AuditRequest;
 import depot.audit.AuditResult;
 import depot.coreset.ZOrderRange;
@@ -89,7 +90,8 @@ public record Cut(
 
   /// The partitions that a complete plan covers and this cut does not.
   public List<Integer> missing() {
-    return absent(drops.partitions(), coverage);
+    SortedSet<Integer> present = coverage.partitions();
+    return drops.partitions().stream().filter(partition -> !present.contains(partition)).toList();
   }
 
   public <R> R ask(PartitionQuery<R> query) {
@@ -103,10 +105,10 @@ public record Cut(
           throw new IllegalStateException(
               "a query covered %s, which is not in its cut".formatted(extra));
         });
-    List<Integer> unanswered = absent(coverage.partitions(), covered.coverage());
+    Set<Integer> unanswered = coverage.partitionsIncompleteIn(covered.coverage());
     if (!unanswered.isEmpty()) {
       throw new UnreachableException(
-          coverage.restrictedTo(Set.copyOf(unanswered)),
+          coverage.restrictedTo(unanswered),
           allowed.fraction() >= OUT_OF_TIME_FRACTION);
     }
     return covered.result();
@@ -131,14 +133,14 @@ public record Cut(
     return !ancestors(List.of(earlier)).isEmpty();
   }
 
-  /// Those of some earlier cuts whose drops are all in this one. Only the partitions that have
+  /// Those of some earlier cuts whose drops are all in this one. Only the shards that have
   /// changed since are asked, and about each earlier cut only once.
   public List<Coverage> ancestors(List<Coverage> earlier) {
     List<Coverage> candidates = earlier.stream().distinct().filter(coverage::isNotBehind).toList();
     List<Coverage> unknown = candidates.stream().filter(cut -> !ancestry.containsKey(cut)).toList();
     List<Coverage> differences = unknown.stream().map(cut -> cut.differingFrom(coverage)).toList();
-    var changed = new HashSet<Integer>();
-    differences.forEach(difference -> changed.addAll(difference.partitions()));
+    var changed = new HashSet<ShardId>();
+    differences.forEach(difference -> changed.addAll(difference.shards()));
     BitSet diverged =
         changed.isEmpty()
             ? new BitSet()
@@ -178,8 +180,7 @@ public record Cut(
     return new Cut(some, coverage.restrictedTo(some.partitions()), clock, timeoutSeconds);
   }
 
-  Cut restrictedTo(Set<Integer> partitions) {
-    return at(coverage.restrictedTo(partitions));
+  Cut restrictedTo(Set<ShardId> shards) { return at(coverage.restrictedToShards(shards));
   }
 
   /// The coverage, counting only the drops that pass the question's filters.
@@ -244,8 +245,5 @@ public record Cut(
     return new AuditFindings(Math.max(beyond, result.radius()), result.drops(drops.space()));
   }
 
-  private static List<Integer> absent(SortedSet<Integer> expected, Coverage found) {
-    SortedSet<Integer> present = found.partitions();
-    return expected.stream().filter(partition -> !present.contains(partition)).toList();
-  }
+  
 }

@@ -23,13 +23,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
-/// What separates a cut from an earlier one from which it does not descend: the partitions that
+/// What separates a cut from an earlier one from which it does not descend: the shards that
 /// have had a removal. Their earlier versions are still pinned, and show which parts of a summary
 /// they may have given. The rest of it stays.
 ///
 /// Each repair is empty if those versions can no longer be read, as after a purge or a loss.
 ///
-/// @param touched the earlier versions of the partitions that have lost drops
+/// @param touched the earlier versions of the shards that have lost drops
 /// @param untouched those of the others, whose drops are all in the cut
 record CutChange(Cut cut, Coverage touched, Coverage untouched) {
   /// A repair reads the touched partitions twice. Past this share, a new fetch costs less.
@@ -190,6 +190,6 @@ record CutChange(Cut cut, Coverage touched, Coverage untouched) {
   }
 
   private Cut touchedNow() {
-    return cut.restrictedTo(touched.partitions());
+    return cut.restrictedTo(touched.shards());
   }
 }

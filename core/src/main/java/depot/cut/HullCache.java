@@ -239,7 +239,7 @@ public final class HullCache {
   }
 
   private static CellHulls updated(Cut cut, int exponent, Remembered known) {
-    Cut changed = cut.restrictedTo(cut.coverage().differingFrom(known.coverage()).partitions());
+    Cut changed = cut.restrictedTo(cut.coverage().differingFrom(known.coverage()).shards());
     if (changed.coverage().entries().isEmpty()) {
       return known.hulls();
     }

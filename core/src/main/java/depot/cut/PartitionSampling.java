@@ -1,5 +1,6 @@
 package depot.cut;
 
+import depot.plan.ShardId;
 import depot.coreset.Net;
 import depot.plan.Coverage;
 import depot.spatial.CellHulls;
@@ -44,7 +45,7 @@ final class PartitionSampling {
     if (!isSolid(guide) || sample.drops() > MAX_SAMPLED_SHARE * cut.coverage().drops()) {
       return Optional.empty();
     }
-    Net net = fetch.apply(cut.restrictedTo(sample.partitions()));
+    Net net = fetch.apply(cut.restrictedTo(sample.shards()));
     var found = new NetCache.CachedNet(net, sample, 0);
     boolean representative =
         found.cellsByLevel()[guide.net().level()] >= MIN_OCCUPIED_SHARE * guide.net().size();
@@ -64,7 +65,7 @@ final class PartitionSampling {
       if (sample.drops() > maxDrops) {
         return Optional.empty();
       }
-      Cut few = cut.restrictedTo(sample.partitions());
+      Cut few = cut.restrictedTo(sample.shards());
       CellHulls found = fetch.apply(few);
       if (found.size() < MIN_OCCUPIED_SHARE * some.size()) {
         return Optional.empty();
@@ -79,17 +80,17 @@ final class PartitionSampling {
     return cached.growthPerLevel() >= StrictMath.log(MIN_GROWTH_PER_LEVEL);
   }
 
-  /// The fewest partitions that hold this many drops, or all.
+  /// The fewest shards that hold this many drops, or all.
   private static Coverage largest(Coverage all, double drops) {
-    var chosen = new HashSet<Integer>();
+    var chosen = new HashSet<ShardId>();
     long held = 0;
     Comparator<Coverage.Entry> byDrops = Comparator.comparingLong(Coverage.Entry::drops);
     for (Coverage.Entry entry : all.entries().stream().sorted(byDrops.reversed()).toList()) {
       if (held < drops) {
-        chosen.add(entry.partition());
+        chosen.add(entry.shard());
         held += entry.drops();
       }
     }
-    return all.restrictedTo(chosen);
+    return all.restrictedToShards(chosen);
   }
 }

@@ -1,5 +1,7 @@
 package depot.cut;
 
+import java.util.Set;
+import depot.plan.ShardId;
 import depot.audit.AuditRequest;
 import depot.plan.Coverage;
 import depot.plan.RoadMap;
@@ -70,11 +72,13 @@ public record StopDemandFetcher(Cut cut, RoadMap map) {
       return Optional.empty();
     }
     long arrived = cut.inArea().drops() - earlierInScope;
-    Coverage changed = earlier.differingFrom(cut.coverage());
+    // A shard that was empty, or has opened since, is not listed, and so sends all that it has.
+    Set<ShardId> changed = cut.coverage().differingFrom(earlier).shards();
+    Coverage known = earlier.differingFrom(cut.coverage());
     return Optional.of(
             arrived == 0
                 ? StopDemand.ofSize(0, 0)
-                : fetch(cut.restrictedTo(changed.partitions()), sampleStride, changed, arrived))
+                : fetch(cut.restrictedTo(changed), sampleStride, known, arrived))
         .filter(demand -> demand.dropsOnMap() + demand.dropsOffMap() == arrived);
   }
 

@@ -10,9 +10,10 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/// The exact partition versions behind a result, in order of partition.
+/// The exact versions behind a result, in order of partition and shard. A partition has one shard
+/// until a cluster splits it.
 ///
-/// @param entries one for each partition
+/// @param entries one for each shard
 /// @param openLoads the unfinished loads of which these versions hold a part. Only a pin reports
 ///   them: the coverage of a query has none
 public record Coverage(List<Entry> entries, List<OpenLoad> openLoads) {
@@ -20,31 +21,41 @@ public record Coverage(List<Entry> entries, List<OpenLoad> openLoads) {
   /// No partitions.
   public static final Coverage NONE = new Coverage(List.of());
 
-  /// One partition at one version, and how many drops it then held.
+  /// One shard at one version, and how many drops it then held.
   ///
-  /// @param partition its number
+  /// @param shard which one
   /// @param version how many changes had been applied to it
   /// @param drops how many it held
   /// @param digest a hash of the batches up to the version. It distinguishes the version from one
   ///   of the same number that was made after batches were lost. It is 0 outside a cluster
-  public record Entry(int partition, long version, long drops, long digest) {
+  public record Entry(ShardId shard, long version, long drops, long digest) {
 
-    /// An entry without a digest.
+    /// An entry of a partition's first shard.
+    public Entry(int partition, long version, long drops, long digest) {
+      this(ShardId.root(partition), version, drops, digest);
+    }
+
+    /// The same without a digest.
     public Entry(int partition, long version, long drops) {
       this(partition, version, drops, 0);
     }
 
     /// Checks that no number is negative.
     public Entry {
-      if (partition < 0 || version < 0 || drops < 0) {
+      if (shard.partition() < 0 || version < 0 || drops < 0) {
         throw new IllegalArgumentException(
-            "partition %s at version %s with %s drops".formatted(partition, version, drops));
+            "partition %s at version %s with %s drops".formatted(shard, version, drops));
       }
     }
 
-    /// The shard whose version this is.
-    public ShardId shard() {
-      return ShardId.only(partition);
+    /// The partition that the shard is part of.
+    public int partition() {
+      return shard.partition();
+    }
+
+    /// A copy with another count.
+    public Entry withDrops(long count) {
+      return new Entry(shard, version, count, digest);
     }
   }
 
@@ -53,7 +64,7 @@ public record Coverage(List<Entry> entries, List<OpenLoad> openLoads) {
     this(entries, List.of());
   }
 
-  /// Sorts the entries. A partition may not repeat, even at the same version: its drops would count
+  /// Sorts the entries. A shard may not repeat, even at the same version: its drops would count
   /// twice.
   public Coverage {
     entries = entries.stream().sorted(Comparator.comparing(Entry::shard)).toList();
@@ -77,7 +88,7 @@ public record Coverage(List<Entry> entries, List<OpenLoad> openLoads) {
 
   /// Combines two coverages.
   ///
-  /// @throws IllegalArgumentException if both hold the same partition
+  /// @throws IllegalArgumentException if both hold the same shard
   public Coverage disjointUnion(Coverage other) {
     var union = new ArrayList<>(entries);
     union.addAll(other.entries);
@@ -116,45 +127,106 @@ public record Coverage(List<Entry> entries, List<OpenLoad> openLoads) {
         openLoads.stream().filter(load -> partitions.contains(load.partition())).toList());
   }
 
-  /// The same partitions, each with the entry and the open loads of whichever coverage has it at
-  /// the greater version.
-  public Coverage raisedTo(Coverage other) {
-    var kept = new TreeSet<Integer>();
-    var raised = new TreeSet<Integer>();
-    for (Entry entry : entries) {
-      (other.versionOf(entry.shard()) > entry.version() ? raised : kept)
-          .add(entry.shard().asPartition());
-    }
-    return raised.isEmpty() ? this : restrictedTo(kept).disjointUnion(other.restrictedTo(raised));
+  /// The part that concerns these shards. Open loads go with shard 0.
+  public Coverage restrictedToShards(Set<ShardId> shards) {
+    return new Coverage(
+        entries.stream().filter(entry -> shards.contains(entry.shard())).toList(),
+        openLoads.stream().filter(it -> shards.contains(ShardId.root(it.partition()))).toList());
   }
 
-  /// Whether every partition is at least at its version in `earlier`. This compares only numbers:
+  /// The partitions of which `found` lacks a shard that is here.
+  public SortedSet<Integer> partitionsIncompleteIn(Coverage found) {
+    var incomplete = new TreeSet<Integer>();
+    entries.stream()
+        .filter(entry -> found.entryOf(entry.shard()).isEmpty())
+        .forEach(entry -> incomplete.add(entry.partition()));
+    return incomplete;
+  }
+
+  /// The partitions that are here with all the shards that were asked for.
+  public Coverage wholePartitionsOf(Coverage asked) {
+    SortedSet<Integer> whole = partitions();
+    return whole.removeAll(asked.partitionsIncompleteIn(this)) ? restrictedTo(whole) : this;
+  }
+
+  /// The same partitions, each shard with the entry and the open loads of whichever cut has it at
+  /// the greater version. A partition whose shards might not agree after that stays as it is.
+  public Coverage raisedTo(Coverage other) {
+    var raised = new TreeSet<ShardId>();
+    for (int partition : partitions()) {
+      List<Entry> theirs = other.entriesOf(partition);
+      if (theirs.stream().allMatch(entry -> other.keepsAncestorsOf(entry, this))
+          && entriesOf(partition).stream().allMatch(entry -> keepsAncestorsOf(entry, other))) {
+        theirs.stream()
+            .filter(entry -> entry.version() > versionOf(entry.shard()))
+            .forEach(entry -> raised.add(entry.shard()));
+      }
+    }
+    SortedSet<ShardId> kept = shards();
+    kept.removeAll(raised);
+    return raised.isEmpty()
+        ? this
+        : restrictedToShards(kept).disjointUnion(other.restrictedToShards(raised));
+  }
+
+  /// A cut's shards that have drops were checked against their ancestors' seals. That check holds
+  /// for a mixture if both cuts made it, or if the ancestors come from the one that did.
+  private boolean keepsAncestorsOf(Entry own, Coverage other) {
+    if (own.drops() == 0 || other.entryOf(own.shard()).filter(it -> it.drops() > 0).isPresent()) {
+      return true;
+    }
+    for (ShardId above = own.shard(); !above.isRoot(); ) {
+      above = above.parent();
+      if (other.versionOf(above) >= versionOf(above)
+          && !other.entryOf(above).equals(entryOf(above))
+          && other.entryOf(above).isPresent()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /// Whether every shard is at least at its version in `earlier`. This compares only numbers:
   /// it does not prove that the earlier drops are still there.
   public boolean isNotBehind(Coverage earlier) {
     return earlier.entries.stream().allMatch(entry -> entry.version() <= versionOf(entry.shard()));
   }
 
-  /// The version of a partition; 0 if it is not covered, as for an empty one.
+  /// The sum of the versions of a partition's shards; 0 if it is not covered, as for an empty one.
   public long versionOf(int partition) {
-    return versionOf(ShardId.only(partition));
+    return entriesOf(partition).stream().mapToLong(Entry::version).sum();
   }
 
-  /// The same for a shard.
+  /// The version of one shard, or 0.
   public long versionOf(ShardId shard) {
     return entryOf(shard).map(Entry::version).orElse(0L);
   }
 
-  /// The entry of a partition, if it is covered.
+  /// The entry of a partition's first shard, if it is covered. See [#entriesOf] for all.
   public Optional<Entry> entryOf(int partition) {
-    return entryOf(ShardId.only(partition));
+    return entryOf(ShardId.root(partition));
   }
 
-  /// The same for a shard.
+  /// The same for any shard.
   public Optional<Entry> entryOf(ShardId shard) {
-    int index =
-        Collections.binarySearch(
-            entries, new Entry(shard.asPartition(), 0, 0), Comparator.comparing(Entry::shard));
+    int index = indexOf(shard);
     return index < 0 ? Optional.empty() : Optional.of(entries.get(index));
+  }
+
+  /// The entries of a partition's shards.
+  public List<Entry> entriesOf(int partition) {
+    int found = indexOf(ShardId.root(partition));
+    int first = found < 0 ? -found - 1 : found;
+    int end = first;
+    while (end < entries.size() && entries.get(end).partition() == partition) {
+      end++;
+    }
+    return entries.subList(first, end);
+  }
+
+  private int indexOf(ShardId shard) {
+    return Collections.binarySearch(
+        entries, new Entry(shard, 0, 0, 0), Comparator.comparing(Entry::shard));
   }
 
   /// The entries that have drops, and that `other` does not have with the same version and digest.

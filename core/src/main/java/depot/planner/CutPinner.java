@@ -128,7 +128,7 @@ final class CutPinner {
     var moved =
         new Coverage(
             lastUnanswered.entries().stream()
-                .filter(asked -> cut.coverage().versionOf(asked.partition()) > asked.version())
+                .filter(asked -> cut.coverage().versionOf(asked.shard()) > asked.version())
                 .toList());
     if (moved.entries().isEmpty() || cut.descendsFrom(moved)) {
       return false;

@@ -1,5 +1,7 @@
 package depot.planner;
 
+import java.util.Objects;
+import depot.plan.ShardId;
 import static depot.geometry.RoadGraph.UNREACHABLE;
 
 import depot.audit.AuditRequest;
@@ -130,7 +132,9 @@ record SnappedDrops(
     var onMap =
         new Coverage(inArea.entries().stream().map(entry -> withoutOffMap(entry, offMap)).toList());
     if (onMap.drops() == 0 || (onMap.drops() < inArea.drops() && !rule.skipsOffMap())) {
-      var example = offMap.firstEntry();
+      ShardId shard =
+          inArea.shards().stream().filter(it -> offMap.containsKey(it.code())).findFirst().orElseThrow();
+      StopDemand.OffMap example = Objects.requireNonNull(offMap.get(shard.code()));
       throw new UnanswerableException(
           String.format(
               Locale.ROOT,
@@ -138,9 +142,9 @@ record SnappedDrops(
               inArea.drops() - onMap.drops(),
               inArea.drops(),
               offMap(map),
-              example.getValue().latitude(),
-              example.getValue().longitude(),
-              example.getKey(),
+              example.latitude(),
+              example.longitude(),
+              shard.partition(),
               onMap.drops() == 0
                   ? "Is it the map of another region?"
                   : "Leave them out with --off-map skip, or import the map with a longer --max-leg"
@@ -168,11 +172,10 @@ record SnappedDrops(
   private static Coverage.Entry withoutOffMap(
       Coverage.Entry entry, Map<Integer, StopDemand.OffMap> offMap) {
     long lost =
-        Optional.ofNullable(offMap.get(entry.shard().asPartition()))
+        Optional.ofNullable(offMap.get(entry.shard().code()))
             .map(StopDemand.OffMap::drops)
             .orElse(0L);
-    return new Coverage.Entry(
-        entry.partition(), entry.version(), entry.drops() - lost, entry.digest());
+    return entry.withDrops(entry.drops() - lost);
   }
 
   /// The figures of some sites, without the new ones that serve no drop.

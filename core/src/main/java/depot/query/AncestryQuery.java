@@ -1,5 +1,6 @@
 package depot.query;
 
+import depot.plan.ShardId;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import java.nio.ByteBuffer;
@@ -46,9 +47,9 @@ public record AncestryQuery(Space space, List<Coverage> earlier) implements Bool
   }
 
   @Override
-  public AncestryQuery restrictedTo(Set<Integer> partitions) {
+  public AncestryQuery restrictedTo(Set<ShardId> shards) {
     return new AncestryQuery(
-        space, earlier.stream().map(cut -> cut.restrictedTo(partitions)).toList());
+        space, earlier.stream().map(cut -> cut.restrictedToShards(shards)).toList());
   }
 
   @Override

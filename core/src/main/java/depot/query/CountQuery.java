@@ -1,5 +1,6 @@
 package depot.query;
 
+import depot.plan.ShardId;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import java.nio.ByteBuffer;
@@ -24,15 +25,14 @@ public record CountQuery(Space space) implements PartitionQuery<Coverage> {
   /// so the version and the digest are those of the right.
   @Override
   public Coverage combine(Coverage left, Coverage right) {
-    Map<Integer, Coverage.Entry> sums =
+    Map<ShardId, Coverage.Entry> sums =
         Stream.concat(left.entries().stream(), right.entries().stream())
             .collect(
                 Collectors.toMap(
-                    Coverage.Entry::partition,
+                    Coverage.Entry::shard,
                     entry -> entry,
                     (a, b) ->
-                        new Coverage.Entry(
-                            b.partition(), b.version(), a.drops() + b.drops(), b.digest())));
+                        b.withDrops(a.drops() + b.drops())));
     return new Coverage(sums.values().stream().toList());
   }
 

@@ -46,7 +46,8 @@ public record DensityQuery(Space space, double side, int budget)
 
   static CoveredResult<DensityGrid> ask(
       DropSource drops, Coverage cut, PartitionQuery<DensityGrid> query, Deadline deadline) {
-    return drops.ask(cut, query, patience(deadline), deadline);
+    CoveredResult<DensityGrid> found = drops.ask(cut, query, patience(deadline), deadline);
+    return new CoveredResult<>(found.coverage().wholePartitionsOf(cut), found.result());
   }
 
   private static Deadline patience(Deadline deadline) {

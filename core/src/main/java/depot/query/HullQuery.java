@@ -1,5 +1,6 @@
 package depot.query;
 
+import depot.plan.ShardId;
 import depot.coreset.HullExtractor;
 import depot.geometry.Space;
 import depot.plan.Coverage;
@@ -52,8 +53,8 @@ public record HullQuery(Space space, int exponent, long slices, Coverage known)
   }
 
   @Override
-  public HullQuery restrictedTo(Set<Integer> partitions) {
-    return new HullQuery(space, exponent, slices, known.restrictedTo(partitions));
+  public HullQuery restrictedTo(Set<ShardId> shards) {
+    return new HullQuery(space, exponent, slices, known.restrictedToShards(shards));
   }
 
   /// A cell's usual bytes twice, and its key.

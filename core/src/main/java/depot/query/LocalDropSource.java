@@ -1,5 +1,6 @@
 package depot.query;
 
+import depot.plan.ShardId;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.search.Deadline;
@@ -43,9 +44,9 @@ public final class LocalDropSource implements DropSource {
 
   @Override
   public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline deadline) {
-    SortedSet<Integer> wanted = cut.partitions();
+    SortedSet<ShardId> wanted = cut.shards();
     List<PartitionSnapshot> asked =
-        snapshots.stream().filter(snapshot -> wanted.contains(snapshot.partition())).toList();
+        snapshots.stream().filter(snapshot -> wanted.contains(snapshot.shard())).toList();
     return asked.isEmpty()
         ? query.emptyCoveredResult()
         : pool.submit(() -> ask(asked, query)).join();

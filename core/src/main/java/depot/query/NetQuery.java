@@ -1,5 +1,6 @@
 package depot.query;
 
+import depot.plan.ShardId;
 import static depot.query.QueryFields.require;
 
 import depot.coreset.Net;
@@ -68,8 +69,8 @@ public record NetQuery(Space space, int level, int budget, Coverage known, ZOrde
   }
 
   @Override
-  public NetQuery restrictedTo(Set<Integer> partitions) {
-    return new NetQuery(space, level, budget, known.restrictedTo(partitions), slice);
+  public NetQuery restrictedTo(Set<ShardId> shards) {
+    return new NetQuery(space, level, budget, known.restrictedToShards(shards), slice);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package depot.query;
 
+import depot.plan.ShardId;
 import static depot.coreset.OccupancyBitmap.BLOCK_CELLS;
 import static depot.coreset.OccupancyBitmap.PAGE_BLOCKS;
 import static depot.query.QueryFields.require;
@@ -64,8 +65,8 @@ public record OccupancyQuery(Space space, int level, List<Long> pageKeys, Covera
   }
 
   @Override
-  public OccupancyQuery restrictedTo(Set<Integer> partitions) {
-    return new OccupancyQuery(space, level, pageKeys, known.restrictedTo(partitions));
+  public OccupancyQuery restrictedTo(Set<ShardId> shards) {
+    return new OccupancyQuery(space, level, pageKeys, known.restrictedToShards(shards));
   }
 
   @Override

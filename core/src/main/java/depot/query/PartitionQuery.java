@@ -1,5 +1,6 @@
 package depot.query;
 
+import depot.plan.ShardId;
 import depot.plan.Coverage;
 import java.nio.ByteBuffer;
 import java.util.Set;
@@ -41,9 +42,9 @@ public interface PartitionQuery<R> {
     return QueryType.decode(bytes);
   }
 
-  /// A query that these partitions answer as they would this one, without what it says of others.
-  /// Sent whole to every node, a list of all partitions grows with the square of the cluster.
-  default PartitionQuery<R> restrictedTo(Set<Integer> partitions) {
+  /// A query that these shards answer as they would this one, without what it says of others.
+  /// Sent whole to every node, a list of all shards grows with the square of the cluster.
+  default PartitionQuery<R> restrictedTo(Set<ShardId> shards) {
     return this;
   }
 

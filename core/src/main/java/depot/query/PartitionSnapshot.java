@@ -9,12 +9,12 @@ import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 
-/// All the drops of one partition at one version.
+/// All the drops of one shard at one version.
 ///
 /// @param digests gives [Coverage.Entry#digest] for this version and for any before it
 /// @param lastRemoval the latest version, up to this one, that took drops away; 0 if none did
 public record PartitionSnapshot(
-    int partition, long version, List<Layer> layers, LongUnaryOperator digests, long lastRemoval) {
+    ShardId shard, long version, List<Layer> layers, LongUnaryOperator digests, long lastRemoval) {
   /// A segment, and the version of the newest batch in it.
   public record Layer(Segment segment, long version) {}
 
@@ -22,7 +22,13 @@ public record PartitionSnapshot(
     layers = List.copyOf(layers);
   }
 
-  /// A partition that has had no removal.
+  /// A partition's first shard.
+  public PartitionSnapshot(
+      int partition, long version, List<Layer> layers, LongUnaryOperator digests, long lastRemoval) {
+    this(ShardId.root(partition), version, layers, digests, lastRemoval);
+  }
+
+  /// The same, if it has had no removal.
   public PartitionSnapshot(
       int partition, long version, List<Layer> layers, LongUnaryOperator digests) {
     this(partition, version, layers, digests, 0);
@@ -39,8 +45,7 @@ public record PartitionSnapshot(
         partition, version, segments.stream().map(segment -> new Layer(segment, version)).toList());
   }
 
-  public ShardId shard() {
-    return ShardId.only(partition);
+  public int partition() { return shard.partition();
   }
 
   public List<Segment> segments() {
@@ -63,7 +68,7 @@ public record PartitionSnapshot(
 
   /// The same version with the same history, but other layers.
   public PartitionSnapshot withLayers(List<Layer> others) {
-    return new PartitionSnapshot(partition, version, others, digests, lastRemoval);
+    return new PartitionSnapshot(shard, version, others, digests, lastRemoval);
   }
 
   /// Whether no drop has been removed since an earlier version.
@@ -73,8 +78,7 @@ public record PartitionSnapshot(
 
   /// The count comes from the segments themselves, so a lost or doubled one shows in it.
   public Coverage.Entry entry() {
-    return new Coverage.Entry(
-        partition,
+    return new Coverage.Entry(shard,
         version,
         segments().stream().mapToLong(Segment::drops).sum(),
         digests.applyAsLong(version));

@@ -1,5 +1,6 @@
 package depot.query;
 
+import depot.plan.ShardId;
 import depot.coreset.HullExtractor;
 import depot.coreset.Net;
 import depot.coreset.NetExtractor;
@@ -45,15 +46,15 @@ public record PartitionSummary(Coverage.Entry of, List<Part> parts) {
   /// @param scale the level of a net or a bitmap, or the exponent of hulls
   public record Kind(QueryType type, int scale) {
     /// What a query asks a partition to read from all its segments, if that is a summary.
-    public static Optional<Kind> askedBy(PartitionQuery<?> query, int partition) {
+    public static Optional<Kind> askedBy(PartitionQuery<?> query, ShardId shard) {
       return Optional.ofNullable(
           switch (query) {
             case NetQuery net
-                when net.known().versionOf(partition) == 0 && net.level() < NestedGrid.FINEST ->
+                when net.known().versionOf(shard) == 0 && net.level() < NestedGrid.FINEST ->
                 new Kind(net.type(), net.level());
-            case HullQuery hulls when hulls.known().versionOf(partition) == 0 ->
+            case HullQuery hulls when hulls.known().versionOf(shard) == 0 ->
                 new Kind(hulls.type(), hulls.exponent());
-            case OccupancyQuery bits when bits.known().versionOf(partition) == 0 ->
+            case OccupancyQuery bits when bits.known().versionOf(shard) == 0 ->
                 new Kind(bits.type(), bits.level());
             default -> null;
           });

@@ -1,5 +1,6 @@
 package depot.query;
 
+import depot.plan.ShardId;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.DamagedSegmentException;
@@ -14,7 +15,7 @@ import java.util.function.Function;
 ///
 /// ```
 /// points = (coordinate:8)*
-/// entry  = partition:4 version:8 drops:8 digest:8
+/// entry  = shard:4 version:8 drops:8 digest:8
 /// ```
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
 final class QueryFields {
@@ -72,7 +73,7 @@ final class QueryFields {
     ByteBuffer bytes = allocate(ENTRY_BYTES * coverage.entries().size());
     for (Coverage.Entry entry : coverage.entries()) {
       bytes
-          .putInt(entry.shard().asPartition())
+          .putInt(entry.shard().code())
           .putLong(entry.version())
           .putLong(entry.drops())
           .putLong(entry.digest());
@@ -92,7 +93,7 @@ final class QueryFields {
     var entries = new ArrayList<Coverage.Entry>();
     while (entries.size() < count) {
       entries.add(
-          new Coverage.Entry(bytes.getInt(), bytes.getLong(), bytes.getLong(), bytes.getLong()));
+          new Coverage.Entry(ShardId.ofCode(bytes.getInt()), bytes.getLong(), bytes.getLong(), bytes.getLong()));
     }
     return new Coverage(entries);
   }

@@ -1,5 +1,6 @@
 package depot.query;
 
+import depot.plan.ShardId;
 import depot.audit.AuditRequest;
 import depot.geometry.Space;
 import depot.index.Segment;
@@ -66,7 +67,7 @@ public final class StopDemandCache {
     }
   }
 
-  private record Key(ByteBuffer subject, int partition) {}
+  private record Key(ByteBuffer subject, ShardId shard) {}
 
   private static final int ENTRY_BYTES = 1_024;
   private static final int MIN_SPARE_DIVISOR = 16;
@@ -126,19 +127,19 @@ public final class StopDemandCache {
     return budget.spareBytes() > budget.heapBytes() / MIN_SPARE_DIVISOR;
   }
 
-  /// Forgets what was snapped of a partition while this was not its latest removal. Work that is
+  /// Forgets what was snapped of a shard while this was not its latest removal. Work that is
   /// under way keeps nothing.
-  public synchronized void purge(int partition, long removal) {
+  public synchronized void purge(ShardId shard, long removal) {
     kept.replaceAll(
-        (key, layers) -> key.partition == partition ? new ConcurrentHashMap<>(layers) : layers);
+        (key, layers) -> key.shard.equals(shard) ? new ConcurrentHashMap<>(layers) : layers);
     kept.forEach((key, layers) ->
-        discard(layers, it -> key.partition == partition && it.lastRemoval != removal));
+        discard(layers, it -> key.shard.equals(shard) && it.lastRemoval != removal));
   }
 
-  /// @param wanted is given a [Subject#key] and a partition
-  public synchronized void retain(BiPredicate<ByteBuffer, Integer> wanted) {
+  /// @param wanted is given a [Subject#key] and a shard
+  public synchronized void retain(BiPredicate<ByteBuffer, ShardId> wanted) {
     for (Key key : List.copyOf(kept.keySet())) {
-      if (!wanted.test(key.subject, key.partition)) {
+      if (!wanted.test(key.subject, key.shard)) {
         discard(Objects.requireNonNull(kept.remove(key)), _ -> true);
       }
     }
@@ -164,7 +165,7 @@ public final class StopDemandCache {
 
   private List<Snapped> snap(Subject subject, PartitionSnapshot snapshot, long maxStride) {
     Map<Batches, PartitionSnapshot> layers = layersOf(snapshot);
-    var key = new Key(subject.key(), snapshot.shard().asPartition());
+    var key = new Key(subject.key(), snapshot.shard());
     Map<Batches, HeapBudget.Share<Snapped>> own = keptFor(key);
     var found = new ArrayList<Snapped>();
     layers.forEach((batches, layer) -> {

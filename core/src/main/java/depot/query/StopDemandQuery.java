@@ -1,5 +1,6 @@
 package depot.query;
 
+import depot.plan.ShardId;
 import depot.geometry.Space;
 import depot.index.PlaceCursor;
 import depot.index.Segment;
@@ -46,9 +47,9 @@ public record StopDemandQuery(
   }
 
   @Override
-  public StopDemandQuery restrictedTo(Set<Integer> partitions) {
+  public StopDemandQuery restrictedTo(Set<ShardId> shards) {
     return new StopDemandQuery(
-        mapHash, stops, sampleStride, fromStop, toStop, since.restrictedTo(partitions));
+        mapHash, stops, sampleStride, fromStop, toStop, since.restrictedToShards(shards));
   }
 
   @Override
@@ -60,7 +61,7 @@ public record StopDemandQuery(
     if (!since.entries().isEmpty()) {
       return emptyResult();
     }
-    var demand = new StopDemand.Builder(stops, snapshot.partition());
+    var demand = new StopDemand.Builder(stops, snapshot.partition(), snapshot.shard().code());
     SplittableRandom random = randomFor(snapshot);
     long counted = 0;
     long sampled = random.nextLong(sampleStride);
@@ -81,7 +82,7 @@ public record StopDemandQuery(
   static SplittableRandom randomFor(PartitionSnapshot snapshot) {
     long versions = snapshot.layers().stream().mapToLong(PartitionSnapshot.Layer::version).sum();
     return new SplittableRandom(
-        snapshot.partition() + (snapshot.entry().drops() << 20) + (versions << 44));
+        snapshot.shard().code() + (snapshot.entry().drops() << 20) + (versions << 44));
   }
 
   @Override
@@ -143,7 +144,7 @@ public record StopDemandQuery(
 
   /// ```
   /// clients:4 sampled:4 (stop:4 drops:8 weight:8 legMillis:4 lat:8 lon:8 partition:4)*
-  /// (legMillis:4 stop:4)* (partition:4 drops:8 lat:8 lon:8)*
+  /// (legMillis:4 stop:4)* (shard:4 drops:8 lat:8 lon:8)*
   /// ```
   @Override
   public byte[] encodeResult(StopDemand demand) {
@@ -169,9 +170,7 @@ public record StopDemandQuery(
     }
     demand
         .offMap()
-        .forEach((partition, lost) ->
-            bytes
-                .putInt(partition)
+        .forEach((shard, lost) -> bytes.putInt(shard)
                 .putLong(lost.drops())
                 .putDouble(lost.latitude())
                 .putDouble(lost.longitude()));

@@ -1,5 +1,6 @@
 package depot.query;
 
+import depot.plan.ShardId;
 import depot.coreset.Net;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -39,8 +40,8 @@ public record UncoveredArrivalsQuery(Points sites, double radius, NetQuery newer
   }
 
   @Override
-  public UncoveredArrivalsQuery restrictedTo(Set<Integer> partitions) {
-    return new UncoveredArrivalsQuery(sites, radius, newer.restrictedTo(partitions));
+  public UncoveredArrivalsQuery restrictedTo(Set<ShardId> shards) {
+    return new UncoveredArrivalsQuery(sites, radius, newer.restrictedTo(shards));
   }
 
   @Override

@@ -22,7 +22,7 @@ import java.util.stream.LongStream;
 /// @param partitions the partition of that drop
 /// @param sample the stop and then the leg of some random drops, as [MinHeap#entry] packs them,
 ///   ascending
-/// @param offMap by partition, the drops that snap to no stop
+/// @param offMap by the code of their shard, the drops that snap to no stop
 public record StopDemand(
     int[] stops,
     long[] drops,
@@ -160,7 +160,7 @@ public record StopDemand(
       }
     }
     merged.offMap.putAll(offMap);
-    other.offMap.forEach((partition, more) -> merged.offMap.merge(partition, more, OffMap::plus));
+    other.offMap.forEach((shard, more) -> merged.offMap.merge(shard, more, OffMap::plus));
     return merged;
   }
 
@@ -190,7 +190,7 @@ public record StopDemand(
     return order != 0 ? order : Double.compare(east, otherEast);
   }
 
-  /// Snaps the drops of one partition, in any order.
+  /// Snaps the drops of one shard, in any order.
   public static final class Builder {
     private final StopPages.Snapper snapper;
     private final IntMap entries = new IntMap();
@@ -198,7 +198,10 @@ public record StopDemand(
     private final LongStream.Builder sample = LongStream.builder();
     private StopDemand unsorted = ofSize(16, 0);
 
-    public Builder(StopPages index, int partition) {
+    private final int shardCode;
+
+public Builder(StopPages index, int partition, int shardCode) {
+this.shardCode = shardCode;
       snapper = index.new Snapper();
       place.partitions[0] = partition;
     }
@@ -209,7 +212,7 @@ public record StopDemand(
       place.stops[0] = stop;
       if (stop == StopIndex.OFF_MAP) {
         var lost = new OffMap(drops, coordinates[offset], coordinates[offset + 1]);
-        place.offMap.merge(place.partitions[0], lost, OffMap::plus);
+        place.offMap.merge(shardCode, lost, OffMap::plus);
         return;
       }
       place.drops[0] = drops;

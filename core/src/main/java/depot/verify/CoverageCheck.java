@@ -1,5 +1,7 @@
 package depot.verify;
 
+import java.util.List;
+import depot.plan.ShardId;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import java.io.DataInput;
@@ -63,23 +65,24 @@ final class CoverageCheck {
     var unaccounted = new TreeSet<>(only.isEmpty() ? partitions : only);
     unaccounted.addAll(dropsByPartition.keySet());
     unaccounted.removeAll(missing);
-    for (Coverage.Entry entry : plan.coverage().entries()) {
-      int partition = entry.partition();
+    for (int partition : plan.coverage().partitions()) {
+      List<Coverage.Entry> shards = plan.coverage().entriesOf(partition);
+      long drops = shards.stream().mapToLong(Coverage.Entry::drops).sum();
+      reportTree(shards, errors);
       long seen = dropsByPartition.getOrDefault(partition, 0L);
       unaccounted.remove(partition);
       errors.require(
           !missing.contains(partition), "partition %s is both covered and missing", partition);
       errors.require(
-          seen == entry.drops(),
+          seen == drops,
           "partition %s has %s drops, not %s",
           partition,
-          seen,
-          entry.drops());
+          seen, drops);
       errors.require(isInScope(partition), "partition %s is outside the plan's scope", partition);
       long leftOut = leftOutByPartition.getOrDefault(partition, 0L);
       long stated = plan.leftOut().getOrDefault(partition, 0L);
       errors.require(
-          entry.version() > 0 || seen + leftOut == 0,
+          plan.coverage().versionOf(partition) > 0 || seen + leftOut == 0,
           "partition %s has drops, so it is not at version 0",
           partition);
       errors.require(
@@ -104,6 +107,20 @@ final class CoverageCheck {
         plan.missing());
     unaccounted.forEach(partition ->
         errors.require(false, "partition %s is neither covered nor listed as missing", partition));
+  }
+
+  /// A shard can have drops only once its parent is sealed, which is a version.
+  private void reportTree(List<Coverage.Entry> shards, VerificationErrors errors) {
+    for (Coverage.Entry entry : shards) {
+      int number = entry.shard().number();
+      if (number > 0 && entry.drops() > 0) {
+        var parent = new ShardId(entry.partition(), (number - 1) / 2);
+        errors.require(
+            entry.version() > 0 && plan.coverage().versionOf(parent) > 0,
+            "partition %s has drops, so neither it nor its parent is at version 0",
+            entry.shard());
+      }
+    }
   }
 
   private boolean isInScope(int partition) {

@@ -1,5 +1,6 @@
 package depot.query;
 
+import depot.plan.ShardId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.coreset.Net;
@@ -103,7 +104,7 @@ class PartitionSummaryTest {
   }
 
   private PartitionSummary summaryFor(PartitionQuery<?> query) {
-    var kind = PartitionSummary.Kind.askedBy(query, 0).orElseThrow();
+    var kind = PartitionSummary.Kind.askedBy(query, ShardId.root(0)).orElseThrow();
     return PartitionSummary.decode(
         ByteBuffer.wrap(PartitionSummary.of(kind, PLANE, drops.latest(0)).encode()));
   }

@@ -1,5 +1,6 @@
 package depot.query;
 
+import depot.plan.ShardId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.geometry.Days;
@@ -56,7 +57,7 @@ class StopDemandCacheTest {
     assertIsOf(cache.answer(whole, before, FORGOTTEN), first);
     var afterLoss = new PartitionSnapshot(0, 1, List.of(layer(second, 1)), _ -> 7);
     assertIsOf(cache.answer(whole, afterLoss, FORGOTTEN), second);
-    cache.purge(0, 2);
+    cache.purge(ShardId.root(0), 2);
     assertIsOf(cache.answer(whole, afterLoss, FORGOTTEN), second);
     assertThat(snappings).hasValue(5);
   }

@@ -151,7 +151,7 @@ public final class RoadsBenchmark implements Callable<Integer> {
     }
 
     private static StopDemand snap(Workload workload, int partition, RoadMap map) {
-      var demand = new StopDemand.Builder(map.stopIndex().paged(), partition);
+      var demand = new StopDemand.Builder(map.stopIndex().paged(), partition, partition);
       for (int chunk = 0; chunk < workload.chunkCount(partition); chunk++) {
         Points drops = workload.chunk(partition, chunk);
         for (int drop = 0; drop < drops.size(); drop++) {

@@ -309,8 +309,7 @@ public final class ArchivePublisher implements PlanPublisher {
                   saved.holders(),
                   newestSeen,
                   unnamedLimitBytes,
-                  (long) (1e9 * awaited.secondsElapsed()),
-                  compared));
+                  (long) (1e9 * awaited.secondsElapsed()), compared, VersionFloors.packOthers(VersionFloors.of(plan.coverage()))));
       listing
           .filter(_ -> !duplicate)
           .ifPresent(it -> lateCopies = saved.listLateCopies(it, newestSeen, this::tell));
@@ -398,7 +397,7 @@ public final class ArchivePublisher implements PlanPublisher {
     lateCopies.join();
   }
 
-  /// By partition, with -1 for one that is not covered.
+  /// Those of shard 0, by partition, with -1 for one that is not covered.
   static long[] versionsOf(Coverage cut) {
     return versionsOf(cut, List.of());
   }
@@ -407,7 +406,7 @@ public final class ArchivePublisher implements PlanPublisher {
     int last = missing.stream().reduce(cut.entries().getLast().partition(), Math::max);
     var versions = new long[last + 1];
     Arrays.fill(versions, -1);
-    cut.entries().forEach(entry -> versions[entry.shard().asPartition()] = entry.version());
+    cut.entries().stream().filter(entry -> entry.shard().isRoot()).forEach(entry -> versions[entry.partition()] = entry.version());
     return versions;
   }
 

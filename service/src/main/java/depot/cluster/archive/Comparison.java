@@ -1,5 +1,6 @@
 package depot.cluster.archive;
 
+import depot.plan.ShardId;
 import depot.cluster.membership.MissingPartitions;
 import depot.cluster.partition.Marks;
 import depot.cluster.partition.Marks.Mark;
@@ -42,20 +43,21 @@ public record Comparison(PartitionRecords.Snapshot records, Coverage compared, M
     return missing;
   }
 
-  /// A mark that nothing descends from, for each partition that has lost changes and has none yet.
+  /// A mark that nothing descends from, for each shard that has lost changes and has none yet.
   /// A restore has yet to reach the versions of its plans.
   Marks unnotedLosses() {
-    var losses = new TreeMap<Integer, Mark>();
+    var losses = new TreeMap<ShardId, Mark>();
     lacking.list().stream()
         .filter(it -> it.digest() != Mark.ANY_DIGEST)
         .forEach(it ->
             losses.put(
-                it.shard().asPartition(), Mark.ofLoss(it.shard().asPartition(), 0, it.digest())));
+                it.shard(), Mark.ofLoss(it.shard(), 0, it.digest())));
     lacking.list().stream()
         .filter(Mark::standsForLoss)
-        .map(Mark::partition)
+        .map(Mark::shard)
         .forEach(losses::remove);
-    losses.keySet().removeAll(restoring());
+    SortedSet<Integer> restoring = restoring();
+ losses.keySet().removeIf(shard -> restoring.contains(shard.partition()));
     return new Marks(List.copyOf(losses.values()));
   }
 
@@ -66,16 +68,16 @@ public record Comparison(PartitionRecords.Snapshot records, Coverage compared, M
     return compared.restrictedTo(sound);
   }
 
-  /// Records those of the sound versions that are not their partitions' only marks yet.
+  /// Records those of the sound versions that are not their shards' only marks yet.
   RecordCommand.Advance advance() {
     Coverage sound = sound();
-    Map<Integer, List<Mark>> recorded =
-        records.marks().list().stream().collect(Collectors.groupingBy(Mark::partition));
+    Map<ShardId, List<Mark>> recorded =
+        records.marks().list().stream().collect(Collectors.groupingBy(Mark::shard));
     return new RecordCommand.Advance(
         records.serial(),
         new Marks(
             Marks.of(sound).list().stream()
-                .filter(it -> it.version() > 0 && !List.of(it).equals(recorded.get(it.partition())))
+                .filter(it -> it.version() > 0 && !List.of(it).equals(recorded.get(it.shard())))
                 .toList()));
   }
 
@@ -116,12 +118,11 @@ public record Comparison(PartitionRecords.Snapshot records, Coverage compared, M
     if (mark.equals(Mark.ofAbandonedRestore(mark.partition()))) {
       return "the restore of partition %s was abandoned".formatted(mark.partition());
     } else if (mark.standsForLoss()) {
-      return "partition %s went on from a replica that was behind".formatted(mark.partition());
+      return "partition %s went on from a replica that was behind".formatted(mark.shard());
     }
     return "version %s of partition %s %s"
         .formatted(
-            mark.version(),
-            mark.partition(),
+            mark.version(), mark.shard(),
             compared.versionOf(mark.shard()) < mark.version()
                 ? "is gone"
                 : "has been used again, for other changes");

@@ -1,5 +1,6 @@
 package depot.cluster.archive;
 
+import depot.plan.ShardId;
 import depot.plan.Coverage;
 import depot.plan.OpenLoad;
 import depot.store.UnknownFormatException;
@@ -10,7 +11,7 @@ import tools.jackson.databind.util.StdConverter;
 
 /// The form of a [Coverage] in the catalog's log, which is half as long without the field names.
 ///
-/// @param entries for each partition: its number, version, drops and digest
+/// @param entries for each shard: its code, version, drops and digest
 record PackedCut(long[] entries, List<OpenLoad> openLoads) {
   private static final int FIELDS = 4;
 
@@ -20,7 +21,7 @@ record PackedCut(long[] entries, List<OpenLoad> openLoads) {
       long[] entries =
           cut.entries().stream()
               .flatMapToLong(it ->
-                  LongStream.of(it.shard().asPartition(), it.version(), it.drops(), it.digest()))
+                  LongStream.of(it.shard().code(), it.version(), it.drops(), it.digest()))
               .toArray();
       return new PackedCut(entries, cut.openLoads());
     }
@@ -35,7 +36,7 @@ record PackedCut(long[] entries, List<OpenLoad> openLoads) {
             IntStream.iterate(0, at -> at < fields.length, at -> at + FIELDS)
                 .mapToObj(at ->
                     new Coverage.Entry(
-                        Math.toIntExact(fields[at]),
+                        ShardId.ofCode(Math.toIntExact(fields[at])),
                         fields[at + 1],
                         fields[at + 2],
                         fields[at + 3]))

@@ -1,5 +1,6 @@
 package depot.cluster.archive;
 
+import depot.plan.ShardId;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -16,7 +17,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// What the [PlanChain] remembers of each partition, outside that partition's own group: the
-/// [Marks] from which it must descend, and whether a restore has yet to finish it.
+/// [Marks] from which its shards must descend, and whether a restore has yet to finish it.
 ///
 /// A mark gives way only to one that was compared with it. Two that were recorded side by side both
 /// stay until the next comparison, so no race between plans erases the evidence of a loss. See
@@ -59,7 +60,7 @@ public final class PartitionRecords {
     }
   }
 
-  private final SortedMap<Integer, List<Recorded>> marks = new TreeMap<>();
+  private final SortedMap<ShardId, List<Recorded>> marks = new TreeMap<>();
   private final SortedMap<Integer, RestoreState> restores = new TreeMap<>();
   private long serial;
 
@@ -71,7 +72,7 @@ public final class PartitionRecords {
     if (stored != null) {
       serial = stored.serial();
       acceptedSerial = stored.acceptedSerial();
-      stored.marks().forEach(it -> marksOf(it.mark().partition()).add(it));
+      stored.marks().forEach(it -> marksOf(it.mark().shard()).add(it));
       restores.putAll(stored.restores());
     }
   }
@@ -102,9 +103,7 @@ public final class PartitionRecords {
   }
 
   /// Only a [RecordCommand.Read] returns marks.
-  ///
-  /// @param floors each partition's greatest version in any plan
-  Snapshot apply(RecordCommand command, long[] floors) {
+  Snapshot apply(RecordCommand command, VersionFloors floors) {
     switch (command) {
       case RecordCommand.Read(Integer only) -> {
         return snapshot(read(partition -> only == null || only == partition, floors));
@@ -139,7 +138,7 @@ public final class PartitionRecords {
   private void replace(Marks newer, long seenSerial) {
     serial++;
     for (Mark mark : newer.list()) {
-      List<Recorded> held = marksOf(mark.shard().asPartition());
+      List<Recorded> held = marksOf(mark.shard());
       held.removeIf(old ->
           old.mark().equals(mark)
               || (old.serial() <= seenSerial && old.mark().version() <= mark.version()));
@@ -152,17 +151,19 @@ public final class PartitionRecords {
   }
 
   /// Plans from before format level 5 have left only their versions.
-  private Marks read(IntPredicate wanted, long[] floors) {
+  private Marks read(IntPredicate wanted, VersionFloors floors) {
     var found = new ArrayList<Mark>();
     marks.values().stream().flatMap(List::stream).map(Recorded::mark).forEach(found::add);
-    IntStream.range(0, floors.length)
-        .filter(partition -> floors[partition] > newestVersionOf(partition))
-        .forEach(partition -> found.add(new Mark(partition, floors[partition], Mark.ANY_DIGEST)));
+    floors.all().forEach((shard, floor) -> {
+      if (floor > newestVersionOf(shard)) {
+        found.add(new Mark(shard, floor, Mark.ANY_DIGEST));
+      }
+    });
     return new Marks(found.stream().filter(it -> wanted.test(it.partition())).toList());
   }
 
-  private long newestVersionOf(int partition) {
-    return Optional.ofNullable(marks.get(partition)).stream()
+  private long newestVersionOf(ShardId shard) {
+    return Optional.ofNullable(marks.get(shard)).stream()
         .flatMap(List::stream)
         .mapToLong(it -> it.mark().version())
         .max()
@@ -182,7 +183,7 @@ public final class PartitionRecords {
     return restores.keySet().stream().filter(it -> restores.get(it) == state).toList();
   }
 
-  private List<Recorded> marksOf(int partition) {
-    return marks.computeIfAbsent(partition, _ -> new ArrayList<>());
+  private List<Recorded> marksOf(ShardId shard) {
+    return marks.computeIfAbsent(shard, _ -> new ArrayList<>());
   }
 }

@@ -28,7 +28,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
-/// The order of all published plans, kept in the catalog. No partition's version decreases from one
+/// The order of all published plans, kept in the catalog. No shard's version decreases from one
 /// plan to the next.
 ///
 /// The *latest* plan of a name is the newest that is complete, covers all partitions and does not
@@ -61,8 +61,7 @@ public final class PlanChain implements CatalogTable {
       Map<String, String> scheduleNames,
       Map<String, LeaderTime> reservedAt,
       Collection<PlanListing> listings,
-      long[] floors,
-      RequestNotes.Stored notes,
+      long[] floors, @JsonInclude(JsonInclude.Include.NON_NULL) long @Nullable [] shardFloors, RequestNotes.Stored notes,
       List<PublicationQueue.Reservation> queue,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Long, Long> listedAtNanos,
       @JsonInclude(JsonInclude.Include.NON_NULL) PartitionRecords.@Nullable Stored records,
@@ -104,8 +103,7 @@ public final class PlanChain implements CatalogTable {
   /// [PlanChainCommand.BeginLevel3].
   private @Nullable SortedMap<Long, Long> listedAtNanos;
 
-  /// Each partition's greatest version in any plan so far, whether partial or expired.
-  private long[] floors = {};
+  private VersionFloors floors = new VersionFloors(new long[0], null);
 
   /// A plan for all partitions must cover, or list as missing, this many. 0 until some are added.
   private int requiredPartitions;
@@ -243,7 +241,7 @@ public final class PlanChain implements CatalogTable {
   private PlanChainReply onRecords(RecordCommand command) {
     if (command instanceof RecordCommand.FinishRestore(Marks restored)) {
       // A cut may have been pinned before the restore ended, and compared after.
-      restored.list().forEach(mark -> raiseFloor(mark.shard().asPartition(), mark.version()));
+      restored.list().forEach(mark -> floors.raise(mark.shard(), mark.version()));
     }
     return found(Stream.empty()).withRecords(records.apply(command, floors));
   }
@@ -324,7 +322,7 @@ public final class PlanChain implements CatalogTable {
     Coverage cut = queue.find(ticket).map(PublicationQueue.Reservation::cut).orElse(null);
     if (cut == null) {
       cut = queue.raised(reserve);
-      if (ticket.ageIfValid(now).isEmpty() || isBelowAFloor(cut)) {
+      if (ticket.ageIfValid(now).isEmpty() || VersionFloors.isBelow(VersionFloors.of(cut), floors.all())) {
         return stateOf(ticket);
       }
       if (!queue.add(reserve, cut, newestId, now)) {
@@ -379,7 +377,7 @@ public final class PlanChain implements CatalogTable {
         && !(publish.requester() == Requester.USER && hasReservedName(header))
         && (numbering == null || PlanSeries.isName(header.subject()))
         && (header.scoped() || publish.versions().length >= requiredPartitions)
-        && !lowersAVersion(publish.versions())
+        && !VersionFloors.isBelow(publish.versionByShard(), floors.all())
         && records.admits(publish.compared(), publish.versions())
         && !mayBeSwept(publish.newestSeen(), newestId);
   }
@@ -393,7 +391,7 @@ public final class PlanChain implements CatalogTable {
     queue.removeRequest(header.request());
     // Not the leader's time of day, which may have jumped since the cut began.
     Instant publishedAt = header.issuedAt().plus(ageOfCut(publish));
-    raiseFloors(publish.versions());
+    floors.raise(publish.versions(), publish.shardVersions());
     Optional.ofNullable(publish.compared()).ifPresent(records::advance);
     LeaderTime cutBegan = listedAtNanos == null ? null : publish.ticket().cutBegan();
     list(
@@ -451,29 +449,7 @@ public final class PlanChain implements CatalogTable {
         .toList();
   }
 
-  private boolean lowersAVersion(long[] versions) {
-    return IntStream.range(0, Math.min(versions.length, floors.length))
-        .anyMatch(partition -> versions[partition] >= 0 && versions[partition] < floors[partition]);
-  }
-
-  private boolean isBelowAFloor(Coverage cut) {
-    return cut.entries().stream()
-        .anyMatch(it ->
-            it.partition() < floors.length && it.version() < floors[it.shard().asPartition()]);
-  }
-
-  private void raiseFloors(long[] versions) {
-    for (int partition = versions.length - 1; partition >= 0; partition--) {
-      raiseFloor(partition, versions[partition]);
-    }
-  }
-
-  private void raiseFloor(int partition, long version) {
-    if (partition >= floors.length) {
-      floors = Arrays.copyOf(floors, partition + 1);
-    }
-    floors[partition] = Math.max(floors[partition], version);
-  }
+  
 
   /// Keeps the newest unnamed plans that fit the limit, and whatever `latest` returns.
   private void expire(long limitBytes) {
@@ -592,8 +568,7 @@ public final class PlanChain implements CatalogTable {
                 scheduleNames,
                 reservedAt,
                 listings.values(),
-                floors,
-                notes.stored(),
+                floors.storedRoots(), floors.storedOthers(), notes.stored(),
                 queue.reservations(),
                 listedAtNanos,
                 records.stored(),
@@ -619,7 +594,7 @@ public final class PlanChain implements CatalogTable {
     reservedAt = new TreeMap<>(saved.reservedAt());
     listings = new TreeMap<>();
     saved.listings().forEach(this::put);
-    floors = saved.floors();
+    floors = new VersionFloors(saved.floors(), saved.shardFloors());
     numbering = saved.numbering();
     publications = saved.publications() == null ? null : new TableVersions(saved.publications());
     if (publications == null && numbering != null) {

@@ -1,5 +1,7 @@
 package depot.cluster.archive;
 
+import java.util.SortedMap;
+import depot.plan.ShardId;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
@@ -25,12 +27,13 @@ sealed interface PlanChainCommand {
   /// plan. One with a reservation may first wait in the [PublicationQueue], and is then appended
   /// during a later command.
   ///
-  /// @param versions by partition, up to the last that is covered or listed as missing, and -1 for
+  /// @param versions of shard 0, by partition, up to the last that is covered or listed as missing, and -1 for
   ///   one that is not covered; 20,000 fit in a command
   /// @param newestSeen the newest plan from before the body was saved; see [PlanChain#MAX_LAG]
   /// @param unnamedLimitBytes comes with the command so that every replica expires the same plans
   /// @param requestAgeNanos how long ago the request was asked; see [RequestNotes]
   /// @param compared moves the [PartitionRecords] to its cut. Absent before format level 5
+  /// @param shardVersions the code and the version of each other shard, if there is any
   @JsonTypeName("publish")
   record Publish(
       PlanHeader header,
@@ -41,7 +44,7 @@ sealed interface PlanChainCommand {
       long newestSeen,
       long unnamedLimitBytes,
       long requestAgeNanos,
-      @JsonInclude(JsonInclude.Include.NON_NULL) RecordCommand.@Nullable Advance compared)
+      @JsonInclude(JsonInclude.Include.NON_NULL) RecordCommand.@Nullable Advance compared, @JsonInclude(JsonInclude.Include.NON_NULL) long @Nullable [] shardVersions)
       implements PlanChainCommand {
     public Publish {
       Objects.requireNonNull(header, "header");
@@ -49,9 +52,10 @@ sealed interface PlanChainCommand {
       Objects.requireNonNull(ticket, "ticket");
       Objects.requireNonNull(versions, "versions");
       holders = List.copyOf(holders);
-    }
+ var _ = VersionFloors.unpack(new long[0], shardVersions);
+ }
 
-    Publish(
+ Publish(
         PlanHeader header,
         Requester requester,
         PublicationTicket ticket,
@@ -68,13 +72,16 @@ sealed interface PlanChainCommand {
           holders,
           newestSeen,
           unnamedLimitBytes,
-          requestAgeNanos,
-          null);
+          requestAgeNanos, null, null); }
+
+    SortedMap<ShardId, Long> versionByShard() {
+      return VersionFloors.unpack(versions, shardVersions);
     }
 
     @Override
     public int formatLevel() {
-      return compared == null ? FormatLevels.FIRST : FormatLevels.RELEASE_0_2;
+      if (shardVersions != null) { return FormatLevels.RELEASE_0_4; }
+ return compared == null ? FormatLevels.FIRST : FormatLevels.RELEASE_0_2;
     }
   }
 

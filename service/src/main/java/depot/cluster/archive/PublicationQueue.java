@@ -1,5 +1,7 @@
 package depot.cluster.archive;
 
+import java.util.Map;
+import depot.plan.ShardId;
 import depot.cluster.catalog.LeaderTime;
 import depot.plan.Coverage;
 import java.time.Duration;
@@ -73,7 +75,7 @@ final class PublicationQueue {
     return queue.stream().filter(held -> held.ticket().equals(ticket)).findFirst();
   }
 
-  /// A pinned cut, with each partition at the greatest version that is reserved.
+  /// A pinned cut, with each shard at the greatest version that is reserved.
   ///
   /// A reservation from before the pin began is passed over. The pin has all of its batches, unless
   /// they were lost, and then its versions can no longer be read.
@@ -120,7 +122,7 @@ final class PublicationQueue {
     Reservation held = find(publish.ticket()).orElse(null);
     if (held == null
         || held.newestSeen() > publish.newestSeen()
-        || !hasVersions(held.cut(), publish.versions())) {
+        || !VersionFloors.of(held.cut()).equals(publish.versionByShard())) {
       remove(publish.ticket());
       return false;
     }
@@ -176,25 +178,17 @@ final class PublicationQueue {
     queue.clear();
   }
 
-  private static boolean hasVersions(Coverage cut, long[] versions) {
-    return Arrays.stream(versions).filter(version -> version >= 0).count() == cut.entries().size()
-        && cut.entries().stream()
-            .allMatch(it ->
-                it.partition() < versions.length
-                    && it.version() == versions[it.shard().asPartition()]);
-  }
+  
 
   /// Those of the first `count` reservations whose plans the chain would refuse after this one. A
   /// request gets one plan, so a planner never waits for the one that it has replaced.
   private List<Reservation> spoiledBy(PlanChainCommand.Publish publish, int count, long newestId) {
-    long[] versions = publish.versions();
+    Map<ShardId, Long> versions = publish.versionByShard();
     return IntStream.range(0, count)
         .filter(position -> {
           Reservation held = queue.get(position);
           return PlanChain.mayBeSwept(held.newestSeen(), newestId + 1 + position)
-              || held.cut().entries().stream()
-                  .filter(entry -> entry.partition() < versions.length)
-                  .anyMatch(entry -> entry.version() < versions[entry.shard().asPartition()]);
+              || VersionFloors.isBelow(VersionFloors.of(held.cut()), versions);
         })
         .mapToObj(queue::get)
         .filter(held -> !held.ticket().request().equals(publish.ticket().request()))

@@ -76,7 +76,7 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
     var again = new ArrayList<Mark>();
     for (Mark mark : reached) {
       List<Mark> left =
-          now.marks().restrictedTo(Set.of(mark.shard().asPartition())).list().stream()
+          now.marks().restrictedToShards(Set.of(mark.shard())).list().stream()
               .filter(it -> it.version() <= mark.version() && !it.equals(mark))
               .toList();
       if (!left.isEmpty() && seen.list().containsAll(left)) {

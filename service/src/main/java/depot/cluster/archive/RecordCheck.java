@@ -112,12 +112,12 @@ public final class RecordCheck implements CompleteCuts {
     return read(Timing.CLIENT_READ).marks().list().stream().anyMatch(mark -> mark.version() > 0);
   }
 
-  /// Compares pinned versions. Only the partitions that have changed since their marks are asked.
+  /// Compares pinned versions. Only the shards that have changed since their marks are asked.
   Comparison compare(Coverage cut, Snapshot records, Deadline deadline) {
     Set<Mark> pinned = Set.copyOf(Marks.of(cut).list());
     var others =
         new Marks(records.marks().list().stream().filter(it -> !pinned.contains(it)).toList());
-    Coverage changed = cut.restrictedTo(others.partitions());
+    Coverage changed = cut.restrictedToShards(others.shards());
     CoveredResult<Marks> answer = tree.comparePinned(changed, others, deadline);
     SortedSet<Integer> compared = cut.partitions();
     compared.removeAll(changed.partitions());
@@ -248,9 +248,9 @@ public final class RecordCheck implements CompleteCuts {
   /// Records that a partition lacks changes whose versions are not known, and returns whether the
   /// catalog has confirmed that.
   public boolean recordLoss(ShardId shard, WitnessRecord witness) {
-    Mark loss = Mark.ofLoss(shard.asPartition(), witness.markTerm(), witness.markIndex());
+    Mark loss = Mark.ofLoss(shard, witness.markTerm(), witness.markIndex());
     try {
-      if (!submit(new RecordCommand.Read(shard.asPartition()), Timeouts.CALL)
+      if (!submit(new RecordCommand.Read(shard.partition()), Timeouts.CALL)
           .marks()
           .list()
           .contains(loss)) {
@@ -294,11 +294,11 @@ public final class RecordCheck implements CompleteCuts {
   }
 
   private static Marks beyond(Snapshot records, Marks known) {
-    var newest = new HashMap<Integer, Long>();
-    records.marks().list().forEach(it -> newest.put(it.shard().asPartition(), it.version()));
+    var newest = new HashMap<ShardId, Long>();
+    records.marks().list().forEach(it -> newest.put(it.shard(), it.version()));
     return new Marks(
         known.list().stream()
-            .filter(it -> it.version() > newest.getOrDefault(it.shard().asPartition(), 0L))
+            .filter(it -> it.version() > newest.getOrDefault(it.shard(), 0L))
             .toList());
   }
 

@@ -71,7 +71,7 @@ final class PlannerMemory {
   }
 
   private static boolean precedes(Coverage cut, PurgePoint point) {
-    return cut.entryOf(point.partition())
+    return cut.entryOf(point.shard())
         .filter(entry -> entry.drops() > 0 && entry.version() < point.removal())
         .isPresent();
   }

@@ -1,5 +1,6 @@
 package depot.cluster.partition;
 
+import depot.plan.ShardId;
 import depot.index.DamagedSegmentException;
 import depot.plan.Coverage;
 import depot.query.PartitionQuery;
@@ -34,7 +35,7 @@ import org.slf4j.LoggerFactory;
 /// no removal since. So losing one costs time alone, and none is synced.
 ///
 /// ```
-/// PARTITION/TYPE_SCALE = summary checksum:4
+/// SHARD_CODE/TYPE_SCALE = summary checksum:4
 /// ```
 final class KeptSummaries {
   private static final Logger log = LoggerFactory.getLogger(KeptSummaries.class);
@@ -53,7 +54,7 @@ final class KeptSummaries {
 
   /// One of this node's replicas.
   interface Source {
-    int partition();
+    ShardId shard();
 
     /// The drops in each of its runs, the oldest first.
     List<Long> dropsByRun() throws IOException;
@@ -69,23 +70,23 @@ final class KeptSummaries {
   private final SequencedSet<Kind> wanted = new LinkedHashSet<>();
 
   /// By partition, the version of each file.
-  private final Map<Integer, Map<Kind, Coverage.Entry>> stored = new HashMap<>();
+  private final Map<ShardId, Map<Kind, Coverage.Entry>> stored = new HashMap<>();
 
   /// Held while a file is written or purged.
   private final Object writing = new Object();
 
   private final AtomicLong purges = new AtomicLong();
   private Set<Kind> wantedInLastRound = Set.of();
-  private final Map<Integer, Long> dropsInLastRound = new HashMap<>();
+  private final Map<ShardId, Long> dropsInLastRound = new HashMap<>();
 
   /// Takes up the sound files in a directory, and deletes the others.
   KeptSummaries(Path directory, long minDrops) {
     this.directory = directory;
     this.minDrops = minDrops;
     try {
-      for (Path partition : DurableFiles.list(directory)) {
-        for (Path file : DurableFiles.list(partition)) {
-          takeUp(Integer.parseInt(DurableFiles.name(partition)), file);
+      for (Path shard : DurableFiles.list(directory)) {
+        for (Path file : DurableFiles.list(shard)) {
+          takeUp(ShardId.ofCode(Integer.parseInt(DurableFiles.name(shard))), file);
         }
       }
     } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException e) {
@@ -96,35 +97,35 @@ final class KeptSummaries {
     }
   }
 
-  private synchronized void takeUp(int partition, Path file) {
+  private synchronized void takeUp(ShardId shard, Path file) {
     String[] words = DurableFiles.name(file).split("_", -1);
     var kind = new Kind(QueryType.valueOf(words[0]), Integer.parseInt(words[1]));
     want(kind);
-    read(partition, kind).ifPresent(found -> storedOf(partition).put(kind, found.of()));
+    read(shard, kind).ifPresent(found -> storedOf(shard).put(kind, found.of()));
   }
 
   /// Empty unless a summary helps with this query.
   <R> Optional<R> answer(PartitionQuery<R> query, PartitionSnapshot snapshot) {
-    int partition = snapshot.shard().asPartition();
+    ShardId shard = snapshot.shard();
     Kind kind =
-        Kind.askedBy(query, partition)
+        Kind.askedBy(query, shard)
             .filter(_ -> snapshot.entry().drops() >= minDrops)
-            .flatMap(asked -> findFor(partition, asked))
+            .flatMap(asked -> findFor(shard, asked))
             .orElse(null);
     if (kind == null) {
       return Optional.empty();
     }
     Optional<PartitionSummary> kept =
-        read(partition, kind).filter(it -> it.of().version() <= snapshot.version());
+        read(shard, kind).filter(it -> it.of().version() <= snapshot.version());
     if (kept.isPresent() && !kept.get().holdsFor(snapshot)) {
-      discard(partition, kind);
+      discard(shard, kind);
     }
     return kept.flatMap(summary -> summary.answer(query, snapshot));
   }
 
-  private synchronized Optional<Kind> findFor(int partition, Kind asked) {
+  private synchronized Optional<Kind> findFor(ShardId shard, Kind asked) {
     want(asked);
-    return storedOf(partition).keySet().stream().filter(kind -> kind.serves(asked)).findFirst();
+    return storedOf(shard).keySet().stream().filter(kind -> kind.serves(asked)).findFirst();
   }
 
   private void want(Kind asked) {
@@ -137,15 +138,15 @@ final class KeptSummaries {
     }
   }
 
-  private Optional<PartitionSummary> read(int partition, Kind kind) {
-    Path file = fileOf(partition, kind);
+  private Optional<PartitionSummary> read(ShardId shard, Kind kind) {
+    Path file = fileOf(shard, kind);
     try {
       return Optional.of(
           PartitionSummary.decode(
               RecordChecksum.verify(Files.readAllBytes(file), saltOf(file), "a summary")));
     } catch (IOException | DamagedSegmentException e) {
       log.info("{} cannot be used, and will be made again: {}", file, e.toString());
-      discard(partition, kind);
+      discard(shard, kind);
       return Optional.empty();
     }
   }
@@ -154,17 +155,17 @@ final class KeptSummaries {
   /// has been calm, since the round before. One thread calls it.
   ///
   /// @param assigned whether this node should have a partition, which it may not have started yet
-  void update(List<? extends Source> sources, IntPredicate assigned) throws IOException {
+  void update(List<? extends Source> sources, Predicate<ShardId> assigned) throws IOException {
     Set<Kind> now = discardUnwanted(assigned);
     List<Kind> kinds = now.stream().filter(wantedInLastRound::contains).toList();
     wantedInLastRound = now;
     for (Source source : now.isEmpty() ? List.<Source>of() : sources) {
       List<Long> runs = source.dropsByRun();
       long drops = runs.stream().mapToLong(Long::longValue).sum();
-      Long before = dropsInLastRound.put(source.partition(), drops);
+      Long before = dropsInLastRound.put(source.shard(), drops);
       if (drops >= minDrops && before != null && drops <= MAX_CALM_GROWTH * before) {
         for (Kind kind : kinds) {
-          if (drops < before || isDue(source.partition(), kind, runs, drops)) {
+          if (drops < before || isDue(source.shard(), kind, runs, drops)) {
             make(source, kind);
           }
         }
@@ -172,17 +173,17 @@ final class KeptSummaries {
     }
   }
 
-  private synchronized Set<Kind> discardUnwanted(IntPredicate assigned) {
-    stored.forEach((partition, files) ->
+  private synchronized Set<Kind> discardUnwanted(Predicate<ShardId> assigned) {
+    stored.forEach((shard, files) ->
         List.copyOf(files.keySet()).stream()
-            .filter(kind -> !assigned.test(partition) || !wanted.contains(kind))
-            .forEach(kind -> discard(partition, kind)));
+            .filter(kind -> !assigned.test(shard) || !wanted.contains(kind))
+            .forEach(kind -> discard(shard, kind)));
     return Set.copyOf(wanted);
   }
 
   /// A merge may have put a few new drops into one run with all the old ones.
-  private synchronized boolean isDue(int partition, Kind kind, List<Long> runs, long drops) {
-    Coverage.Entry kept = storedOf(partition).get(kind);
+  private synchronized boolean isDue(ShardId shard, Kind kind, List<Long> runs, long drops) {
+    Coverage.Entry kept = storedOf(shard).get(kind);
     long older = 0;
     for (int run = 0;
         kept != null && run < runs.size() && older + runs.get(run) <= kept.drops();
@@ -198,7 +199,7 @@ final class KeptSummaries {
     if (summary == null) {
       return;
     }
-    Path file = fileOf(source.partition(), kind);
+    Path file = fileOf(source.shard(), kind);
     byte[] body = summary.encode();
     byte[] bytes =
         RecordChecksum.append(
@@ -208,11 +209,11 @@ final class KeptSummaries {
       if (purges.get() != purgesBefore) {
         return;
       }
-      discard(source.partition(), kind);
+      discard(source.shard(), kind);
       Files.createDirectories(file.resolveSibling(""));
       Files.write(file, bytes);
       synchronized (this) {
-        storedOf(source.partition()).put(kind, summary.of());
+        storedOf(source.shard()).put(kind, summary.of());
       }
     }
   }
@@ -220,20 +221,20 @@ final class KeptSummaries {
   /// Deletes a partition's files for good, and gives up the summary that is being made.
   ///
   /// @param harmless tells the versions whose drops are all still there. Their files stay
-  void purge(int partition, Predicate<Coverage.Entry> harmless) throws IOException {
+  void purge(ShardId shard, Predicate<Coverage.Entry> harmless) throws IOException {
     synchronized (writing) {
       purges.incrementAndGet();
       Map<Kind, Coverage.Entry> kept;
       synchronized (this) {
-        kept = new HashMap<>(storedOf(partition));
+        kept = new HashMap<>(storedOf(shard));
       }
       kept.values().removeIf(harmless.negate());
       synchronized (this) {
-        storedOf(partition).keySet().retainAll(kept.keySet());
+        storedOf(shard).keySet().retainAll(kept.keySet());
       }
-      Path files = directory.resolve(Integer.toString(partition));
+      Path files = directory.resolve(Integer.toString(shard.code()));
       for (Path file : DurableFiles.list(files)) {
-        if (kept.keySet().stream().noneMatch(kind -> fileOf(partition, kind).equals(file))) {
+        if (kept.keySet().stream().noneMatch(kind -> fileOf(shard, kind).equals(file))) {
           DurableFiles.deleteTree(file);
           DurableFiles.sync(files);
         }
@@ -241,22 +242,22 @@ final class KeptSummaries {
     }
   }
 
-  private synchronized void discard(int partition, Kind kind) {
-    storedOf(partition).remove(kind);
+  private synchronized void discard(ShardId shard, Kind kind) {
+    storedOf(shard).remove(kind);
     try {
-      Files.deleteIfExists(fileOf(partition, kind));
+      Files.deleteIfExists(fileOf(shard, kind));
     } catch (IOException e) {
       log.warn("An unused summary stays on the disk until the next purge: {}", e.toString());
     }
   }
 
-  private Map<Kind, Coverage.Entry> storedOf(int partition) {
-    return stored.computeIfAbsent(partition, _ -> new HashMap<>());
+  private Map<Kind, Coverage.Entry> storedOf(ShardId shard) {
+    return stored.computeIfAbsent(shard, _ -> new HashMap<>());
   }
 
-  private Path fileOf(int partition, Kind kind) {
+  private Path fileOf(ShardId shard, Kind kind) {
     return directory
-        .resolve(Integer.toString(partition))
+        .resolve(Integer.toString(shard.code()))
         .resolve(kind.type().name() + "_" + kind.scale());
   }
 

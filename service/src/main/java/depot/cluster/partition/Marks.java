@@ -1,5 +1,9 @@
 package depot.cluster.partition;
 
+import tools.jackson.databind.annotation.JsonSerialize;
+import tools.jackson.databind.annotation.JsonDeserialize;
+import depot.cluster.rpc.ShardCodes;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import depot.plan.Coverage;
@@ -14,32 +18,40 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
-/// Versions that partitions are known to have had, in order of partition and version.
+/// Versions that shards are known to have had, in order of shard and version.
 ///
-/// Each is encoded as `partition:4 version:8 digest:8`, big-endian, and JSON has those bytes in
+/// Each is encoded as `shard:4 version:8 digest:8`, big-endian, and JSON has those bytes in
 /// base 64. So those of the most partitions fit an entry of the catalog's log.
 public record Marks(List<Mark> list) {
   public static final Marks NONE = new Marks(List.of());
 
   private static final int MARK_BYTES = Integer.BYTES + 2 * Long.BYTES;
 
-  /// A point in a partition's history. A replica *descends* from it if it has reached the version,
+  /// A point in a shard's history. A replica *descends* from it if it has reached the version,
   /// and has that digest there.
   ///
   /// @param digest [#ANY_DIGEST] if only the version is known
-  public record Mark(int partition, long version, long digest) {
+  public record Mark(
+      @JsonProperty("partition")
+      @JsonSerialize(converter = ShardCodes.Packer.class)
+      @JsonDeserialize(converter = ShardCodes.Unpacker.class) ShardId shard, long version, long digest) {
     public static final long ANY_DIGEST = 0;
 
+    /// A mark of a partition's first shard.
+    public Mark(int partition, long version, long digest) {
+      this(ShardId.root(partition), version, digest);
+    }
+
     public static Mark of(Coverage.Entry entry) {
-      return new Mark(entry.shard().asPartition(), entry.version(), entry.digest());
+      return new Mark(entry.shard(), entry.version(), entry.digest());
     }
 
     /// Stands for lost changes whose versions are not known. Nothing descends from it, since the
     /// digest of version 0 is 0.
     ///
     /// @param term with `index`, a position in the log that tells this loss from another
-    public static Mark ofLoss(int partition, long term, long index) {
-      return new Mark(partition, 0, Long.MIN_VALUE | (Long.rotateLeft(term, Integer.SIZE) ^ index));
+    public static Mark ofLoss(ShardId shard, long term, long index) {
+      return new Mark(shard, 0, Long.MIN_VALUE | (Long.rotateLeft(term, Integer.SIZE) ^ index));
     }
 
     /// Stands for what an abandoned restore did not bring back. It is no mark of [#ofLoss].
@@ -47,8 +59,7 @@ public record Marks(List<Mark> list) {
       return new Mark(partition, 0, 1);
     }
 
-    public ShardId shard() {
-      return ShardId.only(partition);
+    public int partition() { return shard.partition();
     }
 
     public boolean standsForLoss() {
@@ -74,7 +85,7 @@ public record Marks(List<Mark> list) {
     }
     var marks = new ArrayList<Mark>();
     for (var bytes = ByteBuffer.wrap(encoded); bytes.hasRemaining(); ) {
-      marks.add(new Mark(bytes.getInt(), bytes.getLong(), bytes.getLong()));
+      marks.add(new Mark(ShardId.ofCode(bytes.getInt()), bytes.getLong(), bytes.getLong()));
     }
     return new Marks(marks);
   }
@@ -84,12 +95,20 @@ public record Marks(List<Mark> list) {
     var encoded = new byte[list.size() * MARK_BYTES];
     var bytes = ByteBuffer.wrap(encoded);
     list.forEach(
-        it -> bytes.putInt(it.shard().asPartition()).putLong(it.version()).putLong(it.digest()));
+        it -> bytes.putInt(it.shard().code()).putLong(it.version()).putLong(it.digest()));
     return encoded;
   }
 
   public SortedSet<Integer> partitions() {
     return list.stream().map(Mark::partition).collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  public SortedSet<ShardId> shards() {
+    return list.stream().map(Mark::shard).collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  public Marks restrictedToShards(Set<ShardId> shards) {
+    return new Marks(list.stream().filter(it -> shards.contains(it.shard())).toList());
   }
 
   public Marks restrictedTo(Set<Integer> partitions) {

@@ -1,5 +1,6 @@
 package depot.cluster.partition;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.rpc.Backoff;
@@ -24,11 +25,7 @@ final class QuorumPins {
   static final RpcMethod<Request, Answer> PIN_LOCALLY =
       RpcMethod.of("partition.pin-locally", Request.class, Answer.class);
 
-  record Request(int partition) {
-    ShardId shard() {
-      return ShardId.only(partition);
-    }
-  }
+  record Request(@JsonProperty("partition") ShardId shard) {}
 
   /// @param pin empty if the replica is not running
   record Answer(Optional<LocalPin> pin) {}
@@ -61,7 +58,7 @@ final class QuorumPins {
           Backoff backoff = peers.detector().backoff();
           while (!done.getAsBoolean()) {
             peers
-                .tryCall(replica.id(), PIN_LOCALLY, new Request(shard.asPartition()), Timeouts.CALL)
+                .tryCall(replica.id(), PIN_LOCALLY, new Request(shard), Timeouts.CALL)
                 .flatMap(Answer::pin)
                 .ifPresent(pin -> latest.put(replica.id(), pin));
             confirmed(latest.values()).ifPresent(onPinned);

@@ -58,16 +58,14 @@ final class SummaryUpkeep implements AutoCloseable {
             .filter(here -> here.getValue().replica().status().phase().running())
             .map(here -> sourceOf(here.getKey(), here.getValue()))
             .toList(),
-        partition ->
-            topology.map().replicasOf(ShardId.only(partition)).stream()
+        shard -> topology.map().replicasOf(shard).stream()
                 .anyMatch(node -> node.id().equals(topology.self().id())));
   }
 
   private KeptSummaries.Source sourceOf(ShardId shard, HostedPartition here) {
     return new KeptSummaries.Source() {
       @Override
-      public int partition() {
-        return shard.asPartition();
+      public ShardId shard() { return shard;
       }
 
       @Override

@@ -1,5 +1,6 @@
 package depot.cluster.roads;
 
+import java.util.stream.IntStream;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PurgePoint;
@@ -83,7 +84,7 @@ final class NodeSnapper implements SummarySource {
 
   @Override
   public void purge(PurgePoint point) {
-    cache.purge(point.partition(), point.removal());
+    cache.purge(point.shard(), point.removal());
   }
 
   synchronized void wake() {
@@ -128,18 +129,18 @@ final class NodeSnapper implements SummarySource {
 
   private void prepareAll() {
     Map<ByteBuffer, Subject> wanted = wanted();
-    cache.retain((subject, partition) ->
-        wanted.containsKey(subject) && partitions.statistics(ShardId.only(partition)).isPresent());
+    cache.retain((subject, shard) ->
+        wanted.containsKey(subject) && partitions.statistics(shard).isPresent());
     for (Subject subject : wanted.values()) {
-      for (int partition = 0;
-          partition < topology.map().partitions() && cache.hasRoom() && !closed;
-          partition++) {
-        prepare(partition, subject);
-      }
+      IntStream.range(0, topology.map().partitions())
+          .mapToObj(topology.map()::shards)
+          .flatMap(List::stream)
+          .takeWhile(_ -> cache.hasRoom() && !closed)
+          .forEach(shard -> prepare(shard, subject));
     }
   }
 
-  private void prepare(int partition, Subject subject) {
+  private void prepare(ShardId shard, Subject subject) {
     Runnable pace = partitions.yieldToPlans();
     Runnable yieldPoint =
         () -> {
@@ -156,10 +157,10 @@ final class NodeSnapper implements SummarySource {
         };
     var _ =
         partitions
-            .statistics(ShardId.only(partition))
+            .statistics(shard)
             .flatMap(now ->
                 partitions.read(
-                    ShardId.only(partition), now.version(), () -> {}, unlessCancelled(snap)));
+                    shard, now.version(), () -> {}, unlessCancelled(snap)));
   }
 
   /// The store must not take a cancellation for a failed read.

@@ -32,6 +32,7 @@ public final class JsonCodec {
   private static final JsonMapper JSON =
       JsonMapper.builder()
           .annotationIntrospector(new NullableComponents())
+          .addModule(ShardCodes.module())
           .changeDefaultNullHandling(_ -> JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
           .build();
 

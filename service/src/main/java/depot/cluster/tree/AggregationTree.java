@@ -164,7 +164,7 @@ public final class AggregationTree {
   }
 
   /// Finds the marks that the partitions of a pinned cut lack, on replicas that have that cut. The
-  /// coverage is what those replicas now hold.
+  /// coverage is what those replicas now hold, of the partitions whose shards all answered.
   public CoveredResult<Marks> comparePinned(Coverage cut, Marks marks, Deadline deadline) {
     return compare(TreeOperation.Kind.COMPARE_PINNED, cut.entries(), marks, deadline);
   }
@@ -178,8 +178,10 @@ public final class AggregationTree {
   private CoveredResult<Marks> compare(
       TreeOperation.Kind kind, List<Coverage.Entry> entries, Marks marks, Deadline deadline) {
     var root = new Root(Priority.NORMAL, _ -> {});
-    return root.run(
+    CoveredResult<Marks> found = root.run(
         new TreeOperation.Compare(kind, marks), root.tasksFor(entries, false), deadline, deadline);
+    return new CoveredResult<>(
+        found.coverage().wholePartitionsOf(new Coverage(entries)), found.result());
   }
 
   /// Keeps the connections of the tree below this node open, and the failure detectors up to date,
@@ -199,7 +201,7 @@ public final class AggregationTree {
   /// outage would otherwise count as part of the earlier one. Does nothing while none is known.
   public void probeOutages() {
     var mayBeBack = new TreeSet<>(outages.lasting(0, nanoClock.getAsLong()));
-    mayBeBack.removeIf(this::lacksMajority);
+    mayBeBack.removeIf(partition -> !cutOffDetector.hasMajorities(partition));
     if (!mayBeBack.isEmpty() && !isRecovering()) {
       Deadline deadline = Timeouts.after(Timing.Planning.OUTAGE_PROBE_TIMEOUT);
       outages.end(probe(mayBeBack, deadline));
@@ -234,18 +236,13 @@ public final class AggregationTree {
         .partitions();
   }
 
-  /// Pings tell this far more cheaply than pins.
-  private boolean lacksMajority(int partition) {
-    List<String> nodes =
-        topology.map().replicasOf(ShardId.only(partition)).stream().map(Member::id).toList();
-    return 2 * caller.peers().detector().unsuspected(nodes).size() <= nodes.size();
-  }
+  
 
   private List<Coverage.Entry> unpinned(SortedSet<Integer> partitions) {
     return partitions.stream()
         .map(topology.map()::shards)
         .flatMap(List::stream)
-        .map(shard -> new Coverage.Entry(shard.asPartition(), 0, 0))
+        .map(shard -> new Coverage.Entry(shard, 0, 0, 0))
         .toList();
   }
 

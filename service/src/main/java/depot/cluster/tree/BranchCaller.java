@@ -136,14 +136,14 @@ record BranchCaller(
     TreeResponse<R> none = TreeResponse.empty(operation);
     return operation instanceof TreeOperation.Query
             && partitions.hasCompacted(task.shard(), task.entry().version())
-        ? none.withGone(Set.of(new TreeResponse.Replica(task.shard().asPartition(), self)))
+        ? none.withGone(Set.of(new TreeResponse.Replica(task.shard(), self)))
         : none;
   }
 
   private <R> TreeResponse<R> callChild(TreeRequest<R> parent, TreeBranch branch, Deadline deadline)
       throws RpcException {
-    Set<Integer> asked =
-        branch.tasks().stream().map(PartitionTask::partition).collect(Collectors.toSet());
+    Set<ShardId> asked =
+        branch.tasks().stream().map(PartitionTask::shard).collect(Collectors.toSet());
     var request =
         new TreeRequest<>(
                 parent.operation().restrictedTo(asked),

@@ -1,5 +1,6 @@
 package depot.cluster.tree;
 
+import depot.cluster.catalog.ClusterMap;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
@@ -201,12 +202,18 @@ final class CutOffDetector {
         !lackedLately.passed() && !others.isEmpty() && failures.unsuspected(others).isEmpty());
   }
 
-  /// Whether live nodes have lately been very slow, or most of its replicas answer pings.
+  /// Whether live nodes have lately been very slow, or most replicas of each of its shards answer pings.
   private boolean mayBeOnlyLate(int partition) {
-    List<String> replicas =
-        topology.map().replicasOf(ShardId.only(partition)).stream().map(Member::id).toList();
     return failures.stretch(OWN_PIN_TIMEOUT).compareTo(MAX_OWN_PIN_TIMEOUT) > 0
-        || 2 * failures.unsuspected(replicas).size() > replicas.size();
+        || hasMajorities(partition);
+  }
+
+  /// Pings tell this far more cheaply than pins.
+  boolean hasMajorities(int partition) {
+    ClusterMap map = topology.map();
+    return map.shards(partition).stream()
+        .map(shard -> map.replicasOf(shard).stream().map(Member::id).toList())
+        .allMatch(nodes -> 2 * failures.unsuspected(nodes).size() > nodes.size());
   }
 
   private boolean isMute() {

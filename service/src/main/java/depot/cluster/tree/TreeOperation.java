@@ -1,5 +1,6 @@
 package depot.cluster.tree;
 
+import depot.plan.ShardId;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.cluster.partition.Marks;
 import depot.cluster.partition.PartitionAccess;
@@ -64,7 +65,7 @@ sealed interface TreeOperation<R> {
   CoveredResult<R> merge(CoveredResult<R> left, CoveredResult<R> right);
 
   /// See [PartitionQuery#restrictedTo].
-  default TreeOperation<R> restrictedTo(Set<Integer> partitions) {
+  default TreeOperation<R> restrictedTo(Set<ShardId> shards) {
     return this;
   }
 
@@ -172,13 +173,13 @@ sealed interface TreeOperation<R> {
           .compare(
               entry.shard(),
               Optional.of(Marks.Mark.of(entry)).filter(_ -> kind == Kind.COMPARE_PINNED),
-              marks.restrictedTo(Set.of(entry.shard().asPartition())),
+              marks.restrictedToShards(Set.of(entry.shard())),
               Timeouts.within(context.deadline(), Timeouts.CALL));
     }
 
     @Override
-    public TreeOperation<Marks> restrictedTo(Set<Integer> partitions) {
-      return new Compare(kind, marks.restrictedTo(partitions));
+    public TreeOperation<Marks> restrictedTo(Set<ShardId> shards) {
+      return new Compare(kind, marks.restrictedToShards(shards));
     }
 
     @Override
@@ -248,8 +249,8 @@ sealed interface TreeOperation<R> {
     }
 
     @Override
-    public TreeOperation<R> restrictedTo(Set<Integer> partitions) {
-      PartitionQuery<R> narrower = query.restrictedTo(partitions);
+    public TreeOperation<R> restrictedTo(Set<ShardId> shards) {
+      PartitionQuery<R> narrower = query.restrictedTo(shards);
       return narrower.equals(query) ? this : new Query<>(narrower, narrower.encode());
     }
 

@@ -43,7 +43,7 @@ record TreeResponse<R>(
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<Replica> gone) {}
 
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  record Replica(int partition, String node) {}
+  record Replica(ShardId shard, String node) {}
 
   /// A covered partition and the node that answered for it; an array, like a [PartitionTask].
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)

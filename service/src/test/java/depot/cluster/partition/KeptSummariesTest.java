@@ -1,5 +1,6 @@
 package depot.cluster.partition;
 
+import depot.plan.ShardId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.geometry.Points;
@@ -100,8 +101,8 @@ class KeptSummariesTest {
   @Test
   void aPurgeLeavesNoFileEvenOfASummaryThatWasBeingMade() throws IOException {
     KeptSummaries summaries = settled();
-    summaries.purge(0, _ -> false);
-    summaries.purge(1, _ -> true);
+    summaries.purge(ShardId.root(0), _ -> false);
+    summaries.purge(ShardId.root(1), _ -> true);
     asked.purgedMeanwhile = Optional.of(summaries);
     rounds(summaries, 1);
 
