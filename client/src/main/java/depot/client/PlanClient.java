@@ -178,8 +178,8 @@ public final class PlanClient {
   public Plan plan(Question question) throws IOException {
     for (int attempt = 0; attempt < MAX_ATTEMPTS_WHILE_OVERTAKEN; attempt++) {
       Plan plan = ask(question).await(_ -> {});
-      if (plan.coverage().entries().stream()
-          .allMatch(it -> it.version() >= newestVersions.getOrDefault(it.partition(), 0L))) {
+      if (plan.coverage().partitions().stream()
+          .allMatch(it -> plan.coverage().versionOf(it) >= newestVersions.getOrDefault(it, 0L))) {
         return plan;
       }
     }

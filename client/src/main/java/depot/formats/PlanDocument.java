@@ -1,6 +1,5 @@
 package depot.formats;
 
-import depot.plan.ShardId;
 import static depot.formats.BadInputException.quote;
 
 import depot.geometry.Points;
@@ -16,6 +15,7 @@ import depot.plan.OpenLoad;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
+import depot.plan.ShardId;
 import depot.plan.SiteLabel;
 import depot.plan.SuspectSite;
 import depot.verify.Verifier;
@@ -119,9 +119,15 @@ record PlanDocument(
 
   /// @param shards absent until the partition splits. `version` and `drops` are then their sums
   record PartitionEntry(
-      int partition, long version, long drops, Optional<String> digest, Optional<Long> leftOut, Optional<List<ShardEntry>> shards) {
+      int partition,
+      long version,
+      long drops,
+      Optional<String> digest,
+      Optional<Long> leftOut,
+      Optional<List<ShardEntry>> shards) {
     static PartitionEntry of(Plan plan, int partition) {
-      List<ShardEntry> shards = plan.coverage().entriesOf(partition).stream().map(ShardEntry::of).toList();
+      List<ShardEntry> shards =
+          plan.coverage().entriesOf(partition).stream().map(ShardEntry::of).toList();
       boolean split = shards.getLast().shard() > 0;
       return new PartitionEntry(
           partition,
@@ -140,12 +146,16 @@ record PlanDocument(
       if (all.stream().noneMatch(it -> it.shard() == 0)) {
         throw mustBe(field + ".shards", "a list with shard 0", "one without");
       } else if (versions != version) {
-        throw mustBe(field + ".version", "the sum of its shards', " + versions, Long.toString(version));
+        throw mustBe(
+            field + ".version", "the sum of its shards', " + versions, Long.toString(version));
       } else if (held != drops) {
         throw mustBe(field + ".drops", "the sum of its shards', " + held, Long.toString(drops));
       }
       return IntStream.range(0, all.size())
-          .mapToObj(i -> all.get(i).toEntry(partition, shards.isEmpty() ? field : "%s.shards[%s]".formatted(field, i)))
+          .mapToObj(i ->
+              all.get(i)
+                  .toEntry(
+                      partition, shards.isEmpty() ? field : "%s.shards[%s]".formatted(field, i)))
           .toList();
     }
   }
@@ -164,7 +174,8 @@ record PlanDocument(
       if (digest.isPresent() && !hex.matches("[0-9a-f]{16}")) {
         throw mustBe(field + ".digest", "16 hexadecimal digits", hex);
       }
-      return new Coverage.Entry(new ShardId(partition, shard), version, drops, HexFormat.fromHexDigitsToLong(hex));
+      return new Coverage.Entry(
+          new ShardId(partition, shard), version, drops, HexFormat.fromHexDigitsToLong(hex));
     }
   }
 
@@ -424,7 +435,10 @@ record PlanDocument(
 
   private Coverage coverage() {
     return new Coverage(
-        IntStream.range(0, partitions.size()).mapToObj(i -> partitions.get(i).toEntries(i)).flatMap(List::stream).toList(),
+        IntStream.range(0, partitions.size())
+            .mapToObj(i -> partitions.get(i).toEntries(i))
+            .flatMap(List::stream)
+            .toList(),
         openLoads.orElse(List.of()));
   }
 

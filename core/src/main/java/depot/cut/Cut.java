@@ -1,6 +1,5 @@
 package depot.cut;
 
-import depot.plan.ShardId;
 import depot.audit.AuditRequest;
 import depot.audit.AuditResult;
 import depot.coreset.ZOrderRange;
@@ -8,6 +7,7 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.plan.Scope;
+import depot.plan.ShardId;
 import depot.query.AncestryQuery;
 import depot.query.AuditQuery;
 import depot.query.CountQuery;
@@ -108,8 +108,7 @@ public record Cut(
     Set<Integer> unanswered = coverage.partitionsIncompleteIn(covered.coverage());
     if (!unanswered.isEmpty()) {
       throw new UnreachableException(
-          coverage.restrictedTo(unanswered),
-          allowed.fraction() >= OUT_OF_TIME_FRACTION);
+          coverage.restrictedTo(unanswered), allowed.fraction() >= OUT_OF_TIME_FRACTION);
     }
     return covered.result();
   }
@@ -133,8 +132,8 @@ public record Cut(
     return !ancestors(List.of(earlier)).isEmpty();
   }
 
-  /// Those of some earlier cuts whose drops are all in this one. Only the shards that have
-  /// changed since are asked, and about each earlier cut only once.
+  /// Those of some earlier cuts whose drops are all in this one. Only the shards that have changed
+  /// since are asked, and about each earlier cut only once.
   public List<Coverage> ancestors(List<Coverage> earlier) {
     List<Coverage> candidates = earlier.stream().distinct().filter(coverage::isNotBehind).toList();
     List<Coverage> unknown = candidates.stream().filter(cut -> !ancestry.containsKey(cut)).toList();
@@ -180,7 +179,8 @@ public record Cut(
     return new Cut(some, coverage.restrictedTo(some.partitions()), clock, timeoutSeconds);
   }
 
-  Cut restrictedTo(Set<ShardId> shards) { return at(coverage.restrictedToShards(shards));
+  Cut restrictedTo(Set<ShardId> shards) {
+    return at(coverage.restrictedToShards(shards));
   }
 
   /// The coverage, counting only the drops that pass the question's filters.
@@ -244,6 +244,4 @@ public record Cut(
     AuditResult result = ask(new AuditQuery(AuditRequest.beyond(sites, beyond)));
     return new AuditFindings(Math.max(beyond, result.radius()), result.drops(drops.space()));
   }
-
-  
 }

@@ -23,9 +23,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
-/// What separates a cut from an earlier one from which it does not descend: the shards that
-/// have had a removal. Their earlier versions are still pinned, and show which parts of a summary
-/// they may have given. The rest of it stays.
+/// What separates a cut from an earlier one from which it does not descend: the shards that have
+/// had a removal. Their earlier versions are still pinned, and show which parts of a summary they
+/// may have given. The rest of it stays.
 ///
 /// Each repair is empty if those versions can no longer be read, as after a purge or a loss.
 ///

@@ -1,8 +1,8 @@
 package depot.cut;
 
-import depot.plan.ShardId;
 import depot.coreset.Net;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.spatial.CellHulls;
 import java.util.Comparator;
 import java.util.HashSet;

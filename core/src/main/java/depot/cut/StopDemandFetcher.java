@@ -1,16 +1,16 @@
 package depot.cut;
 
-import java.util.Set;
-import depot.plan.ShardId;
 import depot.audit.AuditRequest;
 import depot.plan.Coverage;
 import depot.plan.RoadMap;
+import depot.plan.ShardId;
 import depot.query.StopDemandQuery;
 import depot.roads.StopDemand;
 import depot.search.schedule.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 

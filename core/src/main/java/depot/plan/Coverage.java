@@ -124,14 +124,14 @@ public record Coverage(List<Entry> entries, List<OpenLoad> openLoads) {
   public Coverage restrictedTo(Set<Integer> partitions) {
     return new Coverage(
         entries.stream().filter(entry -> partitions.contains(entry.partition())).toList(),
-        openLoads.stream().filter(load -> partitions.contains(load.partition())).toList());
+        openLoads.stream().filter(load -> partitions.contains(load.holder().partition())).toList());
   }
 
-  /// The part that concerns these shards. Open loads go with shard 0.
+  /// The part that concerns these shards.
   public Coverage restrictedToShards(Set<ShardId> shards) {
     return new Coverage(
         entries.stream().filter(entry -> shards.contains(entry.shard())).toList(),
-        openLoads.stream().filter(it -> shards.contains(ShardId.root(it.partition()))).toList());
+        openLoads.stream().filter(it -> shards.contains(it.holder())).toList());
   }
 
   /// The partitions of which `found` lacks a shard that is here.
@@ -186,8 +186,8 @@ public record Coverage(List<Entry> entries, List<OpenLoad> openLoads) {
     return true;
   }
 
-  /// Whether every shard is at least at its version in `earlier`. This compares only numbers:
-  /// it does not prove that the earlier drops are still there.
+  /// Whether every shard is at least at its version in `earlier`. This compares only numbers: it
+  /// does not prove that the earlier drops are still there.
   public boolean isNotBehind(Coverage earlier) {
     return earlier.entries.stream().allMatch(entry -> entry.version() <= versionOf(entry.shard()));
   }

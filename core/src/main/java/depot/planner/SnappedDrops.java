@@ -1,7 +1,5 @@
 package depot.planner;
 
-import java.util.Objects;
-import depot.plan.ShardId;
 import static depot.geometry.RoadGraph.UNREACHABLE;
 
 import depot.audit.AuditRequest;
@@ -15,6 +13,7 @@ import depot.plan.Coverage;
 import depot.plan.Distances;
 import depot.plan.Plan;
 import depot.plan.RoadMap;
+import depot.plan.ShardId;
 import depot.roads.Hierarchy;
 import depot.roads.SnappedPlaces;
 import depot.roads.StopDemand;
@@ -24,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
@@ -133,7 +133,10 @@ record SnappedDrops(
         new Coverage(inArea.entries().stream().map(entry -> withoutOffMap(entry, offMap)).toList());
     if (onMap.drops() == 0 || (onMap.drops() < inArea.drops() && !rule.skipsOffMap())) {
       ShardId shard =
-          inArea.shards().stream().filter(it -> offMap.containsKey(it.code())).findFirst().orElseThrow();
+          inArea.shards().stream()
+              .filter(it -> offMap.containsKey(it.code()))
+              .findFirst()
+              .orElseThrow();
       StopDemand.OffMap example = Objects.requireNonNull(offMap.get(shard.code()));
       throw new UnanswerableException(
           String.format(

@@ -1,8 +1,8 @@
 package depot.query;
 
-import depot.plan.ShardId;
 import depot.geometry.Space;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;

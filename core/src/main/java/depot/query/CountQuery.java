@@ -1,8 +1,8 @@
 package depot.query;
 
-import depot.plan.ShardId;
 import depot.geometry.Space;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -31,8 +31,7 @@ public record CountQuery(Space space) implements PartitionQuery<Coverage> {
                 Collectors.toMap(
                     Coverage.Entry::shard,
                     entry -> entry,
-                    (a, b) ->
-                        b.withDrops(a.drops() + b.drops())));
+                    (a, b) -> b.withDrops(a.drops() + b.drops())));
     return new Coverage(sums.values().stream().toList());
   }
 

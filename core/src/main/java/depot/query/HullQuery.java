@@ -1,9 +1,9 @@
 package depot.query;
 
-import depot.plan.ShardId;
 import depot.coreset.HullExtractor;
 import depot.geometry.Space;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.spatial.CellHulls;
 import depot.spatial.CellHullsCodec;
 import java.nio.ByteBuffer;

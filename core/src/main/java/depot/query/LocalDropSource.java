@@ -1,8 +1,8 @@
 package depot.query;
 
-import depot.plan.ShardId;
 import depot.geometry.Space;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.search.Deadline;
 import java.util.List;
 import java.util.Optional;

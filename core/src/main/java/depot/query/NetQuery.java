@@ -1,6 +1,5 @@
 package depot.query;
 
-import depot.plan.ShardId;
 import static depot.query.QueryFields.require;
 
 import depot.coreset.Net;
@@ -11,6 +10,7 @@ import depot.geometry.Space;
 import depot.index.PlaceCursor;
 import depot.index.Segment;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.spatial.NestedGrid;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;

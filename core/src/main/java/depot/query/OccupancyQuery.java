@@ -1,6 +1,5 @@
 package depot.query;
 
-import depot.plan.ShardId;
 import static depot.coreset.OccupancyBitmap.BLOCK_CELLS;
 import static depot.coreset.OccupancyBitmap.PAGE_BLOCKS;
 import static depot.query.QueryFields.require;
@@ -11,6 +10,7 @@ import depot.coreset.OccupancyExtractor;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.spatial.NestedGrid;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package depot.query;
 
-import depot.plan.ShardId;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import java.nio.ByteBuffer;
 import java.util.Set;
 
@@ -42,8 +42,8 @@ public interface PartitionQuery<R> {
     return QueryType.decode(bytes);
   }
 
-  /// A query that these shards answer as they would this one, without what it says of others.
-  /// Sent whole to every node, a list of all shards grows with the square of the cluster.
+  /// A query that these shards answer as they would this one, without what it says of others. Sent
+  /// whole to every node, a list of all shards grows with the square of the cluster.
   default PartitionQuery<R> restrictedTo(Set<ShardId> shards) {
     return this;
   }

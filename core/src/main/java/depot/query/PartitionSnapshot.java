@@ -24,7 +24,11 @@ public record PartitionSnapshot(
 
   /// A partition's first shard.
   public PartitionSnapshot(
-      int partition, long version, List<Layer> layers, LongUnaryOperator digests, long lastRemoval) {
+      int partition,
+      long version,
+      List<Layer> layers,
+      LongUnaryOperator digests,
+      long lastRemoval) {
     this(ShardId.root(partition), version, layers, digests, lastRemoval);
   }
 
@@ -45,7 +49,8 @@ public record PartitionSnapshot(
         partition, version, segments.stream().map(segment -> new Layer(segment, version)).toList());
   }
 
-  public int partition() { return shard.partition();
+  public int partition() {
+    return shard.partition();
   }
 
   public List<Segment> segments() {
@@ -78,7 +83,8 @@ public record PartitionSnapshot(
 
   /// The count comes from the segments themselves, so a lost or doubled one shows in it.
   public Coverage.Entry entry() {
-    return new Coverage.Entry(shard,
+    return new Coverage.Entry(
+        shard,
         version,
         segments().stream().mapToLong(Segment::drops).sum(),
         digests.applyAsLong(version));

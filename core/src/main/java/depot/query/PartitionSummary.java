@@ -1,6 +1,5 @@
 package depot.query;
 
-import depot.plan.ShardId;
 import depot.coreset.HullExtractor;
 import depot.coreset.Net;
 import depot.coreset.NetExtractor;
@@ -8,6 +7,7 @@ import depot.coreset.OccupancyBitmap;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.spatial.CellHulls;
 import depot.spatial.NestedGrid;
 import java.lang.foreign.MemorySegment;

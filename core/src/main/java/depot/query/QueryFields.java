@@ -1,10 +1,10 @@
 package depot.query;
 
-import depot.plan.ShardId;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.DamagedSegmentException;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -93,7 +93,8 @@ final class QueryFields {
     var entries = new ArrayList<Coverage.Entry>();
     while (entries.size() < count) {
       entries.add(
-          new Coverage.Entry(ShardId.ofCode(bytes.getInt()), bytes.getLong(), bytes.getLong(), bytes.getLong()));
+          new Coverage.Entry(
+              ShardId.ofCode(bytes.getInt()), bytes.getLong(), bytes.getLong(), bytes.getLong()));
     }
     return new Coverage(entries);
   }

@@ -1,10 +1,10 @@
 package depot.query;
 
-import depot.plan.ShardId;
 import depot.audit.AuditRequest;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.roads.StopDemand;
 import depot.roads.StopPages;
 import java.nio.ByteBuffer;
@@ -127,8 +127,8 @@ public final class StopDemandCache {
     return budget.spareBytes() > budget.heapBytes() / MIN_SPARE_DIVISOR;
   }
 
-  /// Forgets what was snapped of a shard while this was not its latest removal. Work that is
-  /// under way keeps nothing.
+  /// Forgets what was snapped of a shard while this was not its latest removal. Work that is under
+  /// way keeps nothing.
   public synchronized void purge(ShardId shard, long removal) {
     kept.replaceAll(
         (key, layers) -> key.shard.equals(shard) ? new ConcurrentHashMap<>(layers) : layers);

@@ -1,10 +1,10 @@
 package depot.query;
 
-import depot.plan.ShardId;
 import depot.geometry.Space;
 import depot.index.PlaceCursor;
 import depot.index.Segment;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.roads.StopDemand;
 import depot.roads.StopPages;
 import java.nio.ByteBuffer;
@@ -170,7 +170,9 @@ public record StopDemandQuery(
     }
     demand
         .offMap()
-        .forEach((shard, lost) -> bytes.putInt(shard)
+        .forEach((shard, lost) ->
+            bytes
+                .putInt(shard)
                 .putLong(lost.drops())
                 .putDouble(lost.latitude())
                 .putDouble(lost.longitude()));

@@ -1,9 +1,9 @@
 package depot.query;
 
-import depot.plan.ShardId;
 import depot.coreset.Net;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.plan.ShardId;
 import depot.spatial.NearestNeighbourIndex;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

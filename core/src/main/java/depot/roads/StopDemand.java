@@ -200,8 +200,8 @@ public record StopDemand(
 
     private final int shardCode;
 
-public Builder(StopPages index, int partition, int shardCode) {
-this.shardCode = shardCode;
+    public Builder(StopPages index, int partition, int shardCode) {
+      this.shardCode = shardCode;
       snapper = index.new Snapper();
       place.partitions[0] = partition;
     }

@@ -18,6 +18,34 @@ public class CutRules {
     return tree.shards();
   }
 
+  /// Those, and the children of each shard that has turned out to be sealed. So an old tree serves
+  /// too, unless a seal was lost.
+  ///
+  /// @param now a later tree
+  public SortedSet<Integer> shardsToPin(ShardTree began, Map<Integer, Pin> pins, ShardTree now) {
+    var shards = new TreeSet<>(shardsToPin(began));
+    pins.forEach((shard, pin) -> {
+      if (pin.state().isSealed() && now.isSplit(shard)) {
+        shards.addAll(ShardTree.childrenOf(shard));
+      }
+    });
+    return shards;
+  }
+
+  /// The shards whose ancestors have been sealed again since their first batches, after a loss.
+  /// Each comes with the lineage that it must take.
+  public static SortedMap<Integer, Long> brokenLineages(Map<Integer, Pin> pins) {
+    var broken = new TreeMap<Integer, Long>();
+    pins.forEach((shard, pin) -> {
+      OptionalLong own = pin.state().lineage();
+      OptionalLong now = lineageOf(shard, pins);
+      if (own.isPresent() && now.isPresent() && !own.equals(now)) {
+        broken.put(shard, now.getAsLong());
+      }
+    });
+    return broken;
+  }
+
   /// The cut is final once this is empty. A later split adds nothing to it. If pinning again does
   /// not help, the partition has lost changes, and is missing.
   ///

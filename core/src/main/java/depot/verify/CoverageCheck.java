@@ -1,12 +1,12 @@
 package depot.verify;
 
-import java.util.List;
-import depot.plan.ShardId;
 import depot.plan.Coverage;
 import depot.plan.Plan;
+import depot.plan.ShardId;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -73,11 +73,7 @@ final class CoverageCheck {
       unaccounted.remove(partition);
       errors.require(
           !missing.contains(partition), "partition %s is both covered and missing", partition);
-      errors.require(
-          seen == drops,
-          "partition %s has %s drops, not %s",
-          partition,
-          seen, drops);
+      errors.require(seen == drops, "partition %s has %s drops, not %s", partition, seen, drops);
       errors.require(isInScope(partition), "partition %s is outside the plan's scope", partition);
       long leftOut = leftOutByPartition.getOrDefault(partition, 0L);
       long stated = plan.leftOut().getOrDefault(partition, 0L);

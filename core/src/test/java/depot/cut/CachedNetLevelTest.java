@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.planner.Plans;
 import depot.query.CoveredResult;
 import depot.query.DropSource;
@@ -58,7 +59,7 @@ class CachedNetLevelTest {
 
     assertThat(new NetFetcher(cut, memory, BUDGET).outermost(net)).isEqualTo(ofAll);
     assertThat(trips).isZero();
-    Cut partial = cut.restrictedTo(Set.of(0));
+    Cut partial = cut.restrictedTo(Set.of(ShardId.root(0)));
     assertThat(new NetFetcher(partial, memory, BUDGET).outermost(net))
         .isEqualTo(new NetFetcher(partial).outermost(net))
         .isNotEqualTo(ofAll);

@@ -1,6 +1,5 @@
 package depot.query;
 
-import depot.plan.ShardId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.coreset.Net;
@@ -10,6 +9,7 @@ import depot.cut.ChangingDrops;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.spatial.NestedGrid;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -1,6 +1,5 @@
 package depot.query;
 
-import depot.plan.ShardId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.geometry.Days;
@@ -9,6 +8,7 @@ import depot.geometry.Space;
 import depot.index.Segment;
 import depot.plan.Coverage;
 import depot.plan.RoadMap;
+import depot.plan.ShardId;
 import depot.roads.RandomRoads;
 import depot.roads.StopDemand;
 import java.nio.ByteBuffer;

@@ -122,7 +122,7 @@ public final class PartitionStore implements AutoCloseable {
     this.compaction = new Compactor(this, contents, views, directory, settings, clock);
     this.digests = new VersionDigests(this, contents);
     this.remover = new Remover(contents, space);
-    this.snapshots = new SnapshotReader(shard.code(), contents, digests, views, clock);
+    this.snapshots = new SnapshotReader(shard, contents, digests, views, clock);
   }
 
   /// Makes one change, whose receipt gets a [salt][BatchKey].
@@ -685,7 +685,7 @@ public final class PartitionStore implements AutoCloseable {
   public synchronized Coverage.Entry pin() {
     contents.pins.use(contents.version(), contents.runs.lastVersion(), clock.millis());
     long digest = digests.remember(contents.version(), contents.digest());
-    return new Coverage.Entry(shard.code(), contents.version(), contents.drops(), digest);
+    return new Coverage.Entry(shard, contents.version(), contents.drops(), digest);
   }
 
   /// Pins a version that can still be read, or renews its pin.

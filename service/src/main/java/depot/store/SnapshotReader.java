@@ -2,6 +2,7 @@ package depot.store;
 
 import depot.geometry.Drops;
 import depot.index.Segment;
+import depot.plan.ShardId;
 import depot.query.PartitionSnapshot;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -28,7 +29,7 @@ final class SnapshotReader {
   /// The drops of a range of versions that no run holds by itself, sorted for a reader.
   private record CachedSegment(VersionRange range, Segment segment) {}
 
-  private final int partition;
+  private final ShardId shard;
   private final PartitionContents contents;
   private final VersionDigests digests;
   private final RemovalViews views;
@@ -36,12 +37,12 @@ final class SnapshotReader {
   private volatile @Nullable CachedSegment lastSorted;
 
   SnapshotReader(
-      int partition,
+      ShardId shard,
       PartitionContents contents,
       VersionDigests digests,
       RemovalViews views,
       InstantSource clock) {
-    this.partition = partition;
+    this.shard = shard;
     this.contents = contents;
     this.digests = digests;
     this.views = views;
@@ -94,8 +95,7 @@ final class SnapshotReader {
                 sortedSegment(new VersionRange(cover.reach(), version), retained.rest()), version));
       }
       return new SnapshotHandle(
-          new PartitionSnapshot(
-              partition, version, layers, digests::digestAt, retained.lastRemoval()),
+          new PartitionSnapshot(shard, version, layers, digests::digestAt, retained.lastRemoval()),
           cover.runs());
     } catch (RuntimeException | InternalError failure) {
       cover.runs().forEach(SortedRun::release);

@@ -3,7 +3,6 @@ package depot.lab.splits;
 import depot.shard.CutRules;
 import depot.shard.Erasures;
 import depot.shard.ShardTree;
-import java.util.OptionalLong;
 
 /// The administrator accepts an ancestor's loss. A shard then gives up the ids that its ancestors
 /// have too, and takes their new lineage, in one entry. After its own loss, it gets back the
@@ -12,6 +11,7 @@ record LossAcceptance() implements Actor {
   @Override
   public void addSteps(World world, Steps steps) {
     var pins = PendingCut.pinsOf(world.heads());
+    var broken = CutRules.brokenLineages(pins);
     world
         .heads()
         .forEach((shard, head) -> {
@@ -24,12 +24,11 @@ record LossAcceptance() implements Actor {
                   after -> after.commit(shard, head.next(head.state().withErasures(noted))));
             }
           }
-          OptionalLong own = head.state().lineage();
-          OptionalLong now = CutRules.lineageOf(shard, pins);
-          if (own.isPresent() && now.isPresent() && !own.equals(now)) {
+          Long lineage = broken.get(shard);
+          if (lineage != null) {
             steps.add(
                 "compare %s with its ancestors".formatted(shard),
-                new Compared(shard, head, now.getAsLong(), receiptsAbove(world, shard)));
+                new Compared(shard, head, lineage, receiptsAbove(world, shard)));
           }
         });
   }

@@ -309,7 +309,9 @@ public final class ArchivePublisher implements PlanPublisher {
                   saved.holders(),
                   newestSeen,
                   unnamedLimitBytes,
-                  (long) (1e9 * awaited.secondsElapsed()), compared, VersionFloors.packOthers(VersionFloors.of(plan.coverage()))));
+                  (long) (1e9 * awaited.secondsElapsed()),
+                  compared,
+                  VersionFloors.packOthers(VersionFloors.of(plan.coverage()))));
       listing
           .filter(_ -> !duplicate)
           .ifPresent(it -> lateCopies = saved.listLateCopies(it, newestSeen, this::tell));
@@ -406,7 +408,9 @@ public final class ArchivePublisher implements PlanPublisher {
     int last = missing.stream().reduce(cut.entries().getLast().partition(), Math::max);
     var versions = new long[last + 1];
     Arrays.fill(versions, -1);
-    cut.entries().stream().filter(entry -> entry.shard().isRoot()).forEach(entry -> versions[entry.partition()] = entry.version());
+    cut.entries().stream()
+        .filter(entry -> entry.shard().isRoot())
+        .forEach(entry -> versions[entry.partition()] = entry.version());
     return versions;
   }
 

@@ -17,11 +17,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -37,11 +39,17 @@ public final class CheckedDrops implements DropSource {
   /// @param comparison empty if the catalog did not answer
   private record Check(Coverage cut, CompletableFuture<Optional<Comparison>> comparison) {}
 
+  private static final CompletableFuture<Set<Integer>> NONE_OUTDATED =
+      CompletableFuture.completedFuture(Set.of());
+
   private final RecordCheck records;
   private final DropSource drops;
 
   /// Never grows between a pin and its plan, which would then be partial without leave.
   private volatile SortedSet<Integer> partitions;
+
+  /// For each partition, what [RecordCheck#pinnedByOldMap] says of the last pin to ask for it.
+  private final Map<Integer, CompletableFuture<Set<Integer>>> outdated = new ConcurrentHashMap<>();
 
   private volatile boolean pinsWait;
   private volatile boolean mustRestart;
@@ -68,7 +76,16 @@ public final class CheckedDrops implements DropSource {
     CompletableFuture<Optional<Snapshot>> read = read();
     var open = new TreeSet<>(wanted);
     open.retainAll(drops.partitions());
+    int knownSplits = records.knownSplits();
     Coverage pinned = drops.pin(open, deadline);
+    CompletableFuture<Set<Integer>> byOldMap =
+        read.thenApplyAsync(
+            snapshot ->
+                snapshot
+                    .map(it -> records.pinnedByOldMap(pinned, knownSplits, it))
+                    .orElseGet(pinned::partitions),
+            Thread::startVirtualThread);
+    pinned.partitions().forEach(partition -> outdated.put(partition, byOldMap));
     Check check = compare(pinned, read);
     last = check;
     if (!waits) {
@@ -110,8 +127,15 @@ public final class CheckedDrops implements DropSource {
     return new Check(
         cut,
         read.thenApplyAsync(
-            snapshot -> snapshot.map(it -> records.compare(cut, it, useful)),
+            snapshot ->
+                snapshot.map(it -> records.compare(cut, it, useful).without(outdatedIn(cut))),
             Thread::startVirtualThread));
+  }
+
+  private Set<Integer> outdatedIn(Coverage cut) {
+    SortedSet<Integer> found = cut.partitions();
+    found.removeIf(it -> !outdated.getOrDefault(it, NONE_OUTDATED).join().contains(it));
+    return found;
   }
 
   /// Also begins to compare the cut, which was pinned just now, unless that has begun.

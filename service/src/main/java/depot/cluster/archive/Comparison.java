@@ -1,11 +1,11 @@
 package depot.cluster.archive;
 
-import depot.plan.ShardId;
 import depot.cluster.membership.MissingPartitions;
 import depot.cluster.partition.Marks;
 import depot.cluster.partition.Marks.Mark;
 import depot.plan.Coverage;
 import depot.plan.OpenLoad;
+import depot.plan.ShardId;
 import depot.store.RestoreId;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -28,7 +28,7 @@ public record Comparison(PartitionRecords.Snapshot records, Coverage compared, M
   /// covers a restore that the catalog was not told of, as by a client of release 0.1.0.
   SortedSet<Integer> restoring() {
     var restoring = new TreeSet<>(records.restoring());
-    openRestores().forEach(load -> restoring.add(load.partition()));
+    openRestores().forEach(load -> restoring.add(load.holder().partition()));
     return restoring;
   }
 
@@ -43,22 +43,25 @@ public record Comparison(PartitionRecords.Snapshot records, Coverage compared, M
     return missing;
   }
 
-  /// A mark that nothing descends from, for each shard that has lost changes and has none yet.
-  /// A restore has yet to reach the versions of its plans.
+  /// A mark that nothing descends from, for each shard that has lost changes and has none yet. A
+  /// restore has yet to reach the versions of its plans.
   Marks unnotedLosses() {
     var losses = new TreeMap<ShardId, Mark>();
     lacking.list().stream()
         .filter(it -> it.digest() != Mark.ANY_DIGEST)
-        .forEach(it ->
-            losses.put(
-                it.shard(), Mark.ofLoss(it.shard(), 0, it.digest())));
-    lacking.list().stream()
-        .filter(Mark::standsForLoss)
-        .map(Mark::shard)
-        .forEach(losses::remove);
+        .forEach(it -> losses.put(it.shard(), Mark.ofLoss(it.shard(), 0, it.digest())));
+    lacking.list().stream().filter(Mark::standsForLoss).map(Mark::shard).forEach(losses::remove);
     SortedSet<Integer> restoring = restoring();
- losses.keySet().removeIf(shard -> restoring.contains(shard.partition()));
+    losses.keySet().removeIf(shard -> restoring.contains(shard.partition()));
     return new Marks(List.copyOf(losses.values()));
+  }
+
+  /// The same, as if these partitions had not answered.
+  Comparison without(Set<Integer> partitions) {
+    SortedSet<Integer> rest = compared.partitions();
+    return rest.removeAll(partitions)
+        ? new Comparison(records, compared.restrictedTo(rest), lacking)
+        : this;
   }
 
   /// The versions that a plan may cover.
@@ -122,7 +125,8 @@ public record Comparison(PartitionRecords.Snapshot records, Coverage compared, M
     }
     return "version %s of partition %s %s"
         .formatted(
-            mark.version(), mark.shard(),
+            mark.version(),
+            mark.shard(),
             compared.versionOf(mark.shard()) < mark.version()
                 ? "is gone"
                 : "has been used again, for other changes");

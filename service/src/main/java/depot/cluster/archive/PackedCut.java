@@ -1,8 +1,8 @@
 package depot.cluster.archive;
 
-import depot.plan.ShardId;
 import depot.plan.Coverage;
 import depot.plan.OpenLoad;
+import depot.plan.ShardId;
 import depot.store.UnknownFormatException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -20,8 +20,8 @@ record PackedCut(long[] entries, List<OpenLoad> openLoads) {
     public PackedCut convert(Coverage cut) {
       long[] entries =
           cut.entries().stream()
-              .flatMapToLong(it ->
-                  LongStream.of(it.shard().code(), it.version(), it.drops(), it.digest()))
+              .flatMapToLong(
+                  it -> LongStream.of(it.shard().code(), it.version(), it.drops(), it.digest()))
               .toArray();
       return new PackedCut(entries, cut.openLoads());
     }

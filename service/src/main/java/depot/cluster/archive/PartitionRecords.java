@@ -1,11 +1,11 @@
 package depot.cluster.archive;
 
-import depot.plan.ShardId;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.cluster.partition.Marks;
 import depot.cluster.partition.Marks.Mark;
+import depot.plan.ShardId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// What the [PlanChain] remembers of each partition, outside that partition's own group: the
@@ -29,14 +28,24 @@ public final class PartitionRecords {
   /// @param restoring the partitions that a restore has yet to finish
   /// @param abandoned those that it never will
   /// @param anyLoss whether a loss was ever recorded or accepted. Release 0.2.0 does not say
+  /// @param splits how many the catalog has opened, if any
   public record Snapshot(
       long serial,
       Marks marks,
       List<Integer> restoring,
       List<Integer> abandoned,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean anyLoss) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean anyLoss,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer splits) {
     /// Stands for records that were not read, as below format level 5.
-    static final Snapshot NONE = new Snapshot(-1, Marks.NONE, List.of(), List.of(), null);
+    static final Snapshot NONE = new Snapshot(-1, Marks.NONE, List.of(), List.of(), null, null);
+
+    Snapshot withMarks(Marks others) {
+      return new Snapshot(serial, others, restoring, abandoned, anyLoss, splits);
+    }
+
+    Snapshot withSplits(int count) {
+      return new Snapshot(serial, marks, restoring, abandoned, anyLoss, count == 0 ? null : count);
+    }
   }
 
   enum RestoreState {
@@ -113,6 +122,15 @@ public final class PartitionRecords {
         replace(accepted, seenSerial);
         acceptedSerial = serial;
       }
+      case RecordCommand.ForgetShards(long seenSerial, Marks gone) -> {
+        for (ShardId shard : gone.shards()) {
+          if (marksOf(shard).stream().allMatch(old -> old.serial() <= seenSerial)) {
+            marks.remove(shard);
+            floors.forget(shard);
+          }
+        }
+        acceptedSerial = ++serial;
+      }
       case RecordCommand.BeginRestore(List<Integer> partitions) -> {
         if (partitions.stream().noneMatch(it -> restores.get(it) == RestoreState.ABANDONED)) {
           partitions.forEach(it -> restores.putIfAbsent(it, RestoreState.UNFINISHED));
@@ -154,11 +172,13 @@ public final class PartitionRecords {
   private Marks read(IntPredicate wanted, VersionFloors floors) {
     var found = new ArrayList<Mark>();
     marks.values().stream().flatMap(List::stream).map(Recorded::mark).forEach(found::add);
-    floors.all().forEach((shard, floor) -> {
-      if (floor > newestVersionOf(shard)) {
-        found.add(new Mark(shard, floor, Mark.ANY_DIGEST));
-      }
-    });
+    floors
+        .all()
+        .forEach((shard, floor) -> {
+          if (floor > newestVersionOf(shard)) {
+            found.add(new Mark(shard, floor, Mark.ANY_DIGEST));
+          }
+        });
     return new Marks(found.stream().filter(it -> wanted.test(it.partition())).toList());
   }
 
@@ -176,7 +196,8 @@ public final class PartitionRecords {
         read,
         inState(RestoreState.UNFINISHED),
         inState(RestoreState.ABANDONED),
-        acceptedSerial > 0);
+        acceptedSerial > 0,
+        null);
   }
 
   private List<Integer> inState(RestoreState state) {

@@ -2,7 +2,9 @@ package depot.cluster.archive;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.archive.PlanChainReply.TicketState;
+import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.CatalogTable;
+import depot.cluster.catalog.ClusterMap;
 import depot.cluster.catalog.LeaderTime;
 import depot.cluster.catalog.TableVersions;
 import depot.cluster.partition.Marks;
@@ -10,7 +12,6 @@ import depot.plan.Coverage;
 import depot.store.UnknownFormatException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -61,7 +61,9 @@ public final class PlanChain implements CatalogTable {
       Map<String, String> scheduleNames,
       Map<String, LeaderTime> reservedAt,
       Collection<PlanListing> listings,
-      long[] floors, @JsonInclude(JsonInclude.Include.NON_NULL) long @Nullable [] shardFloors, RequestNotes.Stored notes,
+      long[] floors,
+      @JsonInclude(JsonInclude.Include.NON_NULL) long @Nullable [] shardFloors,
+      RequestNotes.Stored notes,
       List<PublicationQueue.Reservation> queue,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Long, Long> listedAtNanos,
       @JsonInclude(JsonInclude.Include.NON_NULL) PartitionRecords.@Nullable Stored records,
@@ -116,6 +118,9 @@ public final class PlanChain implements CatalogTable {
   /// The id and the time of each plan, deleted or not. It begins with the [#numbering]. A
   /// checkpoint omits it while the listings say the same.
   private volatile @Nullable TableVersions publications;
+
+  /// As of the last command. Only replies depend on it.
+  private @Nullable ClusterMap map;
 
   private RequestNotes notes = new RequestNotes();
 
@@ -243,7 +248,8 @@ public final class PlanChain implements CatalogTable {
       // A cut may have been pinned before the restore ended, and compared after.
       restored.list().forEach(mark -> floors.raise(mark.shard(), mark.version()));
     }
-    return found(Stream.empty()).withRecords(records.apply(command, floors));
+    return found(Stream.empty())
+        .withRecords(records.apply(command, floors).withSplits(map == null ? 0 : map.openSplits()));
   }
 
   private Numbering beginNumbering(String seriesKey) {
@@ -308,6 +314,11 @@ public final class PlanChain implements CatalogTable {
   }
 
   @Override
+  public void mapChanged(CatalogMap now) {
+    map = now;
+  }
+
+  @Override
   public long newestPlanId() {
     return newestId;
   }
@@ -322,7 +333,8 @@ public final class PlanChain implements CatalogTable {
     Coverage cut = queue.find(ticket).map(PublicationQueue.Reservation::cut).orElse(null);
     if (cut == null) {
       cut = queue.raised(reserve);
-      if (ticket.ageIfValid(now).isEmpty() || VersionFloors.isBelow(VersionFloors.of(cut), floors.all())) {
+      if (ticket.ageIfValid(now).isEmpty()
+          || VersionFloors.isBelow(VersionFloors.of(cut), floors.all())) {
         return stateOf(ticket);
       }
       if (!queue.add(reserve, cut, newestId, now)) {
@@ -449,8 +461,6 @@ public final class PlanChain implements CatalogTable {
         .toList();
   }
 
-  
-
   /// Keeps the newest unnamed plans that fit the limit, and whatever `latest` returns.
   private void expire(long limitBytes) {
     long latestId = latestIds.getOrDefault(ANY_NAME, 0L);
@@ -568,7 +578,9 @@ public final class PlanChain implements CatalogTable {
                 scheduleNames,
                 reservedAt,
                 listings.values(),
-                floors.storedRoots(), floors.storedOthers(), notes.stored(),
+                floors.storedRoots(),
+                floors.storedOthers(),
+                notes.stored(),
                 queue.reservations(),
                 listedAtNanos,
                 records.stored(),

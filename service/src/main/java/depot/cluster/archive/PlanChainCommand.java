@@ -1,15 +1,15 @@
 package depot.cluster.archive;
 
-import java.util.SortedMap;
-import depot.plan.ShardId;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.LeaderTime;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonSerialize;
@@ -27,8 +27,8 @@ sealed interface PlanChainCommand {
   /// plan. One with a reservation may first wait in the [PublicationQueue], and is then appended
   /// during a later command.
   ///
-  /// @param versions of shard 0, by partition, up to the last that is covered or listed as missing, and -1 for
-  ///   one that is not covered; 20,000 fit in a command
+  /// @param versions of shard 0, by partition, up to the last that is covered or listed as missing,
+  ///   and -1 for one that is not covered; 20,000 fit in a command
   /// @param newestSeen the newest plan from before the body was saved; see [PlanChain#MAX_LAG]
   /// @param unnamedLimitBytes comes with the command so that every replica expires the same plans
   /// @param requestAgeNanos how long ago the request was asked; see [RequestNotes]
@@ -44,7 +44,8 @@ sealed interface PlanChainCommand {
       long newestSeen,
       long unnamedLimitBytes,
       long requestAgeNanos,
-      @JsonInclude(JsonInclude.Include.NON_NULL) RecordCommand.@Nullable Advance compared, @JsonInclude(JsonInclude.Include.NON_NULL) long @Nullable [] shardVersions)
+      @JsonInclude(JsonInclude.Include.NON_NULL) RecordCommand.@Nullable Advance compared,
+      @JsonInclude(JsonInclude.Include.NON_NULL) long @Nullable [] shardVersions)
       implements PlanChainCommand {
     public Publish {
       Objects.requireNonNull(header, "header");
@@ -52,10 +53,10 @@ sealed interface PlanChainCommand {
       Objects.requireNonNull(ticket, "ticket");
       Objects.requireNonNull(versions, "versions");
       holders = List.copyOf(holders);
- var _ = VersionFloors.unpack(new long[0], shardVersions);
- }
+      var _ = VersionFloors.unpack(new long[0], shardVersions);
+    }
 
- Publish(
+    Publish(
         PlanHeader header,
         Requester requester,
         PublicationTicket ticket,
@@ -72,7 +73,10 @@ sealed interface PlanChainCommand {
           holders,
           newestSeen,
           unnamedLimitBytes,
-          requestAgeNanos, null, null); }
+          requestAgeNanos,
+          null,
+          null);
+    }
 
     SortedMap<ShardId, Long> versionByShard() {
       return VersionFloors.unpack(versions, shardVersions);
@@ -80,8 +84,10 @@ sealed interface PlanChainCommand {
 
     @Override
     public int formatLevel() {
-      if (shardVersions != null) { return FormatLevels.RELEASE_0_4; }
- return compared == null ? FormatLevels.FIRST : FormatLevels.RELEASE_0_2;
+      if (shardVersions != null) {
+        return FormatLevels.RELEASE_0_4;
+      }
+      return compared == null ? FormatLevels.FIRST : FormatLevels.RELEASE_0_2;
     }
   }
 
@@ -94,7 +100,9 @@ sealed interface PlanChainCommand {
 
     @Override
     public int formatLevel() {
-      return FormatLevels.RELEASE_0_2;
+      return records instanceof RecordCommand.ForgetShards
+          ? FormatLevels.RELEASE_0_4
+          : FormatLevels.RELEASE_0_2;
     }
   }
 

@@ -1,13 +1,12 @@
 package depot.cluster.archive;
 
-import java.util.Map;
-import depot.plan.ShardId;
 import depot.cluster.catalog.LeaderTime;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -177,8 +176,6 @@ final class PublicationQueue {
   void clear() {
     queue.clear();
   }
-
-  
 
   /// Those of the first `count` reservations whose plans the chain would refuse after this one. A
   /// request gets one plan, so a planner never waits for the one that it has replaced.

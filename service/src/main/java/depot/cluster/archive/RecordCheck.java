@@ -1,12 +1,15 @@
 package depot.cluster.archive;
 
 import depot.cluster.archive.PartitionRecords.Snapshot;
+import depot.cluster.catalog.ClusterMap;
 import depot.cluster.catalog.Topology;
 import depot.cluster.membership.MissingPartitions;
 import depot.cluster.partition.Marks;
 import depot.cluster.partition.Marks.Mark;
+import depot.cluster.partition.ShardStates;
 import depot.cluster.rpc.Timeouts;
 import depot.cluster.tree.AggregationTree;
+import depot.cluster.tree.AggregationTree.PinOrder;
 import depot.cut.Cut;
 import depot.plan.Coverage;
 import depot.plan.ShardId;
@@ -94,12 +97,7 @@ public final class RecordCheck implements CompleteCuts {
                     .filter(it -> partitions.test(it.partition())))
             .distinct()
             .toList();
-    return new Snapshot(
-        records.serial(),
-        new Marks(all),
-        records.restoring(),
-        records.abandoned(),
-        records.anyLoss());
+    return records.withMarks(new Marks(all));
   }
 
   /// Whether the catalog lists a partition that a restore has yet to finish.
@@ -120,10 +118,51 @@ public final class RecordCheck implements CompleteCuts {
     Coverage changed = cut.restrictedToShards(others.shards());
     CoveredResult<Marks> answer = tree.comparePinned(changed, others, deadline);
     SortedSet<Integer> compared = cut.partitions();
-    compared.removeAll(changed.partitions());
-    compared.addAll(answer.coverage().partitions());
+    compared.removeAll(changed.partitionsIncompleteIn(answer.coverage()));
+    Marks beyond = others.restrictedTo(cut.partitions()).outside(cut.shards());
+    Marks gone = ofShardsThatAreGone(beyond);
+    // The cut is older than the others, and must be pinned again.
+    compared.removeAll(beyond.outside(gone.shards()).partitions());
     return withUnopened(
-        noted(new Comparison(records, cut.restrictedTo(compared), answer.result())));
+        noted(new Comparison(records, cut.restrictedTo(compared), answer.result().plus(gone))));
+  }
+
+  /// Those of some marks of open partitions whose shards the catalog does not have.
+  private Marks ofShardsThatAreGone(Marks marks) {
+    return unknownToMap(marks).list().isEmpty() || !topology.confirmPartitions()
+        ? Marks.NONE
+        : unknownToMap(marks);
+  }
+
+  private Marks unknownToMap(Marks marks) {
+    ClusterMap map = topology.map();
+    return new Marks(
+        marks.list().stream()
+            .filter(it -> !map.tree(it.partition()).has(it.shard().number()))
+            .toList());
+  }
+
+  int knownSplits() {
+    return topology.map().openSplits();
+  }
+
+  /// The partitions of which a cut may lack a shard that was open when it began. A cut finds such
+  /// shards by their parents' seals, so this matters only if a seal was lost.
+  ///
+  /// @param knownSplits by the map that it began with
+  /// @param records read since it began
+  Set<Integer> pinnedByOldMap(Coverage cut, int knownSplits, Snapshot records) {
+    int splits = Objects.requireNonNullElse(records.splits(), 0);
+    if (splits <= knownSplits) {
+      return Set.of();
+    }
+    if (knownSplits() < splits && !topology.confirmPartitions()) {
+      return cut.partitions();
+    }
+    ClusterMap map = topology.map();
+    SortedSet<Integer> outdated = cut.partitions();
+    outdated.removeIf(it -> cut.entriesOf(it).size() == map.shards(it).size());
+    return outdated;
   }
 
   /// Makes the losses that were found stay until they are accepted. A digest has no batch ids, so a
@@ -168,8 +207,9 @@ public final class RecordCheck implements CompleteCuts {
       throws ArchiveUnavailableException {
     Snapshot records = read(timeout);
     CoveredResult<Marks> answer =
-        tree.compareLeaders(partitions, records.marks(), Timeouts.after(timeout));
-    return new Comparison(records, answer.coverage(), answer.result());
+        tree.surveyLeaders(partitions, records.marks(), Timeouts.after(timeout));
+    Marks gone = ofShardsThatAreGone(records.marks().restrictedTo(partitions));
+    return new Comparison(records, answer.coverage(), answer.result().plus(gone));
   }
 
   SortedSet<Integer> partitions(IntPredicate wanted) {
@@ -181,15 +221,16 @@ public final class RecordCheck implements CompleteCuts {
 
   @Override
   public Cut pinAll(Duration queryTimeout) throws IOException {
-    return pinUnless(Comparison::missing, queryTimeout);
+    return pinUnless(Comparison::missing, PinOrder.ROOT_FIRST, queryTimeout);
   }
 
   @Override
   public Cut pinAllDespiteLosses(Duration queryTimeout) throws IOException {
-    return pinUnless(Comparison::restoring, queryTimeout);
+    return pinUnless(Comparison::restoring, PinOrder.ROOT_FIRST_DESPITE_LOSSES, queryTimeout);
   }
 
-  private Cut pinUnless(Function<Comparison, Set<Integer>> unusable, Duration queryTimeout)
+  private Cut pinUnless(
+      Function<Comparison, Set<Integer>> unusable, PinOrder order, Duration queryTimeout)
       throws IOException {
     if (!topology.confirmPartitions()) {
       throw new IOException("the catalog does not answer; see 'depot status'");
@@ -200,11 +241,19 @@ public final class RecordCheck implements CompleteCuts {
     requireWhole(leaders, unusable, drops);
     requireNoneBeyond(drops.partitions().size(), leaders.records());
 
-    Coverage pinned = drops.pin(Timeouts.after(Timing.CLIENT_COMMIT));
+    Coverage pinned =
+        tree.pin(drops.partitions(), order, Timeouts.after(Timing.CLIENT_COMMIT)).coverage();
     requireWhole(
         compare(pinned, leaders.records(), Timeouts.after(Timing.CLIENT_READ)), unusable, drops);
     Deadline queries = Timeouts.after(queryTimeout);
     return new Cut(drops, pinned, queries, queries.secondsLeft());
+  }
+
+  /// A cut of one partition, with each shard's seal and lineage. Empty unless all its shards
+  /// answer, and agree. It needs no catalog, and is yet to be [compared][#objectionTo].
+  public Optional<CoveredResult<ShardStates>> pinPartition(int partition, Duration timeout) {
+    return Optional.of(tree.pin(Set.of(partition), PinOrder.ROOT_FIRST, Timeouts.after(timeout)))
+        .filter(cut -> !cut.coverage().entries().isEmpty());
   }
 
   /// @throws IOException if the cluster has lost partitions beyond so many, and has yet to open
@@ -276,6 +325,7 @@ public final class RecordCheck implements CompleteCuts {
     absent.removeAll(open.partitions());
     var lost = new ArrayList<>(answer.result().list());
     lost.addAll(known.restrictedTo(absent).list());
+    lost.addAll(ofShardsThatAreGone(open).list());
     if (!lost.isEmpty()) {
       var _ = submit(RecordCommand.AcceptLoss.adding(new Marks(lost)), Timing.CLIENT_COMMIT);
     }
@@ -372,7 +422,7 @@ public final class RecordCheck implements CompleteCuts {
       onUnchecked.run();
     }
     Comparison found = compare(pinned, records, Timeouts.after(Timing.CLIENT_READ));
-    if (found.compared().entries().isEmpty()) {
+    if (found.compared().entries().isEmpty() && found.lacking().list().isEmpty()) {
       throw new ArchiveUnavailableException(
           "no replica of partition %s answers".formatted(pinned.partitions().first()));
     }

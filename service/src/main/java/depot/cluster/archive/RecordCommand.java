@@ -39,6 +39,15 @@ sealed interface RecordCommand {
     }
   }
 
+  /// Accepts the loss of whole shards, which their partitions no longer have. A shard that has got
+  /// a mark since is left alone.
+  @JsonTypeName("forget-shards")
+  record ForgetShards(long seenSerial, Marks marks) implements RecordCommand {
+    public ForgetShards {
+      Objects.requireNonNull(marks, "marks");
+    }
+  }
+
   /// Lists the partitions that a restore is about to fill, but for those that it has finished. Has
   /// no effect if a restore of one of them was abandoned.
   @JsonTypeName("begin-restore")

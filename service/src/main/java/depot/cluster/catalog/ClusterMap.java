@@ -74,6 +74,11 @@ public interface ClusterMap {
     return tree(partition).shards().stream().map(it -> new ShardId(partition, it)).toList();
   }
 
+  /// How many splits are open, in all partitions. It falls only if the catalog loses changes.
+  default int openSplits() {
+    return IntStream.range(0, partitions()).map(it -> tree(it).splitByParent().size()).sum();
+  }
+
   /// Those of all open partitions.
   default List<ShardId> openShards() {
     return IntStream.range(0, partitions()).mapToObj(this::shards).flatMap(List::stream).toList();

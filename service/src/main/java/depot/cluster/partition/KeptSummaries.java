@@ -1,8 +1,8 @@
 package depot.cluster.partition;
 
-import depot.plan.ShardId;
 import depot.index.DamagedSegmentException;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.query.PartitionQuery;
 import depot.query.PartitionSnapshot;
 import depot.query.PartitionSummary;
@@ -22,7 +22,6 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

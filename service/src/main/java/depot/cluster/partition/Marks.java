@@ -1,11 +1,9 @@
 package depot.cluster.partition;
 
-import tools.jackson.databind.annotation.JsonSerialize;
-import tools.jackson.databind.annotation.JsonDeserialize;
-import depot.cluster.rpc.ShardCodes;
-import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
+import depot.cluster.rpc.ShardCodes;
 import depot.plan.Coverage;
 import depot.plan.ShardId;
 import depot.store.UnknownFormatException;
@@ -17,24 +15,30 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonSerialize;
 
 /// Versions that shards are known to have had, in order of shard and version.
 ///
-/// Each is encoded as `shard:4 version:8 digest:8`, big-endian, and JSON has those bytes in
-/// base 64. So those of the most partitions fit an entry of the catalog's log.
+/// Each is encoded as `shard:4 version:8 digest:8`, big-endian, and JSON has those bytes in base
+/// 64. So those of the most partitions fit an entry of the catalog's log.
 public record Marks(List<Mark> list) {
   public static final Marks NONE = new Marks(List.of());
 
   private static final int MARK_BYTES = Integer.BYTES + 2 * Long.BYTES;
 
-  /// A point in a shard's history. A replica *descends* from it if it has reached the version,
-  /// and has that digest there.
+  /// A point in a shard's history. A replica *descends* from it if it has reached the version, and
+  /// has that digest there.
   ///
   /// @param digest [#ANY_DIGEST] if only the version is known
   public record Mark(
       @JsonProperty("partition")
-      @JsonSerialize(converter = ShardCodes.Packer.class)
-      @JsonDeserialize(converter = ShardCodes.Unpacker.class) ShardId shard, long version, long digest) {
+          @JsonSerialize(converter = ShardCodes.Packer.class)
+          @JsonDeserialize(converter = ShardCodes.Unpacker.class)
+          ShardId shard,
+      long version,
+      long digest) {
     public static final long ANY_DIGEST = 0;
 
     /// A mark of a partition's first shard.
@@ -59,7 +63,8 @@ public record Marks(List<Mark> list) {
       return new Mark(partition, 0, 1);
     }
 
-    public int partition() { return shard.partition();
+    public int partition() {
+      return shard.partition();
     }
 
     public boolean standsForLoss() {
@@ -94,8 +99,7 @@ public record Marks(List<Mark> list) {
   public byte[] encode() {
     var encoded = new byte[list.size() * MARK_BYTES];
     var bytes = ByteBuffer.wrap(encoded);
-    list.forEach(
-        it -> bytes.putInt(it.shard().code()).putLong(it.version()).putLong(it.digest()));
+    list.forEach(it -> bytes.putInt(it.shard().code()).putLong(it.version()).putLong(it.digest()));
     return encoded;
   }
 
@@ -103,8 +107,16 @@ public record Marks(List<Mark> list) {
     return list.stream().map(Mark::partition).collect(Collectors.toCollection(TreeSet::new));
   }
 
+  public Marks plus(Marks others) {
+    return new Marks(Stream.concat(list.stream(), others.list.stream()).toList());
+  }
+
   public SortedSet<ShardId> shards() {
     return list.stream().map(Mark::shard).collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  public Marks outside(Set<ShardId> shards) {
+    return new Marks(list.stream().filter(it -> !shards.contains(it.shard())).toList());
   }
 
   public Marks restrictedToShards(Set<ShardId> shards) {

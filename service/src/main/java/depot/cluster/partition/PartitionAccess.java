@@ -20,6 +20,16 @@ public interface PartitionAccess {
   /// leader. Empty if none answered in time.
   Optional<Coverage> pin(ShardId shard, Duration timeout);
 
+  /// The same, with the shard's seal and lineage at that version.
+  default Optional<CoveredResult<ShardStates>> pinWithState(ShardId shard, Duration timeout) {
+    return pin(shard, timeout).map(pinned -> new CoveredResult<>(pinned, ShardStates.NONE));
+  }
+
+  /// The seal and the lineage that this node's own replica has now.
+  default ShardStates localState(ShardId shard) {
+    return ShardStates.NONE;
+  }
+
   /// Whether this node's own replica has a leader, which answers calls as most replicas do. A pin
   /// then only waits for their disks. This makes no call and writes nothing.
   default boolean isLed(ShardId shard) {

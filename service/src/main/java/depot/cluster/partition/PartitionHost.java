@@ -218,7 +218,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
           .orElseThrow()
           .summaries()
           .purge(
-              point.partition(),
+              point.shard(),
               kept ->
                   kept.version() >= point.removal()
                       && digestAt(ShardId.only(kept.partition()), kept.version())
@@ -243,6 +243,19 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
       ShardId shard, Optional<Marks.Mark> pinned, Marks marks, Duration timeout) {
     return find(shard)
         .flatMap(here -> new HistoryCheck(here, () -> pin(shard, timeout)).run(pinned, marks));
+  }
+
+  @Override
+  public Optional<CoveredResult<ShardStates>> pinWithState(ShardId shard, Duration timeout) {
+    return leaders.pinWithState(shard, timeout);
+  }
+
+  @Override
+  public ShardStates localState(ShardId shard) {
+    return find(shard)
+        .flatMap(here -> here.machine().store())
+        .map(store -> ShardStates.of(shard, store.shardState()))
+        .orElse(ShardStates.NONE);
   }
 
   @Override

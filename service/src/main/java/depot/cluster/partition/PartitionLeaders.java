@@ -9,10 +9,10 @@ import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.Timeouts;
 import depot.geometry.Days;
 import depot.geometry.Polygon;
-import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.plan.Coverage;
 import depot.plan.ShardId;
+import depot.query.CoveredResult;
 import depot.raft.Replica;
 import depot.runtime.Timing;
 import depot.search.Deadline;
@@ -256,15 +256,25 @@ public final class PartitionLeaders {
 
   /// See [PartitionAccess#pin].
   public Optional<Coverage> pin(ShardId shard, Duration timeout) {
+    return pinWithState(shard, timeout).map(CoveredResult::coverage);
+  }
+
+  /// See [PartitionAccess#pinWithState].
+  Optional<CoveredResult<ShardStates>> pinWithState(ShardId shard, Duration timeout) {
     Deadline deadline = Timeouts.after(timeout);
     try {
       PartitionReply answer = pinEitherWay(shard, deadline);
       return answer.kind() == Kind.DONE
           ? Optional.of(
-              Coverage.of(
-                      new Coverage.Entry(
-                          shard.asPartition(), answer.version(), answer.drops(), answer.digest()))
-                  .withOpenLoads(answer.loads().stream().map(Load::asOpenLoad).toList()))
+              new CoveredResult<>(
+                  Coverage.of(
+                          new Coverage.Entry(
+                              shard, answer.version(), answer.drops(), answer.digest()))
+                      .withOpenLoads(
+                          answer.loads().stream()
+                              .map(it -> it.asOpenLoad().heldBy(shard))
+                              .toList()),
+                  ShardStates.of(shard, answer.state())))
           : Optional.empty();
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();

@@ -58,14 +58,16 @@ final class SummaryUpkeep implements AutoCloseable {
             .filter(here -> here.getValue().replica().status().phase().running())
             .map(here -> sourceOf(here.getKey(), here.getValue()))
             .toList(),
-        shard -> topology.map().replicasOf(shard).stream()
+        shard ->
+            topology.map().replicasOf(shard).stream()
                 .anyMatch(node -> node.id().equals(topology.self().id())));
   }
 
   private KeptSummaries.Source sourceOf(ShardId shard, HostedPartition here) {
     return new KeptSummaries.Source() {
       @Override
-      public ShardId shard() { return shard;
+      public ShardId shard() {
+        return shard;
       }
 
       @Override

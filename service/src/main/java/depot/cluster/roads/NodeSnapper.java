@@ -1,6 +1,5 @@
 package depot.cluster.roads;
 
-import java.util.stream.IntStream;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PurgePoint;
@@ -30,6 +29,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -158,9 +158,7 @@ final class NodeSnapper implements SummarySource {
     var _ =
         partitions
             .statistics(shard)
-            .flatMap(now ->
-                partitions.read(
-                    shard, now.version(), () -> {}, unlessCancelled(snap)));
+            .flatMap(now -> partitions.read(shard, now.version(), () -> {}, unlessCancelled(snap)));
   }
 
   /// The store must not take a cancellation for a failed read.

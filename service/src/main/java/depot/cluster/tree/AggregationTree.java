@@ -5,6 +5,7 @@ import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.Marks;
 import depot.cluster.partition.PartitionAccess;
+import depot.cluster.partition.ShardStates;
 import depot.cluster.rpc.HeaderAndPayload;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.Timeouts;
@@ -18,7 +19,10 @@ import depot.query.PartitionQuery;
 import depot.query.WeightedQuery;
 import depot.runtime.Timing;
 import depot.search.Deadline;
+import depot.shard.CutRules;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -55,6 +59,9 @@ public final class AggregationTree {
   /// Replies are reckoned at their largest, which few reach.
   private static final int HEAP_PER_REPLY_BYTE = 4;
 
+  private static final Duration PAUSE_FOR_MAP = Duration.ofMillis(5);
+  private static final Duration PAUSE_WHILE_STUCK = Duration.ofMillis(200);
+
   /// A plan's share of a node's cores, while its queries compete with others'.
   public enum Priority {
     @JsonProperty("normal")
@@ -80,6 +87,16 @@ public final class AggregationTree {
     int weight() {
       return weight;
     }
+  }
+
+  /// How the shards of one partition are pinned.
+  public enum PinOrder {
+    AT_ONCE,
+    /// Each other shard then has every erasure that shard 0's pin has finished, which a backup
+    /// needs.
+    ROOT_FIRST,
+    /// The same, but lineages are not checked, so a batch may be there twice.
+    ROOT_FIRST_DESPITE_LOSSES
   }
 
   private final AtomicLong rootsCreated = new AtomicLong();
@@ -163,23 +180,54 @@ public final class AggregationTree {
     return drops(Priority.NORMAL);
   }
 
+  /// A cut of those of some partitions that answer in time, with each shard's seal and lineage.
+  public CoveredResult<ShardStates> pin(
+      Set<Integer> partitions, PinOrder order, Deadline deadline) {
+    return new Root(Priority.NORMAL, cutOffDetector::noteStall)
+        .pinAndNote(partitions, order, deadline);
+  }
+
   /// Finds the marks that the partitions of a pinned cut lack, on replicas that have that cut. The
   /// coverage is what those replicas now hold, of the partitions whose shards all answered.
   public CoveredResult<Marks> comparePinned(Coverage cut, Marks marks, Deadline deadline) {
-    return compare(TreeOperation.Kind.COMPARE_PINNED, cut.entries(), marks, deadline);
+    return lackingOf(compare(TreeOperation.Kind.COMPARE_PINNED, cut.entries(), marks, deadline));
   }
 
   /// The same with no pin, on the partitions' leaders.
   public CoveredResult<Marks> compareLeaders(
       SortedSet<Integer> partitions, Marks marks, Deadline deadline) {
-    return compare(TreeOperation.Kind.COMPARE_LEADERS, unpinned(partitions), marks, deadline);
+    return lackingOf(
+        compare(TreeOperation.Kind.COMPARE_LEADERS, unpinned(partitions), marks, deadline));
   }
 
-  private CoveredResult<Marks> compare(
+  /// The same, and a [mark of a loss][Marks.Mark#ofLoss] is lacking too for each shard whose
+  /// ancestors have lost their seals.
+  public CoveredResult<Marks> surveyLeaders(
+      SortedSet<Integer> partitions, Marks marks, Deadline deadline) {
+    CoveredResult<Findings> found =
+        compare(TreeOperation.Kind.COMPARE_LEADERS, unpinned(partitions), marks, deadline);
+    var lacking = new ArrayList<>(found.result().lacking().list());
+    for (int partition : found.coverage().partitions()) {
+      CutRules.brokenLineages(found.result().states().pinsOf(partition, found.coverage()))
+          .forEach((shard, lineage) ->
+              lacking.add(Marks.Mark.ofLoss(new ShardId(partition, shard), 0, lineage)));
+    }
+    return new CoveredResult<>(found.coverage(), new Marks(lacking));
+  }
+
+  private static CoveredResult<Marks> lackingOf(CoveredResult<Findings> found) {
+    return new CoveredResult<>(found.coverage(), found.result().lacking());
+  }
+
+  private CoveredResult<Findings> compare(
       TreeOperation.Kind kind, List<Coverage.Entry> entries, Marks marks, Deadline deadline) {
     var root = new Root(Priority.NORMAL, _ -> {});
-    CoveredResult<Marks> found = root.run(
-        new TreeOperation.Compare(kind, marks), root.tasksFor(entries, false), deadline, deadline);
+    CoveredResult<Findings> found =
+        root.run(
+            new TreeOperation.Compare(kind, marks),
+            root.tasksFor(entries, false),
+            deadline,
+            deadline);
     return new CoveredResult<>(
         found.coverage().wholePartitionsOf(new Coverage(entries)), found.result());
   }
@@ -232,18 +280,18 @@ public final class AggregationTree {
   private Set<Integer> probe(SortedSet<Integer> partitions, Deadline deadline) {
     var pin = new TreeOperation.Pin(TreeOperation.Kind.PADDED_PIN);
     return new Root(Priority.NORMAL, _ -> {})
-        .pinOnCurrentMap(pin, partitions, deadline)
+        .pinInRounds(pin, partitions, PinOrder.AT_ONCE, deadline)
+        .coverage()
         .partitions();
   }
 
-  
-
   private List<Coverage.Entry> unpinned(SortedSet<Integer> partitions) {
-    return partitions.stream()
-        .map(topology.map()::shards)
-        .flatMap(List::stream)
-        .map(shard -> new Coverage.Entry(shard, 0, 0, 0))
-        .toList();
+    return entriesOf(
+        partitions.stream().map(topology.map()::shards).flatMap(List::stream).toList());
+  }
+
+  private static List<Coverage.Entry> entriesOf(Collection<ShardId> unpinned) {
+    return unpinned.stream().map(shard -> new Coverage.Entry(shard, 0, 0, 0)).toList();
   }
 
   /// Only the root retries: retries at every level would multiply.
@@ -369,29 +417,53 @@ public final class AggregationTree {
 
     @Override
     public Coverage pin(SortedSet<Integer> wanted, Deadline deadline) {
+      return pinAndNote(wanted, PinOrder.AT_ONCE, deadline).coverage();
+    }
+
+    private CoveredResult<ShardStates> pinAndNote(
+        Set<Integer> wanted, PinOrder order, Deadline deadline) {
       long startNanos = nanoClock.getAsLong();
-      Coverage cut = pinOnCurrentMap(new TreeOperation.Pin(), wanted, deadline);
+      CoveredResult<ShardStates> cut =
+          pinInRounds(new TreeOperation.Pin(), wanted, order, deadline);
       // A pin that was cancelled says nothing of the partitions that it did not wait for.
       if (!deadline.cancelled().getAsBoolean() && !Thread.currentThread().isInterrupted()) {
-        outages.note(wanted, cut.partitions(), startNanos, nanoClock.getAsLong());
+        outages.note(wanted, cut.coverage().partitions(), startNanos, nanoClock.getAsLong());
       }
       return cut;
     }
 
     /// A task names the replicas of one map. So what is left is asked anew when the map changes: a
-    /// partition may have been placed or moved meanwhile.
-    private Coverage pinOnCurrentMap(
-        TreeOperation.Pin pin, SortedSet<Integer> wanted, Deadline deadline) {
-      Coverage cut = Coverage.NONE;
-      var rest = new TreeSet<>(wanted);
-      do {
-        long epoch = topology.map().epoch();
-        Deadline retryUntil = deadline.orWhen(() -> topology.map().epoch() != epoch);
-        Coverage more = run(pin, tasksFor(unpinned(rest), false), retryUntil, deadline).coverage();
-        cut = cut.disjointUnion(more);
-        more.shards().forEach(shard -> rest.remove(shard.asPartition()));
-      } while (!rest.isEmpty() && !deadline.passed() && !Thread.currentThread().isInterrupted());
-      return cut;
+    /// shard may have been placed or moved meanwhile.
+    private CoveredResult<ShardStates> pinInRounds(
+        TreeOperation.Pin pin, Set<Integer> wanted, PinOrder order, Deadline deadline) {
+      var cut = new PendingCut(wanted, topology.map(), order);
+      boolean refreshing = false;
+      SortedSet<ShardId> due = cut.advance(topology.map());
+      try {
+        do {
+          long epoch = topology.map().epoch();
+          if (cut.lacksSplit()) {
+            topology.doubt();
+            if (!refreshing) {
+              refreshing = true;
+              Thread.startVirtualThread(topology::refreshPartitions);
+            }
+          }
+          if (due.isEmpty() && cut.lacksSplit()) {
+            Thread.sleep(PAUSE_FOR_MAP);
+          } else {
+            Deadline retryUntil = deadline.orWhen(() -> topology.map().epoch() != epoch);
+            cut.add(run(pin, tasksFor(entriesOf(due), false), retryUntil, deadline));
+          }
+          due = cut.advance(topology.map());
+          if (cut.isStuck()) {
+            Thread.sleep(Timeouts.within(deadline, PAUSE_WHILE_STUCK));
+          }
+        } while (!cut.isFinal() && !deadline.passed() && !Thread.currentThread().isInterrupted());
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      }
+      return cut.result();
     }
 
     @Override

@@ -8,7 +8,6 @@ import depot.cluster.rpc.FailureDetector;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
-import depot.plan.ShardId;
 import depot.search.Deadline;
 import java.time.Duration;
 import java.util.Collection;
@@ -202,7 +201,8 @@ final class CutOffDetector {
         !lackedLately.passed() && !others.isEmpty() && failures.unsuspected(others).isEmpty());
   }
 
-  /// Whether live nodes have lately been very slow, or most replicas of each of its shards answer pings.
+  /// Whether live nodes have lately been very slow, or most replicas of each of its shards answer
+  /// pings.
   private boolean mayBeOnlyLate(int partition) {
     return failures.stretch(OWN_PIN_TIMEOUT).compareTo(MAX_OWN_PIN_TIMEOUT) > 0
         || hasMajorities(partition);

@@ -1,11 +1,12 @@
 package depot.cluster.tree;
 
-import depot.plan.ShardId;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.cluster.partition.Marks;
 import depot.cluster.partition.PartitionAccess;
+import depot.cluster.partition.ShardStates;
 import depot.cluster.rpc.Timeouts;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.query.CoveredResult;
 import depot.query.PartitionQuery;
 import depot.query.PartitionSnapshot;
@@ -15,7 +16,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /// What each partition is asked to do. Pins and queries travel the same tree in the same way.
 sealed interface TreeOperation<R> {
@@ -58,7 +58,9 @@ sealed interface TreeOperation<R> {
   Optional<CoveredResult<R>> run(Coverage.Entry entry, Context context);
 
   /// Whether a partition that was asked about `asked` may answer for `answered`.
-  boolean accepts(Coverage.Entry asked, Coverage.Entry answered);
+  default boolean accepts(Coverage.Entry asked, Coverage.Entry answered) {
+    return asked.shard().equals(answered.shard());
+  }
 
   CoveredResult<R> none();
 
@@ -73,47 +75,13 @@ sealed interface TreeOperation<R> {
 
   R decodeResult(ByteBuffer bytes);
 
-  /// An operation with no query and no result: its coverage is its whole answer.
-  sealed interface CoverageOnly extends TreeOperation<CoverageOnly> {
-    @Override
-    default byte[] encodedQuery() {
-      return new byte[0];
-    }
-
-    @Override
-    default boolean accepts(Coverage.Entry asked, Coverage.Entry answered) {
-      return asked.shard().equals(answered.shard());
-    }
-
-    @Override
-    default CoveredResult<CoverageOnly> none() {
-      return new CoveredResult<>(Coverage.NONE, this);
-    }
-
-    @Override
-    default CoveredResult<CoverageOnly> merge(
-        CoveredResult<CoverageOnly> left, CoveredResult<CoverageOnly> right) {
-      return new CoveredResult<>(left.coverage().disjointUnion(right.coverage()), this);
-    }
-
-    @Override
-    default byte[] encodeResult(CoverageOnly result) {
-      return new byte[0];
-    }
-
-    @Override
-    default CoverageOnly decodeResult(ByteBuffer bytes) {
-      return this;
-    }
-  }
-
-  /// Asks for the current version.
+  /// Asks for the current version, with its seal and lineage.
   ///
   /// @param kind a padded pin is a probe, whose versions mean nothing. It fails where a query
   ///   would, on a path that loses only full packets. A replica that has a leader answers it
   ///   without writing: probes are sent when pins are slow, and would keep slow disks busy. It
   ///   needs format level 5
-  record Pin(Kind kind) implements CoverageOnly {
+  record Pin(Kind kind) implements TreeOperation<ShardStates> {
     /// More than a jumbo frame.
     private static final int PADDING_BYTES = 10_000;
 
@@ -127,32 +95,77 @@ sealed interface TreeOperation<R> {
     }
 
     @Override
-    public byte[] encodeResult(CoverageOnly result) {
-      return encodedQuery();
-    }
-
-    @Override
-    public Optional<CoveredResult<CoverageOnly>> run(Coverage.Entry entry, Context context) {
+    public Optional<CoveredResult<ShardStates>> run(Coverage.Entry entry, Context context) {
       if (kind == Kind.PADDED_PIN && context.partitions().isLed(entry.shard())) {
-        return Optional.of(new CoveredResult<>(Coverage.of(entry), this));
+        return Optional.of(new CoveredResult<>(Coverage.of(entry), ShardStates.NONE));
       }
       return context
           .partitions()
-          .pin(entry.shard(), Timeouts.within(context.deadline(), Timeouts.CALL))
-          .map(pinned -> new CoveredResult<>(pinned, this));
+          .pinWithState(entry.shard(), Timeouts.within(context.deadline(), Timeouts.CALL))
+          .map(it -> kind == Kind.PIN ? it : new CoveredResult<>(it.coverage(), ShardStates.NONE));
+    }
+
+    @Override
+    public CoveredResult<ShardStates> none() {
+      return new CoveredResult<>(Coverage.NONE, ShardStates.NONE);
+    }
+
+    /// A hedged response may have states beyond the part of its coverage that is used.
+    @Override
+    public CoveredResult<ShardStates> merge(
+        CoveredResult<ShardStates> left, CoveredResult<ShardStates> right) {
+      return new CoveredResult<>(
+          left.coverage().disjointUnion(right.coverage()),
+          left.result().with(right.result(), right.coverage()));
+    }
+
+    @Override
+    public byte[] encodeResult(ShardStates states) {
+      return kind == Kind.PIN ? states.encode() : encodedQuery();
+    }
+
+    @Override
+    public ShardStates decodeResult(ByteBuffer bytes) {
+      return kind == Kind.PIN ? ShardStates.decode(bytes) : ShardStates.NONE;
     }
   }
 
   /// Asks nothing. It uses the connections that a plan would, and so keeps them open.
-  record KeepAlive() implements CoverageOnly {
+  record KeepAlive() implements TreeOperation<KeepAlive> {
     @Override
     public Kind kind() {
       return Kind.KEEP_ALIVE;
     }
 
     @Override
-    public Optional<CoveredResult<CoverageOnly>> run(Coverage.Entry entry, Context context) {
+    public byte[] encodedQuery() {
+      return new byte[0];
+    }
+
+    @Override
+    public Optional<CoveredResult<KeepAlive>> run(Coverage.Entry entry, Context context) {
       return Optional.of(new CoveredResult<>(Coverage.of(entry), this));
+    }
+
+    @Override
+    public CoveredResult<KeepAlive> none() {
+      return new CoveredResult<>(Coverage.NONE, this);
+    }
+
+    @Override
+    public CoveredResult<KeepAlive> merge(
+        CoveredResult<KeepAlive> left, CoveredResult<KeepAlive> right) {
+      return new CoveredResult<>(left.coverage().disjointUnion(right.coverage()), this);
+    }
+
+    @Override
+    public byte[] encodeResult(KeepAlive result) {
+      return new byte[0];
+    }
+
+    @Override
+    public KeepAlive decodeResult(ByteBuffer bytes) {
+      return this;
     }
   }
 
@@ -160,57 +173,59 @@ sealed interface TreeOperation<R> {
   /// level 5.
   ///
   /// @param kind says whether each task's entry is a pinned version
-  record Compare(Kind kind, Marks marks) implements TreeOperation<Marks> {
+  record Compare(Kind kind, Marks marks) implements TreeOperation<Findings> {
     @Override
     public byte[] encodedQuery() {
       return marks.encode();
     }
 
     @Override
-    public Optional<CoveredResult<Marks>> run(Coverage.Entry entry, Context context) {
+    public Optional<CoveredResult<Findings>> run(Coverage.Entry entry, Context context) {
       return context
           .partitions()
           .compare(
               entry.shard(),
               Optional.of(Marks.Mark.of(entry)).filter(_ -> kind == Kind.COMPARE_PINNED),
               marks.restrictedToShards(Set.of(entry.shard())),
-              Timeouts.within(context.deadline(), Timeouts.CALL));
+              Timeouts.within(context.deadline(), Timeouts.CALL))
+          .map(found ->
+              new CoveredResult<>(
+                  found.coverage(),
+                  new Findings(
+                      found.result(),
+                      kind == Kind.COMPARE_LEADERS
+                          ? context.partitions().localState(entry.shard())
+                          : ShardStates.NONE)));
     }
 
     @Override
-    public TreeOperation<Marks> restrictedTo(Set<ShardId> shards) {
+    public TreeOperation<Findings> restrictedTo(Set<ShardId> shards) {
       return new Compare(kind, marks.restrictedToShards(shards));
     }
 
     @Override
-    public boolean accepts(Coverage.Entry asked, Coverage.Entry answered) {
-      return asked.shard().equals(answered.shard());
+    public CoveredResult<Findings> none() {
+      return new CoveredResult<>(Coverage.NONE, new Findings(Marks.NONE, ShardStates.NONE));
     }
 
     @Override
-    public CoveredResult<Marks> none() {
-      return new CoveredResult<>(Coverage.NONE, Marks.NONE);
-    }
-
-    @Override
-    public CoveredResult<Marks> merge(CoveredResult<Marks> left, CoveredResult<Marks> right) {
+    public CoveredResult<Findings> merge(
+        CoveredResult<Findings> left, CoveredResult<Findings> right) {
       return new CoveredResult<>(
           left.coverage().disjointUnion(right.coverage()),
-          new Marks(
-              Stream.concat(left.result().list().stream(), right.result().list().stream())
-                  .toList()));
+          new Findings(
+              left.result().lacking().plus(right.result().lacking()),
+              left.result().states().with(right.result().states(), right.coverage())));
     }
 
     @Override
-    public byte[] encodeResult(Marks lacking) {
-      return lacking.encode();
+    public byte[] encodeResult(Findings found) {
+      return found.encode();
     }
 
     @Override
-    public Marks decodeResult(ByteBuffer bytes) {
-      var encoded = new byte[bytes.remaining()];
-      bytes.get(encoded);
-      return Marks.decode(encoded);
+    public Findings decodeResult(ByteBuffer bytes) {
+      return Findings.decode(bytes);
     }
   }
 

@@ -101,7 +101,8 @@ class PartitionRecordsTest {
                     0,
                     0,
                     0,
-                    new RecordCommand.Advance(0, all))))
+                    new RecordCommand.Advance(0, all),
+                    null)))
         .isTrue();
   }
 
@@ -115,9 +116,9 @@ class PartitionRecordsTest {
 
   /// Twice, with a checkpoint in between.
   private PartitionRecords.Snapshot apply(RecordCommand command) {
-    records.apply(command, new long[0]);
+    records.apply(command, new VersionFloors(new long[0], null));
     records = new PartitionRecords(records.stored());
-    return records.apply(command, new long[0]);
+    return records.apply(command, new VersionFloors(new long[0], null));
   }
 
   private static Marks marks(Mark mark) {

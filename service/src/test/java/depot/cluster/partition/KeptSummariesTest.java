@@ -1,11 +1,11 @@
 package depot.cluster.partition;
 
-import depot.plan.ShardId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
+import depot.plan.ShardId;
 import depot.query.NetQuery;
 import depot.query.PartitionSnapshot;
 import depot.query.PartitionSummary;
@@ -113,7 +113,7 @@ class KeptSummariesTest {
 
   @Test
   void aPartitionThatHasLeftTakesItsFilesWithIt() throws IOException {
-    settled().update(List.of(), partition -> partition == 0);
+    settled().update(List.of(), ShardId.root(0)::equals);
 
     assertThat(directory.resolve("0")).isNotEmptyDirectory();
     assertThat(directory.resolve("1")).isEmptyDirectory();
@@ -155,8 +155,8 @@ class KeptSummariesTest {
     }
 
     @Override
-    public int partition() {
-      return partition;
+    public ShardId shard() {
+      return ShardId.root(partition);
     }
 
     @Override
@@ -169,7 +169,7 @@ class KeptSummariesTest {
       summarised++;
       var summary = PartitionSummary.of(kind, PLANE, snapshot());
       if (purgedMeanwhile.isPresent()) {
-        purgedMeanwhile.get().purge(partition, _ -> false);
+        purgedMeanwhile.get().purge(shard(), _ -> false);
       }
       return Optional.of(summary);
     }

@@ -3,6 +3,7 @@ package depot.cluster.tree;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.cluster.partition.ShardStates;
 import depot.plan.Coverage;
 import depot.plan.ShardId;
 import depot.query.CoveredResult;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class ResponseMergerTest {
   private final TreeOperation.Pin pin = new TreeOperation.Pin();
-  private final ResponseMerger<TreeOperation.CoverageOnly> merger = new ResponseMerger<>(pin);
+  private final ResponseMerger<ShardStates> merger = new ResponseMerger<>(pin);
 
   @Test
   void aSlowCallThatEndsTakesThePlaceOfItsHedgesParts() {
@@ -45,11 +46,11 @@ class ResponseMergerTest {
         .isEqualTo(Map.of(ShardId.root(1), "first", ShardId.root(2), "first"));
   }
 
-  private TreeResponse<TreeOperation.CoverageOnly> response(String node, Integer... partitions) {
+  private TreeResponse<ShardStates> response(String node, Integer... partitions) {
     List<Coverage.Entry> entries =
         Stream.of(partitions).map(partition -> new Coverage.Entry(partition, 1, 1)).toList();
     return new TreeResponse<>(
-        new CoveredResult<>(new Coverage(entries), pin),
+        new CoveredResult<>(new Coverage(entries), ShardStates.NONE),
         Stream.of(partitions).collect(toMap(ShardId::root, _ -> node)),
         0);
   }
