@@ -217,7 +217,8 @@ public record Load(
   /// After a lost seal two shards may have one batch, so the total stops at the manifest's.
   public Load withRows(LoadShare total, Optional<LoadShare> own) {
     long saved = Math.min(total.rows(), manifest.rows());
-    return new Load(partition, manifest, state, saved, total.rowsBySender(), reopenings, stage, own);
+    return new Load(
+        partition, manifest, state, saved, total.rowsBySender(), reopenings, stage, own);
   }
 
   /// After a batch of its own shard was saved or taken back.

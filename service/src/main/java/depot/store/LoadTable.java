@@ -1,14 +1,12 @@
 package depot.store;
 
-import java.util.stream.Stream;
-import java.util.function.BooleanSupplier;
-import depot.load.LoadShare;
 import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.load.Load;
 import depot.load.Load.State;
 import depot.load.LoadManifest;
 import depot.load.LoadPeriod;
+import depot.load.LoadShare;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,15 +14,17 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
-/// The loads of one partition, or one shard's [shares][ShardLoads] of them. It depends on the log alone. Which batches of a load are saved is in
-/// their receipts; see [LoadBatch#batchId]. Not thread-safe; [PartitionStore] guards it.
+/// The loads of one partition, or one shard's [shares][ShardLoads] of them. It depends on the log
+/// alone. Which batches of a load are saved is in their receipts; see [LoadBatch#batchId]. Not
+/// thread-safe; [PartitionStore] guards it.
 ///
 /// A change that is not allowed throws [RefusedException].
 final class LoadTable {
   /// Bounds what a pin and the status carry.
   private static final int MAX_OPEN_LOADS = 4096;
-
 
   /// Loads are on the heap for ever. See [Load#records].
   static final int MAX_RECORDS = 1 << 17;

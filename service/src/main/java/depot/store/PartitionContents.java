@@ -99,7 +99,9 @@ final class PartitionContents {
     this.directory = directory;
     this.settings = settings;
     this.pins = new PinnedVersions(settings.maxPins(), manifest.pins(), nowMillis);
-    this.loads = new LoadTable(shard.partition(), () -> !shard.isRoot() || state.isSealed(), manifest.loads());
+    this.loads =
+        new LoadTable(
+            shard.partition(), () -> !shard.isRoot() || state.isSealed(), manifest.loads());
     this.walks = manifest.walks();
     this.removals = new RemovalTable(manifest.removals());
     removals.noteForgottenErasure(manifest.forgottenErasure());

@@ -125,7 +125,7 @@ public final class PartitionStore implements AutoCloseable {
     this.digests = new VersionDigests(this, contents);
     this.remover = new Remover(contents, space, shard.isRoot());
     this.shares = new ShardLoads(contents, remover, shard.isRoot());
-    this.snapshots = new SnapshotReader(shard.code(), contents, digests, views, clock);
+    this.snapshots = new SnapshotReader(shard, contents, digests, views, clock);
   }
 
   /// Makes one change, whose receipt gets a [salt][BatchKey].
@@ -175,8 +175,8 @@ public final class PartitionStore implements AutoCloseable {
     return contents.state.withExpiredBefore(contents.expiredBefore);
   }
 
-  /// The same as a batch sees it. Until a restore has ended, the lack of a
-  /// receipt proves nothing, so no seal shows and no batch passes.
+  /// The same as a batch sees it. Until a restore has ended, the lack of a receipt proves nothing,
+  /// so no seal shows and no batch passes.
   public synchronized ShardState shardStateForBatches() {
     return contents.loads.isRestoring() ? ShardState.OPENED : shardState();
   }
@@ -721,7 +721,7 @@ public final class PartitionStore implements AutoCloseable {
   public synchronized Coverage.Entry pin() {
     contents.pins.use(contents.version(), contents.runs.lastVersion(), clock.millis());
     long digest = digests.remember(contents.version(), contents.digest());
-    return new Coverage.Entry(shard.code(), contents.version(), contents.drops(), digest);
+    return new Coverage.Entry(shard, contents.version(), contents.drops(), digest);
   }
 
   /// Pins a version that can still be read, or renews its pin.

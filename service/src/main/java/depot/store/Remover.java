@@ -197,8 +197,8 @@ final class Remover {
   }
 
   /// Forgets what could give away a drop that was removed up to a version: the polygons, and the
-  /// hashes of the earlier small batches and of the loads that have no others. Once the partition has
-  /// split, [LoadStep#FORGET_HASHES] does the latter.
+  /// hashes of the earlier small batches and of the loads that have no others. Once the partition
+  /// has split, [LoadStep#FORGET_HASHES] does the latter.
   void forgetUpTo(long seal) {
     contents.removals.forgetErasuresUpTo(seal);
     contents.masks.forgetUpTo(seal);
@@ -426,7 +426,8 @@ final class Remover {
 
   /// Shard 0 has counted the rows that a closed retraction has left, so it must resume that first.
   private void requireFenced(Load load, Optional<BatchReceipt> saved) {
-    boolean takesRows = saved.filter(it -> contents.find(retractionId(it.id())).isEmpty()).isPresent();
+    boolean takesRows =
+        saved.filter(it -> contents.find(retractionId(it.id())).isEmpty()).isPresent();
     if (!load.isRetracted()
         || load.stage() == Load.Stage.FENCING
         || (takesRows && load.state() == Load.State.RETRACTED_IN_PART)) {

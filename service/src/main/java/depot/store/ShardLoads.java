@@ -32,7 +32,8 @@ final class ShardLoads {
       Optional<Load> known = table.find(given.id());
       Optional<Load> result =
           switch (step) {
-            case FOLLOW -> known.isPresent() || needsFence(given) ? Optional.of(follow(given)) : known;
+            case FOLLOW ->
+                known.isPresent() || needsFence(given) ? Optional.of(follow(given)) : known;
             case COUNT -> known.map(load -> count(load, given));
             case RECOUNT -> Optional.of(recount(known.orElseGet(() -> emptyCopyOf(given)), given));
             case CHECK_RETRACTION -> known.map(this::requireRetractable);
@@ -156,8 +157,6 @@ final class ShardLoads {
       return true;
     }
     return remover.receiptsOf(load).allMatch(saved -> contents.masks.isClosedBy(saved, purged))
-        && remover
-            .receiptsOf(load)
-            .anyMatch(saved -> saved.drops() == manifest.rowsOfBatch(0));
+        && remover.receiptsOf(load).anyMatch(saved -> saved.drops() == manifest.rowsOfBatch(0));
   }
 }

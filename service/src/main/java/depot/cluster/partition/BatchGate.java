@@ -6,7 +6,6 @@ import depot.shard.ShardState;
 import depot.shard.WriteRules;
 import depot.shard.WriteRules.Outcome;
 import depot.store.Digest;
-import depot.store.LoadBatch;
 import depot.store.PartitionStore;
 import java.io.IOException;
 import java.util.Optional;
@@ -40,8 +39,7 @@ final class BatchGate {
 
   /// The answer of any running replica: [Kind#PASSED], or else [Kind#DONE], which leaves all to the
   /// leader.
-  static PartitionReply lookUp(PartitionStore store, Digest batchId)
-      throws IOException {
+  static PartitionReply lookUp(PartitionStore store, Digest batchId) throws IOException {
     // The state is read first: after a seal, the receipts of batches no longer change.
     ShardState state = store.shardStateForBatches();
     Outcome outcome =

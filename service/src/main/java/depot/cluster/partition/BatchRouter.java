@@ -1,16 +1,16 @@
 package depot.cluster.partition;
 
-import depot.cluster.partition.ShardWalk.StoppedException;
-import depot.store.RefusedException;
-import depot.shard.ShardTree;
-import depot.load.Load;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionReply.Kind;
+import depot.cluster.partition.ShardWalk.StoppedException;
 import depot.cluster.rpc.Timeouts;
+import depot.load.Load;
 import depot.plan.ShardId;
 import depot.shard.Lookup;
+import depot.shard.ShardTree;
 import depot.store.BatchPart;
 import depot.store.LoadBatch;
+import depot.store.RefusedException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -212,7 +212,8 @@ final class BatchRouter {
         return part;
       }
       sum =
-          new PartitionReply(Kind.DONE, part.version(), sum.drops() + part.drops(), 0, part.text()).withState(part.state());
+          new PartitionReply(Kind.DONE, part.version(), sum.drops() + part.drops(), 0, part.text())
+              .withState(part.state());
     }
     return sum;
   }

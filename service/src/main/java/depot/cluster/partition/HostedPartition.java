@@ -13,7 +13,6 @@ import depot.raft.ReplicaStatus;
 import depot.raft.ReplicaStatus.Phase;
 import depot.store.BackupReceipt;
 import depot.store.Digest;
-import depot.store.LoadBatch;
 import depot.store.LoadQuery;
 import depot.store.PartitionStore;
 import depot.store.RemovedPlaces;
@@ -65,8 +64,7 @@ record HostedPartition(
     Optional<PartitionReply> passed =
         BatchGate.batchOf(command.unwrapped())
             .filter(_ -> machine.store().filter(PartitionStore::isSealed).isPresent())
-            .flatMap(
-                batch -> lookUp(batch.part().batch().id()))
+            .flatMap(batch -> lookUp(batch.part().batch().id()))
             .filter(reply -> reply.kind() == Kind.PASSED);
     if (passed.isPresent()) {
       return passed.get();

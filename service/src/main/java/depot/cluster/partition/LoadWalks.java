@@ -1,11 +1,10 @@
 package depot.cluster.partition;
 
-import java.util.stream.Stream;
+import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.partition.LoadCommand.ListLoads;
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.cluster.partition.ShardWalk.StoppedException;
 import depot.cluster.partition.WalkCommand.ApplyToLoads;
-import depot.cluster.catalog.ExpectedRevision;
 import depot.load.Load;
 import depot.load.Load.Stage;
 import depot.load.LoadManifest;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /// Opens, closes and lists the loads of one partition, from any node. Shard 0 decides; once it is
 /// sealed, the other shards are told and their rows are counted. See
@@ -124,7 +124,8 @@ record LoadWalks(ShardWalk walk, ShardId root) {
       // Only a fence may begin a share. No other entry keeps a hash in a log after a purge.
       List<Load> told =
           some.stream()
-              .map(it -> it.stage() == Stage.FENCING ? it.withoutFingerprints() : it.withoutHashes())
+              .map(
+                  it -> it.stage() == Stage.FENCING ? it.withoutFingerprints() : it.withoutHashes())
               .toList();
       Map<String, List<Load>> shares = byId(below(LoadStep.FOLLOW, told));
       List<Load> sums =
@@ -213,7 +214,8 @@ record LoadWalks(ShardWalk walk, ShardId root) {
           new ApplyToLoads(shard.getKey(), LoadStep.LIST_GUESSABLE, List.of(), shard.getValue());
       guessable.addAll(walk.at(list).loads());
     }
-    for (List<Load> some : pagesOf(byId(guessable).values().stream().map(List::getFirst).toList())) {
+    for (List<Load> some :
+        pagesOf(byId(guessable).values().stream().map(List::getFirst).toList())) {
       List<Load> ended = walk.at(new ApplyToLoads(root, LoadStep.FORGET_HASHES, some)).loads();
       var _ = below(LoadStep.FORGET_HASHES, ended);
     }
@@ -234,7 +236,8 @@ record LoadWalks(ShardWalk walk, ShardId root) {
       throws StoppedException, InterruptedException {
     var loads = new ArrayList<>(first.loads());
     for (List<Load> page = first.loads(); page.size() == LoadQuery.MAX_LOADS_PER_PAGE; ) {
-      page = walk.at(new ListLoads(shard, new LoadQuery(state, "", "", page.getLast().id()))).loads();
+      page =
+          walk.at(new ListLoads(shard, new LoadQuery(state, "", "", page.getLast().id()))).loads();
       loads.addAll(page);
     }
     return loads;

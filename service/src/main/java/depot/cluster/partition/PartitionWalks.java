@@ -45,7 +45,10 @@ public final class PartitionWalks {
             timeout,
             (walk, _) ->
                 erasing[0] =
-                    new RemovalWalks(walk).unfinished(ShardId.root(partition)).erasure().isPresent());
+                    new RemovalWalks(walk)
+                        .unfinished(ShardId.root(partition))
+                        .erasure()
+                        .isPresent());
     if (reply.kind() != Kind.DONE) {
       throw new IOException("partition %s is unavailable: %s".formatted(partition, reply.text()));
     }

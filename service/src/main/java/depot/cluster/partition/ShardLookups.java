@@ -68,8 +68,7 @@ final class ShardLookups {
   }
 
   Optional<ShardState> stateOf(ShardId shard) {
-    return ask(new Request(shard.code(), new Digest(0, 0)))
-        .map(PartitionReply::state);
+    return ask(new Request(shard.code(), new Digest(0, 0))).map(PartitionReply::state);
   }
 
   private Optional<PartitionReply> ask(Request request) {

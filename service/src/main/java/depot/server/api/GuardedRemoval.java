@@ -41,7 +41,9 @@ record GuardedRemoval(
       return count;
     }
     long drops = count.drops();
-    if (drops > 0 && !count.replayed() && expected.map(it -> !it.matches(drops)).orElseGet(() -> isLarge(drops))) {
+    if (drops > 0
+        && !count.replayed()
+        && expected.map(it -> !it.matches(drops)).orElseGet(() -> isLarge(drops))) {
       throw new ProblemException(
           409,
           "this would take %,d drops of partition %s, %s; nothing was changed. Check the request with ?dryRun=true, and then give that count as ?expect="
