@@ -8,17 +8,19 @@ package depot.client;
 /// @param remaining for an erasure that was made before, the drops that are now in its area
 /// @param removedBefore for a dry run, what the same erasure or expiry has taken already
 /// @param needsExpect for a dry run, whether the removal is refused unless its count is given
+/// @param shard whose version it is: that of a retracted batch, or else 0
 public record RemovalAcknowledgment(
     int partition,
     long version,
     long removed,
     long remaining,
     long removedBefore,
-    boolean needsExpect) {
+    boolean needsExpect,
+    int shard) {
   /// It is no member of the body, which is the same for every repeat.
   public static final String REMAINING_HEADER = "Depot-Remaining";
 
   public RemovalAcknowledgment(int partition, long version, long removed) {
-    this(partition, version, removed, 0, 0, false);
+    this(partition, version, removed, 0, 0, false, 0);
   }
 }

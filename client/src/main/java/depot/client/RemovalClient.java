@@ -106,6 +106,7 @@ public record RemovalClient(
         removed,
         reply.headers().firstValueAsLong(RemovalAcknowledgment.REMAINING_HEADER).orElse(0),
         json.path("removedBefore").asLong(0),
-        json.path("needsExpect").asBoolean(false));
+        json.path("needsExpect").asBoolean(false),
+        json.path("shard").asInt(0));
   }
 }

@@ -225,7 +225,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
               point.shard(),
               kept ->
                   kept.version() >= point.removal()
-                      && digestAt(ShardId.only(kept.partition()), kept.version())
+                      && digestAt(kept.shard(), kept.version())
                           .equals(OptionalLong.of(kept.digest())));
     }
     return left;

@@ -146,7 +146,7 @@ public final class PartitionLeaders {
               Timeouts.after(timeout));
     }
     return last.kind() == Kind.DONE
-        ? Optional.of(new PurgePoint(shard.asPartition(), begun.version(), begun.drops()))
+        ? Optional.of(new PurgePoint(shard.code(), begun.version(), begun.drops()))
         : Optional.empty();
   }
 
@@ -202,6 +202,19 @@ public final class PartitionLeaders {
   public PartitionReply listLoads(int partition, LoadQuery query, Duration timeout)
       throws InterruptedException {
     return ShardWalk.orRefusal(() -> loadsOf(partition, timeout).list(query));
+  }
+
+  /// The answer's `drops` are those of all the partition's shards.
+  public PartitionReply countDrops(int partition, Duration timeout) throws InterruptedException {
+    ShardWalk walk = walk(timeout);
+    var pin = new PartitionCommand.Pin(ShardId.root(partition));
+    return ShardWalk.orRefusal(() -> {
+      PartitionReply root = ShardWalk.requireDone(pinEitherWay(pin.shard(), Timeouts.after(timeout)));
+      List<PartitionReply> below =
+          walk.goesOn(pin, root) ? walk.below(partition, PartitionCommand.Pin::new) : List.of();
+      long drops = root.drops() + below.stream().mapToLong(PartitionReply::drops).sum();
+      return new PartitionReply(Kind.DONE, root.version(), drops, 0, "");
+    });
   }
 
   public PartitionWalks walks() {

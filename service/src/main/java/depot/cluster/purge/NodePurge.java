@@ -1,5 +1,9 @@
 package depot.cluster.purge;
 
+import depot.plan.ShardId;
+import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.HashMap;
 import depot.cluster.archive.CompleteCuts;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.UnlistedBodies;
@@ -179,8 +183,18 @@ public final class NodePurge {
     List<String> aside = List.of();
     int deleted = 0;
     try {
-      purgeReplicas(request.points(), round.outcome, remaining);
-      planning.discardSummaries(request.points());
+      var points = new ArrayList<>(request.points());
+      var seals = new HashMap<ShardId, Long>();
+      if (round.outcome != null) {
+        List<Long> roots = round.outcome.seals();
+        IntStream.range(0, roots.size()).forEach(it -> seals.put(ShardId.root(it), roots.get(it)));
+        for (PlanPurge.OtherShard other : round.outcome.others()) {
+          points.add(other.point());
+          seals.put(other.point().shard(), other.seal());
+        }
+      }
+      purgeReplicas(points, seals, remaining);
+      planning.discardSummaries(points);
       if (request.deleteForeign()) {
         DurableFiles.deleteTree(foreign);
       }
@@ -229,23 +243,20 @@ public final class NodePurge {
     return progress.activity();
   }
 
+  /// @param seals none until the plans have been examined
   private void purgeReplicas(
-      List<PurgePoint> points, PlanPurge.@Nullable Outcome outcome, List<String> remaining)
+      List<PurgePoint> points, Map<ShardId, Long> seals, List<String> remaining)
       throws IOException {
     for (PurgePoint point : points) {
-      int partition = point.partition();
+      Long seal = seals.get(point.shard());
       // Asked first: forgetting those places makes the replica's checkpoints count as old again.
-      boolean remembers =
-          outcome != null
-              && partition >= 0
-              && partition < outcome.seals().size()
-              && partitions.remembersRemovedPlaces(point.shard(), outcome.seals().get(partition));
+      boolean remembers = seal != null && partitions.remembersRemovedPlaces(point.shard(), seal);
       Optional<String> left =
           remembers ? Optional.of("a replica that is behind") : partitions.purge(point);
       if (left.isEmpty() && partitions.statistics(point.shard()).isEmpty()) {
         left = idleReplica(topology.map().groupOf(point.shard()));
       }
-      left.ifPresent(what -> remaining.add("partition %s: %s".formatted(partition, what)));
+      left.ifPresent(what -> remaining.add("partition %s: %s".formatted(point.shard(), what)));
     }
     for (Path kept : ReplicasOnDisk.differing(groups)) {
       remaining.add(

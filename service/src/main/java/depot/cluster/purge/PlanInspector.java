@@ -1,5 +1,6 @@
 package depot.cluster.purge;
 
+import java.util.function.LongPredicate;
 import depot.cut.BoxFetcher;
 import depot.cut.Cut;
 import depot.cut.VacatedSites;
@@ -31,7 +32,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Decides whether a plan shows a removed place. Every coordinate of a plan is of one of three
-/// kinds, and none counts while the cluster has a drop on it. Not thread-safe.
+/// kinds, and none counts while the cluster has a drop on it. Safe for threads.
 ///
 /// - A *drop*: a row of the certificate, the farthest drop, or the drop under a site. It counts if
 ///   it is gone, whatever took it. The sides of a box of the certificate or the assignment show the
@@ -74,12 +75,12 @@ final class PlanInspector {
   /// plans that start from it may keep.
   ///
   /// @param known such sites of other plans
-  /// @param examined the ids of the plans whose removed sites are all among those
-  Optional<Points> inspect(Plan plan, PlaceFilter known, Set<Long> examined) {
+  /// @param examined holds for the ids of the plans whose removed sites are all among those
+  Optional<Points> inspect(Plan plan, PlaceFilter known, LongPredicate examined) {
     boolean originUnknown =
         plan.forEachK().stream()
             .flatMap(one -> Stream.ofNullable(one.movement()))
-            .anyMatch(moved -> moved.fromPlan() != 0 && !examined.contains(moved.fromPlan()));
+            .anyMatch(moved -> moved.fromPlan() != 0 && !examined.test(moved.fromPlan()));
     Points sites = Points.of(space);
     boolean anyMayHaveExpired = removals.precedesUnrecordedExpiry(plan.coverage());
     boolean shows =
@@ -178,7 +179,7 @@ final class PlanInspector {
   }
 
   /// The erased polygons, less those that have drops again and were erased before a plan.
-  private Optional<Area> erasedFor(Plan plan) {
+  private synchronized Optional<Area> erasedFor(Plan plan) {
     if (refilled == null) {
       refilled = new HashSet<>(withDrops(List.copyOf(removals.polygons())));
     }

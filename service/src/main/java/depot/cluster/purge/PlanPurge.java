@@ -1,5 +1,11 @@
 package depot.cluster.purge;
 
+import java.util.stream.IntStream;
+import java.util.function.LongPredicate;
+import java.util.Objects;
+import java.io.UncheckedIOException;
+import depot.cluster.membership.BoundedFanOut;
+import depot.cluster.partition.PurgePoint;
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.CompleteCuts;
 import depot.cluster.archive.PlanArchive;
@@ -35,12 +41,25 @@ final class PlanPurge {
   private static final Logger log = LoggerFactory.getLogger(PlanPurge.class);
   private static final Duration QUERY_TIMEOUT = Duration.ofMinutes(1);
 
-  interface Removals {
-    /// Adds each partition's removed places, and returns the version of each one's seal.
-    List<Long> seal(ClusterRemovals found) throws IOException;
+  /// A small plan takes a few round trips of the tree, and little processor time.
+  private static final int MAX_PLANS_AT_ONCE = 16;
 
-    void forget(List<Long> seals) throws IOException;
+  private static final long MAX_BYTES_AT_ONCE = 8 << 20;
+
+  interface Removals {
+    /// Begins to purge the shards below shards 0, and adds each shard's removed places.
+    Seals seal(ClusterRemovals found) throws IOException;
+
+    void forget(Seals seals) throws IOException;
   }
+
+  /// The versions up to which the shards forget their removed places.
+  ///
+  /// @param roots those of shards 0, by partition
+  record Seals(List<Long> roots, List<OtherShard> others) {}
+
+  /// A shard below shard 0. Clients name only partitions, and so bring no point for it.
+  record OtherShard(PurgePoint point, long seal) {}
 
   interface Planners {
     /// Of every planner, each of which will start from no plan that has one of these sites.
@@ -72,7 +91,16 @@ final class PlanPurge {
   /// @param bodies the keys of the withdrawn plans
   /// @param seals by partition, the version up to which its removed places are forgotten
   /// @param catalogIndex no later entry of the catalog's log has what it forgot
-  record Outcome(List<String> bodies, List<Long> seals, long catalogIndex) {}
+  /// @param otherShards empty from a node of release 0.3.0
+  record Outcome(
+      List<String> bodies,
+      List<Long> seals,
+      long catalogIndex,
+      Optional<List<OtherShard>> otherShards) {
+    List<OtherShard> others() {
+      return otherShards.orElse(List.of());
+    }
+  }
 
   private final Cluster cluster;
   private final ClusterRemovals removals = new ClusterRemovals();
@@ -84,7 +112,7 @@ final class PlanPurge {
   private final Set<Long> examined = new HashSet<>();
 
   private PlaceFilter removedSites = PlaceFilter.EMPTY;
-  private List<Long> seals = List.of();
+  private Seals seals = new Seals(List.of(), List.of());
   private long newestExamined;
   private volatile String activity = "plans that are still to be examined";
 
@@ -105,7 +133,7 @@ final class PlanPurge {
   /// After a failure it may be run again, and goes on from the last plan that it examined.
   Outcome run() throws IOException, InterruptedException {
     // Only once: the plans that have passed were not examined for later removals.
-    if (seals.isEmpty()) {
+    if (seals.roots().isEmpty()) {
       seals = cluster.removals().seal(removals);
     }
     var requests = new RequestWait(cluster);
@@ -119,14 +147,14 @@ final class PlanPurge {
     requests.await(removedSites, text -> activity = text);
     for (boolean mayHaveHeirs = withdrawNew(this::inspect);
         mayHaveHeirs;
-        mayHaveHeirs = withdrawNew(() -> this::inherited)) {
+        mayHaveHeirs = withdrawNew(() -> (plan, _) -> inherited(plan))) {
       requests.await(removedSites, text -> activity = text);
     }
     forgetQuestions(requests);
     // First, so that the partitions take their checkpoints while the catalog's log is padded.
     cluster.removals().forget(seals);
     long index = cluster.catalog().closeFile();
-    return new Outcome(List.copyOf(withdrawn.values()), seals, index);
+    return new Outcome(List.copyOf(withdrawn.values()), seals.roots(), index, Optional.of(seals.others()));
   }
 
   /// Of all requests but the open ones.
@@ -135,10 +163,16 @@ final class PlanPurge {
     cluster.archive().forgetQuestions(requests.open(removedSites));
   }
 
-  /// Gives a test of plans, whose result is as for [PlanInspector#inspect].
-  private interface Inspection {
-    Function<Plan, Optional<Points>> begin() throws IOException;
+  /// Its result is as for [PlanInspector#inspect]. Several threads may call it.
+  private interface PlanTest {
+    Optional<Points> apply(Plan plan, LongPredicate examined);
   }
+
+  private interface Inspection {
+    PlanTest begin() throws IOException;
+  }
+
+  private record Finding(PlanListing listing, boolean readable, Optional<Points> sites) {}
 
   /// Examines the plans that it has not seen, the oldest first. Returns whether it withdrew one
   /// that has a site on a removed place.
@@ -152,20 +186,79 @@ final class PlanPurge {
       return false;
     }
     // After the listing, so that the cut has each drop of these plans unless it was removed.
-    Function<Plan, Optional<Points>> test = inspection.begin();
+    PlanTest test = inspection.begin();
     boolean anySite = false;
-    for (PlanListing listing : plans) {
-      Optional<Plan> plan = read(listing);
-      Optional<Points> sites = plan.map(test).orElse(Optional.of(Points.of(cluster.space())));
-      plan.ifPresent(_ -> examined.add(listing.id()));
-      if (sites.isPresent()) {
-        removedSites = removedSites.with(sites.get());
-        anySite |= !sites.get().isEmpty();
-        withdraw(listing);
+    for (int done = 0; done < plans.size(); ) {
+      activity =
+          "%,d plans that are still to be examined, and may yet be withdrawn"
+              .formatted(plans.size() - done);
+      PlaceFilter known = removedSites;
+      for (Finding finding : examine(nextGroup(plans.subList(done, plans.size())), test)) {
+        if (finding.readable()) {
+          examined.add(finding.listing().id());
+        }
+        Points sites = finding.sites().orElse(Points.of(cluster.space()));
+        if (finding.sites().isPresent()) {
+          removedSites = removedSites.with(sites);
+          anySite |= !sites.isEmpty();
+          withdraw(finding.listing());
+        }
+        newestExamined = finding.listing().id();
+        done++;
+        // The rest of the group may have inherited such a site, and is examined again.
+        if (IntStream.range(0, sites.size()).anyMatch(site -> !known.mayContain(sites, site))) {
+          break;
+        }
       }
-      newestExamined = listing.id();
     }
     return anySite;
+  }
+
+  private static List<PlanListing> nextGroup(List<PlanListing> left) {
+    int count = 1;
+    for (long bytes = left.getFirst().header().bodyBytes();
+        count < Math.min(left.size(), MAX_PLANS_AT_ONCE);
+        count++) {
+      bytes += left.get(count).header().bodyBytes();
+      if (bytes > MAX_BYTES_AT_ONCE) {
+        break;
+      }
+    }
+    return left.subList(0, count);
+  }
+
+  /// Side by side, each as if those before it had shown no further removed site.
+  private List<Finding> examine(List<PlanListing> group, PlanTest test) throws IOException {
+    List<Optional<Plan>> plans;
+    try {
+      plans = BoundedFanOut.map(group, this::readUnchecked);
+    } catch (UncheckedIOException failure) {
+      throw Objects.requireNonNull(failure.getCause());
+    }
+    List<Integer> indexes = IntStream.range(0, group.size()).boxed().toList();
+    return BoundedFanOut.map(
+        indexes,
+        index -> {
+          LongPredicate isExamined =
+              id ->
+                  examined.contains(id)
+                      || IntStream.range(0, index)
+                          .anyMatch(it -> group.get(it).id() == id && plans.get(it).isPresent());
+          Optional<Plan> plan = plans.get(index);
+          return new Finding(
+              group.get(index),
+              plan.isPresent(),
+              plan.map(it -> test.apply(it, isExamined))
+                  .orElse(Optional.of(Points.of(cluster.space()))));
+        });
+  }
+
+  private Optional<Plan> readUnchecked(PlanListing listing) {
+    try {
+      return read(listing);
+    } catch (ArchiveUnavailableException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   /// Empty if no sound copy is left. A damaged one may still hold a removed place.
@@ -190,7 +283,7 @@ final class PlanPurge {
     }
   }
 
-  private Function<Plan, Optional<Points>> inspect() throws IOException {
+  private PlanTest inspect() throws IOException {
     Cut cut = cluster.cuts().pinAllDespiteLosses(QUERY_TIMEOUT);
     var inspector =
         new PlanInspector(
@@ -201,7 +294,7 @@ final class PlanPurge {
                     cut.coverage(),
                     Timeouts.after(QUERY_TIMEOUT),
                     cut.timeoutSeconds()));
-    return plan -> inspector.inspect(plan, removedSites, examined);
+    return (plan, isExamined) -> inspector.inspect(plan, removedSites, isExamined);
   }
 
   /// For a plan that was asked for after the purge began. A wider test could keep the purge going

@@ -43,7 +43,7 @@ record GuardedRemoval(
     long drops = count.drops();
     if (drops > 0
         && !count.replayed()
-        && expected.map(it -> !it.matches(drops)).orElseGet(() -> isLarge(drops))) {
+        && (expected.isPresent() ? !expected.get().matches(drops) : isLarge(drops))) {
       throw new ProblemException(
           409,
           "this would take %,d drops of partition %s, %s; nothing was changed. Check the request with ?dryRun=true, and then give that count as ?expect="
@@ -60,7 +60,7 @@ record GuardedRemoval(
   /// The body of the answer, with what only a dry run tells.
   ///
   /// @param conflict what to say if the id is known with other content
-  ObjectNode describe(PartitionReply outcome, String conflict) {
+  ObjectNode describe(PartitionReply outcome, String conflict) throws InterruptedException {
     ObjectNode body = RemovalRoutes.describe(partition, conflict, outcome);
     if (dryRun && outcome.replayed()) {
       body.put("removedBefore", outcome.removedBefore());
@@ -70,16 +70,16 @@ record GuardedRemoval(
     return body;
   }
 
-  private boolean isLarge(long drops) {
+  private boolean isLarge(long drops) throws InterruptedException {
     return drops > MAX_UNCONFIRMED_DROPS && 100 * drops > MAX_UNCONFIRMED_PERCENT * dropsHeld();
   }
 
-  private long dropsHeld() {
-    return leaders
-        .pin(ShardId.only(partition), Timing.CLIENT_COMMIT)
-        .orElseThrow(() ->
-            new ProblemException(
-                503, "partition %s is unavailable; nothing was changed".formatted(partition)))
-        .drops();
+  private long dropsHeld() throws InterruptedException {
+    PartitionReply held = leaders.countDrops(partition, Timing.CLIENT_COMMIT);
+    if (held.kind() != PartitionReply.Kind.DONE) {
+      throw new ProblemException(
+          503, "partition %s is unavailable; nothing was changed".formatted(partition));
+    }
+    return held.drops();
   }
 }

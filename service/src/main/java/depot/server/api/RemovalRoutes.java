@@ -1,5 +1,6 @@
 package depot.server.api;
 
+import depot.cluster.partition.PurgePoint;
 import depot.client.RemovalAcknowledgment;
 import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.Topology;
@@ -147,10 +148,15 @@ public final class RemovalRoutes {
   private HttpReply beginPurge(HttpCall call) throws InterruptedException {
     call.requireOnlyParameters();
     int partition = batches.partition(call);
+    // The other shards follow in the nodes' steps.
+    PartitionReply walked = leaders.walks().finish(partition, Timing.CLIENT_COMMIT);
+    Optional<PurgePoint> begun =
+        walked.kind() == PartitionReply.Kind.DONE
+            ? leaders.beginPurge(ShardId.root(partition), Timing.CLIENT_COMMIT)
+            : Optional.empty();
     return HttpReply.json(
         200,
-        leaders
-            .beginPurge(ShardId.only(partition), Timing.CLIENT_COMMIT)
+        begun
             .orElseThrow(() ->
                 new ProblemException(
                     503,
@@ -234,18 +240,23 @@ public final class RemovalRoutes {
   /// @throws ProblemException unless it is done
   static ObjectNode describe(int partition, String conflict, PartitionReply outcome) {
     return switch (outcome.kind()) {
-      case DONE ->
-          JsonMapper.shared()
-              .createObjectNode()
-              .put("partition", partition)
-              .put("version", outcome.version())
-              .put("removed", outcome.drops());
+      case DONE -> {
+        ObjectNode body =
+            JsonMapper.shared()
+                .createObjectNode()
+                .put("partition", partition)
+                .put("version", outcome.version())
+                .put("removed", outcome.drops());
+        yield outcome.shard() == 0 ? body : body.put("shard", outcome.shard());
+      }
       case CONFLICT ->
-          throw new ProblemException(
-                  409,
-                  "%s, as version %s of partition %s; nothing was changed"
-                      .formatted(conflict, outcome.version(), partition))
-              .with("version", outcome.version());
+          throw PartitionRoutes.withShard(
+              outcome,
+              new ProblemException(
+                      409,
+                      "%s, as version %s of partition %s; nothing was changed"
+                          .formatted(conflict, outcome.version(), partition))
+                  .with("version", outcome.version()));
       case REJECTED, FORGOTTEN -> throw new ProblemException(409, outcome.text());
       case BUSY, INCOMPLETE, REFUSED, UNKNOWN, NOT_LEADER, PASSED ->
           throw new ProblemException(

@@ -2,6 +2,7 @@ package depot.cluster.purge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.plan.ShardId;
 import depot.geometry.Polygon;
 import depot.plan.Coverage;
 import depot.store.PlaceFilter;
@@ -14,7 +15,7 @@ class ClusterRemovalsTest {
   void aCutOfOtherPartitionsIsNotTakenToFollowAnErasure() {
     Polygon square = Polygon.rectangle(0, 0, 1, 1);
     var removals = new ClusterRemovals();
-    removals.add(2, new RemovedPlaces(PlaceFilter.EMPTY, Map.of(square, 5L)));
+    removals.add(ShardId.root(2), new RemovedPlaces(PlaceFilter.EMPTY, Map.of(square, 5L)));
     var other = new Coverage.Entry(0, 9, 1);
 
     assertThat(removals.isErasedIn(Coverage.of(other), square)).isFalse();

@@ -2,6 +2,7 @@ package depot.cluster.purge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.plan.ShardId;
 import depot.cut.Cut;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
@@ -253,7 +254,7 @@ class PlanInspectorTest {
     var source = new LocalDropSource(Space.GEO, List.of(now), ForkJoinPool.commonPool());
     var cut = new Cut(source, Coverage.of(now.entry()), Deadline.after(60, System::nanoTime), 60);
     var removals = new ClusterRemovals();
-    removals.add(0, removed);
+    removals.add(ShardId.root(0), removed);
     return new PlanInspector(removals, () -> cut)
         .inspect(plan, PlaceFilter.EMPTY, Set.of(EXAMINED_PLAN));
   }

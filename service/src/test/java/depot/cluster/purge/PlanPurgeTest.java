@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import depot.plan.ShardId;
 import depot.cluster.FakeNetwork;
 import depot.cluster.archive.FakeCatalog;
 import depot.cluster.archive.PlanArchive;
@@ -87,19 +88,19 @@ class PlanPurgeTest {
     var removals =
         new PlanPurge.Removals() {
           @Override
-          public List<Long> seal(ClusterRemovals found) {
+          public PlanPurge.Seals seal(ClusterRemovals found) {
             Polygon square = Polygon.rectangle(50, 50, 51, 51);
             Polygon town = Polygon.rectangle(-1, -1, 1, 1);
-            found.add(0, new RemovedPlaces(PlaceFilter.EMPTY, Map.of(square, 2L, town, 2L)));
+            found.add(ShardId.root(0), new RemovedPlaces(PlaceFilter.EMPTY, Map.of(square, 2L, town, 2L)));
             erasedLater.forEach(
-                it -> found.add(0, new RemovedPlaces(PlaceFilter.EMPTY, Map.of(it, 5L))));
+                it -> found.add(ShardId.root(0), new RemovedPlaces(PlaceFilter.EMPTY, Map.of(it, 5L))));
             steps.add("seal");
-            return List.of(5L);
+            return new PlanPurge.Seals(List.of(5L), List.of());
           }
 
           @Override
-          public void forget(List<Long> seals) {
-            steps.add("forget " + seals);
+          public void forget(PlanPurge.Seals seals) {
+            steps.add("forget " + seals.roots());
           }
         };
     cluster =
