@@ -5,11 +5,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 
-/// Finds the loads of which a cut holds only a part, in partitions that have split.
+/// Finds the loads of which a cut may hold only a part, in partitions that have split.
 ///
 /// Each shard's pin lists its own [share][Load#asPinnedShare]. It goes on doing so after the load
-/// has ended, for far longer than the pins of a plan may lie apart. So a cut lists every share of a
-/// load, or else all its pins came after that load's last batch.
+/// has ended, for far longer than the pins of a plan may lie apart. So if a cut holds a part of a
+/// load, some pin lists it. Not all need do, so a sum is only a lower bound.
 public final class LoadShares {
   private LoadShares() {}
 
@@ -34,7 +34,6 @@ public final class LoadShares {
           Math.max(rows, other.rows), Math.min(rowsAtEnd, other.rowsAtEnd), saved + other.saved);
     }
 
-    /// An unfinished restore is listed with no saved row.
     boolean isWhole() {
       return saved > 0 && saved == rowsAtEnd;
     }

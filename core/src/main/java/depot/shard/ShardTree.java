@@ -45,6 +45,15 @@ public record ShardTree(SortedMap<Integer, Split> splitByParent, boolean restori
     return firstChildOf(shard) + (int) (idHash << depth >>> 63);
   }
 
+  /// Whether a batch with this hash can come to a shard.
+  public static boolean isOnPath(int shard, long idHash) {
+    int at = ROOT;
+    while (at < shard) {
+      at = childOnPath(at, idHash);
+    }
+    return at == shard;
+  }
+
   public SortedSet<Integer> shards() {
     var shards = new TreeSet<Integer>();
     shards.add(ROOT);

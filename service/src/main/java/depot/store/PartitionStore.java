@@ -123,7 +123,7 @@ public final class PartitionStore implements AutoCloseable {
     var views = new RemovalViews(settings.heap());
     this.compaction = new Compactor(this, contents, views, directory, settings, clock);
     this.digests = new VersionDigests(this, contents);
-    this.remover = new Remover(contents, space, shard.isRoot());
+    this.remover = new Remover(contents, space, shard);
     this.shares = new ShardLoads(contents, remover, shard.isRoot());
     this.snapshots = new SnapshotReader(shard, contents, digests, views, clock);
   }
@@ -507,6 +507,13 @@ public final class PartitionStore implements AutoCloseable {
   /// Before a batch of a load, or its retraction: takes over what shard 0 has of that load.
   public synchronized void followLoad(Load granted) {
     shares.followGrant(granted);
+  }
+
+  /// Its shares of some loads at a version, however old. Empty if that has not been reached.
+  public synchronized Optional<List<LoadCount>> countLoads(List<String> ids, long version) {
+    return closed || version > contents.version()
+        ? Optional.empty()
+        : Optional.of(shares.count(ids, version));
   }
 
   /// The unfinished loads, and those that pins still list.

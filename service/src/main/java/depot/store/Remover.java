@@ -1,5 +1,7 @@
 package depot.store;
 
+import depot.shard.ShardTree;
+import depot.plan.ShardId;
 import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.geometry.Polygon;
@@ -46,11 +48,10 @@ final class Remover {
   private final PartitionContents contents;
   private final Space space;
   private final ErasureHistory history;
-  private final boolean root;
+  private final ShardId shard;
 
-  /// @param root whether it is shard 0
-  Remover(PartitionContents contents, Space space, boolean root) {
-    this.root = root;
+  Remover(PartitionContents contents, Space space, ShardId shard) {
+    this.shard = shard;
     this.contents = contents;
     this.space = space;
     this.history = new ErasureHistory(contents);
@@ -109,7 +110,7 @@ final class Remover {
     Optional<Removal> erasure =
         contents.removals.erasureOf(new Area(space, polygons, List.of()), contents.runs.live());
     // The dry run has checked every shard. A refusal below shard 0 would block all later erasures.
-    if (rules.areStrict() && erasure.isPresent() && root) {
+    if (rules.areStrict() && erasure.isPresent() && shard.isRoot()) {
       contents.removals.requireRoomFor(polygons);
     }
     if (dryRun) {
@@ -118,7 +119,7 @@ final class Remover {
       record(places -> places.withErased(polygons, contents.version() + 1));
     }
     contents.lastErasure = contents.version() + 1;
-    if (root && contents.state.isSealed()) {
+    if (shard.isRoot() && contents.state.isSealed()) {
       contents.walks = contents.walks.withErasure(id, polygons);
     }
     return append(erasureKey(id, polygons), scope.encode(), erasure, Optional.empty(), rules);
@@ -165,7 +166,7 @@ final class Remover {
       record(places -> places.withRetracted(expired));
     }
     contents.expiredBefore = before;
-    if (root && contents.state.isSealed()) {
+    if (shard.isRoot() && contents.state.isSealed()) {
       contents.walks = contents.walks.withExpiry(before);
     }
     return append(
@@ -437,7 +438,9 @@ final class Remover {
 
   Stream<BatchReceipt> receiptsOf(Load load) {
     return IntStream.range(0, load.manifest().batches())
-        .mapToObj(index -> contents.find(LoadBatch.batchId(load.id(), index)))
+        .mapToObj(index -> LoadBatch.batchId(load.id(), index))
+        .filter(id -> ShardTree.isOnPath(shard.number(), id.high()))
+        .map(contents::find)
         .flatMap(Optional::stream);
   }
 

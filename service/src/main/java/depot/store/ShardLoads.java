@@ -49,6 +49,35 @@ final class ShardLoads {
     return answer;
   }
 
+  /// Leaves out the loads that it has no share of, and restores, which no plan can have a part of.
+  List<LoadCount> count(List<String> ids, long version) {
+    return ids.stream()
+        .flatMap(id -> table.find(id).stream())
+        .filter(load -> !load.manifest().restore())
+        .map(load -> {
+          long rows = load.manifest().rows();
+          long wholeAt = root && !load.isUnfinished() ? load.savedRows() : rows;
+          return new LoadCount(load.partition(), load.id(), rows, rowsAt(load, version), wholeAt);
+        })
+        .toList();
+  }
+
+  private long rowsAt(Load load, long version) {
+    if (version == contents.version()) {
+      return load.share().rows();
+    }
+    return remover
+        .receiptsOf(load)
+        .filter(saved -> saved.version() <= version)
+        .filter(saved ->
+            contents
+                .find(Remover.retractionId(saved.id()))
+                .filter(retraction -> retraction.version() <= version)
+                .isEmpty())
+        .mapToLong(BatchReceipt::drops)
+        .sum();
+  }
+
   /// A batch that was granted before the fence may still come to a leaf that has had none.
   private boolean needsFence(Load told) {
     return !root

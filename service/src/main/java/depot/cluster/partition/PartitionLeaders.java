@@ -53,6 +53,7 @@ public final class PartitionLeaders {
     this.forwarder = new LeaderForwarder(topology, peers, local);
     this.lookups = new ShardLookups(topology, peers, local);
     this.batches = new BatchRouter(topology, forwarder, lookups);
+    OpenLoadCounts.serve(peers, local);
     this.quorumPins = new QuorumPins(topology, peers, local);
   }
 

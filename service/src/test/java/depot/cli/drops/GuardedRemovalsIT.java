@@ -104,7 +104,7 @@ class GuardedRemovalsIT {
     depot("erase", "--within", area).exits(1);
     assertThat(drops()).isEqualTo(201_199);
     assertThat(new RemovalClient(connection, true).erase(2, "e", POLYGONS))
-        .isEqualTo(new RemovalAcknowledgment(2, 1, 1_001, 0, 0, true));
+        .isEqualTo(new RemovalAcknowledgment(2, 1, 1_001, 0, 0, true, 0));
     for (RemovalClient refused : List.of(removals, removals.expecting(1_012))) {
       assertThatThrownBy(() -> refused.erase(2, "e", POLYGONS))
           .isInstanceOfSatisfying(
@@ -147,7 +147,7 @@ class GuardedRemovalsIT {
     save(3, OLD_INSIDE.repeat(3));
 
     assertThat(removals.erase(1, "ticket", POLYGONS))
-        .isEqualTo(new RemovalAcknowledgment(1, 2, 1, 2, 0, false));
+        .isEqualTo(new RemovalAcknowledgment(1, 2, 1, 2, 0, false, 0));
     assertThat(depot("erase", "--within", area, "--id=ticket").exits(1).err())
         .contains("still has 5 drops", "A new run");
     assertThat(drops()).isEqualTo(6);

@@ -256,7 +256,7 @@ class PlanInspectorTest {
     var removals = new ClusterRemovals();
     removals.add(ShardId.root(0), removed);
     return new PlanInspector(removals, () -> cut)
-        .inspect(plan, PlaceFilter.EMPTY, Set.of(EXAMINED_PLAN));
+        .inspect(plan, PlaceFilter.EMPTY, id -> id == EXAMINED_PLAN);
   }
 
   private static Plan plan(Points site, Points nearestDrop, long served) {
