@@ -51,6 +51,9 @@ public final class FakeGroup {
 
   volatile Replica.Checkpoints checkpoints = new Replica.Checkpoints(0, 0, false);
 
+  /// Runs once, before the next command is committed, as if that were late.
+  final Queue<Runnable> before = new ConcurrentLinkedQueue<>();
+
   final List<PartitionCommand> applied = new CopyOnWriteArrayList<>();
   private final Map<String, StateMachine> machines = new TreeMap<>();
 
@@ -132,6 +135,7 @@ public final class FakeGroup {
       if (command.length > MAX_COMMAND_BYTES) {
         throw new IllegalArgumentException(command.length + " bytes");
       }
+      Optional.ofNullable(before.poll()).ifPresent(Runnable::run);
       return CompletableFuture.completedFuture(
           node.equals(leader) ? commit(command) : new RaftReply.NotLeader(leaderPeer()));
     }

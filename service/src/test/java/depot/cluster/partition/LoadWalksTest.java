@@ -1,0 +1,226 @@
+package depot.cluster.partition;
+
+import static depot.cluster.partition.FakeShards.BRIEFLY;
+import static depot.cluster.partition.FakeShards.TIMEOUT;
+import static depot.cluster.partition.FakeShards.batchesThrough;
+import static depot.cluster.partition.FakeShards.done;
+import static depot.cluster.partition.FakeShards.manifest;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import depot.cluster.partition.PartitionReply.Kind;
+import depot.load.Load;
+import depot.load.Load.State;
+import depot.load.LoadManifest;
+import depot.plan.Coverage;
+import depot.plan.OpenLoad;
+import depot.plan.ShardId;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import depot.store.LoadQuery;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Load `a` has 40 batches of four rows. The first ten are in shard 0, which is sealed.
+class LoadWalksTest {
+  private static final LoadManifest A = manifest("a", 40);
+
+  private FakeShards shards;
+
+  @BeforeEach
+  void start(@TempDir Path root) throws Exception {
+    shards = new FakeShards(root);
+    done(shards.open(A));
+    shards.saveAll("a", 0, 10);
+    shards.split(0);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    shards.close();
+  }
+
+  @Test
+  void aLoadGoesOnInTheChildrenAndCountsOnce() throws Exception {
+    shards.saveAll("a", 0, 20);
+    shards.split(1, 2);
+    assertThat(shards.load("a")).returns(State.OPEN, Load::state).returns(80L, Load::savedRows);
+
+    assertThat(shards.saveAll("a", 0, 40)).containsExactly(0, 1, 2, 3, 4, 5, 6);
+
+    assertThat(shards.drops()).isEqualTo(160);
+    assertThat(shards.load("a"))
+        .returns(State.COMPLETE, Load::state)
+        .returns(Map.of("sender", 160L), Load::rowsBySender);
+  }
+
+  @Test
+  void aLateBatchIsRefusedByALeafThatHadNoShare() throws Exception {
+    shards.beforeNextIn(1, () -> done(shards.close("a", TIMEOUT)));
+
+    PartitionReply late = shards.save("a", batchesThrough(1, "a", 40).getLast());
+
+    assertThat(late.kind()).isEqualTo(Kind.REJECTED);
+    assertThat(late.text()).contains("was closed with 40 of its 160 rows");
+    assertThat(shards.drops()).isEqualTo(40);
+  }
+
+  @Test
+  void andByOneThatWasBornAfterTheFence() throws Exception {
+    shards.beforeNextIn(
+        1,
+        () -> {
+          done(shards.retract("a", 0, false, TIMEOUT));
+          shards.split(1);
+          return null;
+        });
+
+    assertThat(shards.save("a", batchesThrough(1, "a", 40).getLast()).text())
+        .contains("was retracted");
+    assertThat(shards.drops()).isEqualTo(36);
+  }
+
+  @Test
+  void noBatchIsTakenBackUntilEveryShardIsFenced() throws Exception {
+    shards.saveAll("a", 10, 30);
+    // Its first step only checks.
+    shards.beforeNextIn(2, () -> null);
+    shards.beforeNextIn(
+        2,
+        () -> {
+          shards.stop(2);
+          return null;
+        });
+    assertThat(shards.retract("a", 0, false, BRIEFLY).kind()).isEqualTo(Kind.UNKNOWN);
+    assertThat(shards.retract("a", batchesThrough(1, "a", 30).getLast(), false, BRIEFLY).kind())
+        .isEqualTo(Kind.UNKNOWN);
+    assertThat(shards.drops()).isEqualTo(120);
+
+    shards.start(2);
+    shards.restartAll();
+    keepUntil(TIMEOUT, () -> shards.store(2).openLoads().getFirst().isRetracted());
+
+    assertThat(shards.save("a", batchesThrough(2, "a", 40).getLast()).text())
+        .contains("was retracted");
+  }
+
+  @Test
+  void pinsListALoadUntilAWhileAfterItsEnd() throws Exception {
+    shards.saveAll("a", 10, 40);
+    keepUntil(TIMEOUT, () -> shards.store(0).openLoads().isEmpty());
+    assertThat(shards.pin(shards.shards()).openLoads()).hasSize(3);
+
+    keepUntil(Duration.ZERO, () -> shards.store(0).unsettledLoads().isEmpty());
+
+    assertThat(shards.pin(shards.shards()).openLoads()).isEmpty();
+  }
+
+  @Test
+  void aCutHasPartOfALoadThatEndedBetweenItsPins() throws Exception {
+    Coverage early = shards.pin(List.of(1));
+    shards.saveAll("a", 10, 40);
+    assertThat(shards.load("a").state()).isEqualTo(State.COMPLETE);
+
+    Coverage cut = early.disjointUnion(shards.pin(List.of(0, 2)));
+
+    assertThat(shards.openIn(cut)).containsExactly(new OpenLoad(0, "a", 160, cut.drops()));
+  }
+
+  @Test
+  void aCutCountsTheSharesThatItsPinsDoNotList() throws Exception {
+    shards.saveAll("a", 10, 40);
+    keepUntil(Duration.ZERO, () -> shards.store(0).unsettledLoads().isEmpty());
+    Coverage early = shards.pin(List.of(0, 1));
+    for (int index = 0; index < 40; index++) {
+      done(shards.retract("a", index, false, TIMEOUT));
+    }
+
+    Coverage cut = early.disjointUnion(shards.pin(List.of(2)));
+
+    assertThat(shards.openIn(cut)).containsExactly(new OpenLoad(0, "a", 160, early.drops()));
+  }
+
+  @Test
+  void aRecountReopensALoadThatALeafHasLostRowsOf() throws Exception {
+    shards.saveAll("a", 10, 20);
+    Path earlier = shards.checkpoint(1);
+    shards.saveAll("a", 20, 40);
+    keepUntil(Duration.ZERO, () -> shards.store(0).unsettledLoads().isEmpty());
+    shards.group(1).putBack(earlier);
+
+    done(shards.leaders.walks().recover(0, TIMEOUT));
+
+    assertThat(shards.load("a"))
+        .returns(State.OPEN, Load::state)
+        .returns(shards.drops(), Load::savedRows);
+    assertThat(shards.openIn(shards.pin(shards.shards())))
+        .containsExactly(new OpenLoad(0, "a", 160, shards.drops()));
+    shards.saveAll("a", 0, 40);
+    assertThat(shards.load("a").state()).isEqualTo(State.COMPLETE);
+    assertThat(shards.drops()).isEqualTo(160);
+  }
+
+  @Test
+  void aRecountGivesShard0TheLoadsAndRetractionsThatItLacks() throws Exception {
+    done(shards.open(manifest("closed", 9)));
+    shards.saveAll("closed", 0, 5);
+    done(shards.close("closed", TIMEOUT));
+    shards.saveAll("a", 10, 40);
+    Path earlier = shards.checkpoint(0);
+    done(shards.open(manifest("b", 8)));
+    shards.saveAll("b", 0, 8);
+    done(shards.retract("a", 39, false, TIMEOUT));
+    shards.group(0).putBack(earlier);
+
+    done(shards.leaders.walks().recover(0, TIMEOUT));
+
+    assertThat(shards.load("a")).returns(true, Load::isRetracted).returns(156L, Load::savedRows);
+    assertThat(shards.load("b"))
+        .returns(manifest("b", 8), Load::manifest)
+        .returns(State.COMPLETE, Load::state);
+    assertThat(shards.load("closed"))
+        .returns(State.COMPLETE, Load::state)
+        .returns(20L, Load::savedRows);
+  }
+
+  @Test
+  void aPurgeForgetsTheHashOfASmallLoadInEveryShard() throws Exception {
+    done(shards.open(manifest("b", 8)));
+    shards.saveAll("b", 0, 8);
+    shards.saveAll("a", 10, 30);
+    // Only one shard has a removal.
+    Batch other = FakeShards.batch("plain-0", 0);
+    done(shards.leaders.save(0, other, TIMEOUT));
+    done(shards.leaders.retract(0, other, Optional.empty(), false, TIMEOUT));
+    var purged = new TreeMap<ShardId, Long>();
+    shards.shards().forEach(it -> purged.put(new ShardId(0, it), shards.store(it).version()));
+
+    done(shards.leaders.walks().forgetHashes(0, purged, TIMEOUT));
+
+    for (int shard : shards.shards()) {
+      assertThat(shards.store(shard).loads(new LoadQuery("", "", "", "")))
+          .extracting(load -> load.id() + " " + load.manifest().lacksHashes())
+          .as("the open load needs its hash")
+          .containsExactly("a false", "b true");
+    }
+  }
+
+  private void keepUntil(Duration listing, BooleanSupplier condition) {
+    WalkKeeper keeper = shards.keeper(listing);
+    await()
+        .atMost(TIMEOUT)
+        .pollInterval(Duration.ofMillis(5))
+        .until(() -> {
+          keeper.run();
+          return condition.getAsBoolean();
+        });
+  }
+}
