@@ -161,7 +161,10 @@ public final class PartitionClient {
         connection.send(leader == null ? request : request.preferring(leader));
     JsonNode saved = ClusterConnection.json(reply);
     long version = wholeNumber(saved, "version");
+    long shard = saved.has("shard") ? wholeNumber(saved, "shard") : 0;
     if (version < 1
+        || shard < 0
+        || shard > Integer.MAX_VALUE
         || wholeNumber(saved, "partition") != partition
         || wholeNumber(saved, "drops") != drops.size()) {
       throw ClusterConnection.notFromNode(reply);
@@ -171,7 +174,7 @@ public final class PartitionClient {
         .firstValue(LEADER_HEADER)
         .flatMap(address -> connection.learn(address, reply))
         .ifPresent(url -> leaders.put(partition, url));
-    return new BatchAcknowledgment(partition, version, drops.size());
+    return new BatchAcknowledgment(partition, version, drops.size(), (int) shard);
   }
 
   /// Negative if the member is absent, or of another type.

@@ -17,13 +17,22 @@ import java.util.OptionalInt;
 /// @param planRetention after this long a named plan is deleted; empty to keep it for ever
 /// @param dropRetentionMonths how many months of dated drops are kept before the current one
 /// @param backups empty if the cluster keeps none
+/// @param splitAtBytes the size at which a shard that this node leads splits
 public record DataPolicy(
     List<Polygon> allowedArea,
     Optional<Duration> planRetention,
     OptionalInt dropRetentionMonths,
-    Optional<BackupSettings> backups) {
+    Optional<BackupSettings> backups,
+    long splitAtBytes) {
+  public static final long DEFAULT_SPLIT_AT_BYTES = 512_000_000;
+
   public static final DataPolicy NONE =
-      new DataPolicy(List.of(), Optional.empty(), OptionalInt.empty(), Optional.empty());
+      new DataPolicy(
+          List.of(),
+          Optional.empty(),
+          OptionalInt.empty(),
+          Optional.empty(),
+          DEFAULT_SPLIT_AT_BYTES);
 
   String allowedAreaDigest() {
     var encoded = new byte[PolygonCodec.size(allowedArea)];

@@ -21,6 +21,7 @@ import depot.cluster.partition.DropExporter;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PartitionOpener;
 import depot.cluster.partition.ReplayedPartition;
+import depot.cluster.partition.ShardSplitter;
 import depot.cluster.purge.NodePurge;
 import depot.cluster.roads.ClusterRoads;
 import depot.cluster.roads.RoadMapTable;
@@ -45,6 +46,7 @@ import depot.server.api.RecordRoutes;
 import depot.server.api.RemovalRoutes;
 import depot.server.api.RestoreRoutes;
 import depot.server.api.RoadRoutes;
+import depot.server.api.ShardRoutes;
 import depot.server.http.Router;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -84,6 +86,8 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   private final RecordRoutes recordRoutes;
   private final RestoreRoutes restoreRoutes;
   private final GrowthRoutes growthRoutes;
+  private final ShardRoutes shardRoutes;
+  private final ShardSplitter splitter;
   private final PeriodicTask opening;
   private final PeriodicTask migration;
   private final Backups backups;
@@ -155,6 +159,10 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     removalRoutes = new RemovalRoutes(topology, partitions.leaders(), partitionRoutes, purge);
     expiryRoutes = new ExpiryRoutes(partitions.leaders(), partitionRoutes, planning::agreedTime);
     growthRoutes = new GrowthRoutes(catalog);
+    shardRoutes =
+        new ShardRoutes(
+            topology, catalog, partitions.leaders(), partitionRoutes, policy.splitAtBytes());
+    splitter = new ShardSplitter(topology, catalog, peers, partitions, policy.splitAtBytes());
     opening =
         new PeriodicTask(
             "opening-partitions",
@@ -203,6 +211,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     recordRoutes.addTo(router);
     restoreRoutes.addTo(router);
     growthRoutes.addTo(router);
+    shardRoutes.addTo(router);
     removalRoutes.addTo(router);
     expiryRoutes.addTo(router);
     new BackupRoutes(backups).addTo(router);
@@ -279,7 +288,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     var end =
         ReplayedPartition.read(shard, waiting, topology.map().space(), scratch, steadyClock());
     return new StoredLoads(
-        shard.asPartition(), end.contents().version(), end.lastIndex(), end.contents().openLoads());
+        shard.partition(), end.contents().version(), end.lastIndex(), end.contents().openLoads());
   }
 
   @Override
@@ -295,6 +304,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   public void close() {
     backups.close();
     warmUp.close();
+    splitter.close();
     opening.close();
     migration.close();
     planning.close();

@@ -28,7 +28,7 @@ public record LoadBatch(String loadId, int index, int rows, String sender) {
 
   /// The receipts thus record exactly which batches of a load are saved, with their contents'
   /// hashes.
-  static Digest batchId(String loadId, int index) {
+  public static Digest batchId(String loadId, int index) {
     byte[] number = ByteBuffer.allocate(Integer.BYTES).putInt(index).array();
     return Digest.of(List.of(ID_PREFIX, number, loadId.getBytes(UTF_8)));
   }

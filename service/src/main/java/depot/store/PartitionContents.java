@@ -40,6 +40,8 @@ final class PartitionContents {
   /// Nor does any other id begin so.
   private static final byte[] SKIPPED_ID_PREFIX = {(byte) 0xF5};
 
+  private static final int USUAL_BYTES_PER_DROP = 12;
+
   private static final Digest SEAL_ID = skippedId("sealed");
 
   /// A backup or a verification uses its pin far more often.
@@ -143,6 +145,13 @@ final class PartitionContents {
 
   long drops() {
     return removals.netDrops(runs.live()) + memtable.drops();
+  }
+
+  /// Of its live runs, and about what the memtable would add.
+  long bytes() {
+    return runs.liveBytes()
+        + (long) memtable.drops() * USUAL_BYTES_PER_DROP
+        + memtable.range().batches() * BatchReceipt.BYTES;
   }
 
   /// Of the current version; see [BatchReceipt#shareOfDigest].

@@ -843,6 +843,11 @@ public final class PartitionStore implements AutoCloseable {
     }
   }
 
+  /// The size by which a shard splits: its drops and receipts, without old versions.
+  public synchronized long bytes() {
+    return contents.bytes();
+  }
+
   /// Does not wait for a batch that is being saved.
   public int liveRuns() {
     return contents.runs.live().size();

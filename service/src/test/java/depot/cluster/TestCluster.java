@@ -192,6 +192,11 @@ public final class TestCluster implements AutoCloseable {
     awaitStatus(status -> assertThat(status.state()).as("%s", status).isEqualTo("healthy"));
   }
 
+  /// Returns once the partition takes its batches in at least so many shards.
+  public void split(int partition, int leaves) throws IOException {
+    succeed("admin", "split", "--partition=" + partition, "--leaves=" + leaves, "--url=" + url());
+  }
+
   public List<String> replicas(int partition) throws IOException {
     return status().partitions().get(partition).replicas().stream()
         .map(ClusterStatus.Copy::node)

@@ -278,6 +278,8 @@ class ApiIT {
     call(400, "POST", "/v1/admin/partitions", "");
     call(409, "POST", "/v1/admin/partitions?total=1", "");
     call(202, "POST", "/v1/admin/partitions?total=2", "");
+    call(400, "POST", "/v1/admin/partitions/0/split?leaves=0", "");
+    call(202, "POST", "/v1/admin/partitions/0/split?leaves=1", "");
     call(400, "POST", "/v1/admin/losses/accept", "{\"partitions\": [0]}");
     call(400, "POST", "/v1/admin/losses/accept?acceptRisk=true", "{\"partitions\": [99999]}");
     call(200, "POST", "/v1/admin/losses/accept?acceptRisk=true", "{\"partitions\": [0]}");

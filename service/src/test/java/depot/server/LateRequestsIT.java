@@ -78,6 +78,7 @@ class LateRequestsIT {
           "withdrawRequest",
           "beginPurge",
           "addPartitions",
+          "splitPartition",
           "beginRestore");
 
   private static final Set<String> HOP_HEADERS =

@@ -69,6 +69,7 @@ class TokensIT {
       PUT /v1/road-blocks/0 admin
       GET /v1/roads read,plan,export,admin
       POST /v1/admin/partitions/0/purge admin
+      POST /v1/admin/partitions/0/split admin
       POST /v1/admin/nodes/n/purge admin
       POST /v1/admin/init admin
       POST /v1/admin/nodes/n/drain admin

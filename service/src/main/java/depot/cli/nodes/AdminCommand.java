@@ -34,7 +34,7 @@ import tools.jackson.databind.json.JsonMapper;
 @Command(
     name = "admin",
     description =
-        "Drains, removes or reactivates a node, or declares it lost; adding one needs no command. Also adds partitions, and lets plans go on after a loss or an unfinished restore.",
+        "Drains, removes or reactivates a node, or declares it lost; adding one needs no command. Also adds or splits partitions, and lets plans go on after a loss or an unfinished restore.",
     mixinStandardHelpOptions = true,
     sortOptions = false)
 public final class AdminCommand implements Callable<Integer> {
@@ -55,6 +55,7 @@ public final class AdminCommand implements Callable<Integer> {
         "activate: undoes any of the others.",
         "lost: restarted replicas stop waiting for it. Risky.",
         "add-partitions: adds N, numbered after the last, and waits. It cannot be undone.",
+        "split: spreads partitions over more machines ahead of a backfill, and waits. It cannot be undone.",
         "accept-loss: takes the partitions that have lost saved changes as they stand. Risky.",
         "abandon-restore: counts what a restore has not brought back as lost. Risky."
       })
@@ -77,6 +78,8 @@ public final class AdminCommand implements Callable<Integer> {
       paramLabel = "ZONE",
       description = "For lost: every node of this zone, in place of NODE.")
   private String zone = "";
+
+  @Mixin private SplitOptions splitting;
 
   @Mixin private ClusterOptions cluster;
 
@@ -112,6 +115,7 @@ public final class AdminCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "'add-partitions' needs how many to add, such as 100, not '%s'".formatted(subject));
     }
+    splitting.check(action, subject);
     try (ClusterConnection connection = cluster.connect(Duration.ofSeconds(30))) {
       switch (action) {
         case "drain" -> drain(connection);
@@ -136,6 +140,9 @@ public final class AdminCommand implements Callable<Integer> {
         case "add-partitions" -> {
           return addPartitions(connection, Integer.parseInt(subject));
         }
+        case "split" -> {
+          return done(splitting.split(connection, this::note));
+        }
         case "accept-loss" -> {
           return acceptLoss(connection);
         }
@@ -144,7 +151,7 @@ public final class AdminCommand implements Callable<Integer> {
         }
         default ->
             throw new IllegalArgumentException(
-                "unknown action '%s'; expected drain, remove, activate, lost, add-partitions, accept-loss or abandon-restore"
+                "unknown action '%s'; expected drain, remove, activate, lost, add-partitions, split, accept-loss or abandon-restore"
                     .formatted(action));
       }
     }

@@ -40,6 +40,13 @@ final class DataPolicyOptions {
           "Expires dated drops once so many whole months have followed theirs (default: never). Give it to every planner.")
   private @Nullable Integer retentionMonths;
 
+  @Option(
+      names = "--split-at",
+      paramLabel = "SIZE",
+      description =
+          "A shard of a partition splits at this size (default: 512MB). Give it to every node.")
+  private @Nullable String splitAt;
+
   @Mixin private BackupOptions backups;
 
   DataPolicy read(Space space) {
@@ -64,6 +71,7 @@ final class DataPolicyOptions {
         Optional.ofNullable(retentionDays)
             .map(days -> Duration.ofMillis((long) (days * Duration.ofDays(1).toMillis()))),
         retentionMonths == null ? OptionalInt.empty() : OptionalInt.of(retentionMonths),
-        backups.read());
+        backups.read(),
+        splitAt == null ? DataPolicy.DEFAULT_SPLIT_AT_BYTES : SplitSize.bytes(splitAt));
   }
 }

@@ -98,12 +98,20 @@ public final class StatusCommand implements Callable<Integer> {
     table(
         out,
         "PARTITION STATE LEADER VERSION DROPS LAG REPLICAS",
-        Stream.concat(Stream.of(status.catalog()), shown.stream()).map(StatusCommand::row));
+        Stream.concat(Stream.of(status.catalog()), shown.stream().flatMap(this::withShards))
+            .map(StatusCommand::row));
     if (!few) {
       out.printf(
           "and %s healthy partitions, which --all lists%n",
           status.partitions().size() - shown.size());
     }
+  }
+
+  private Stream<Group> withShards(Group partition) {
+    List<Group> shards = partition.shards().orElse(List.of());
+    boolean few = all || shards.size() <= MAX_HEALTHY_SHOWN;
+    return Stream.concat(
+        Stream.of(partition), shards.stream().filter(it -> few || !it.state().equals("healthy")));
   }
 
   private static List<String> row(ClusterStatus.Node node) {
@@ -126,7 +134,8 @@ public final class StatusCommand implements Callable<Integer> {
 
   private static List<String> row(Group group) {
     return List.of(
-        group.partition().map(String::valueOf).orElse("catalog"),
+        group.partition().map(String::valueOf).orElse("catalog")
+            + group.shard().map(it -> "/" + it).orElse(""),
         group.state(),
         group.leader().orElse("-"),
         group.version().map(String::valueOf).orElse("-"),

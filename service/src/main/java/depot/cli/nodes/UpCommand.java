@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -74,6 +75,13 @@ public final class UpCommand implements Callable<Integer> {
           "The first port, if it and the next are free; 0 for any (default: ${DEFAULT-VALUE}).")
   private int port = NodeCommand.DEFAULT_PORT;
 
+  @Option(
+      names = "--split-at",
+      paramLabel = "SIZE",
+      description =
+          "For a new cluster: a shard of a partition splits at this size (default: 512MB).")
+  private @Nullable String splitAt;
+
   @Parameters(
       paramLabel = "NODE_OPTION",
       description = "After '--': options for every 'depot node' of a new cluster.")
@@ -81,6 +89,9 @@ public final class UpCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (splitAt != null) {
+      var _ = SplitSize.bytes(splitAt);
+    }
     NodeSettings.requireUsableDirectory(directory);
     LocalClusterSpec shape =
         Files.exists(ClusterFile.file(directory)) ? specOf(ClusterFile.read(directory)) : newSpec();
@@ -136,6 +147,8 @@ public final class UpCommand implements Callable<Integer> {
         Space.named(Objects.requireNonNullElse(space, defaultSpace)),
         single,
         port,
-        nodeOptions);
+        splitAt == null
+            ? nodeOptions
+            : Stream.concat(nodeOptions.stream(), Stream.of("--split-at=" + splitAt)).toList());
   }
 }

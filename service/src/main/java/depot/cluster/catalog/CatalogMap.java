@@ -314,6 +314,11 @@ public final class CatalogMap implements ClusterMap {
                 added));
   }
 
+  /// Also those that are not open yet.
+  public Collection<SplitRecord> splits() {
+    return splits.records();
+  }
+
   /// The shard's split, whether or not it is open.
   public Optional<SplitRecord> splitOf(ShardId shard) {
     return splits.of(shard);

@@ -11,5 +11,12 @@ public enum DiskLevel {
   LOW,
   /// It hands over the partitions that it leads, and its replicas move away one at a time.
   @JsonProperty("full")
-  FULL
+  FULL;
+
+  private static final long MAX_RESERVE_BYTES = 1L << 30;
+
+  /// What a node keeps free on a disk of this size, for its logs and plans.
+  public static long reserveOf(long totalBytes) {
+    return Math.min(MAX_RESERVE_BYTES, totalBytes / 10);
+  }
 }

@@ -143,6 +143,15 @@ public final class MapCache implements Topology {
     refreshRequested.set(true);
   }
 
+  @Override
+  public void exchangeWith(String node) {
+    map()
+        .member(node)
+        .filter(other -> !other.id().equals(self.id()))
+        .map(Member::endpoint)
+        .ifPresent(this::exchange);
+  }
+
   /// The catalog's client needs this cache, and so is made after it.
   void confirmBy(BooleanSupplier commit, Predicate<MapChange> commitChange) {
     confirmation = new MapConfirmation(commit, System::nanoTime);

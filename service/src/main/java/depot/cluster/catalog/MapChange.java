@@ -250,7 +250,7 @@ public sealed interface MapChange {
   @JsonTypeName("plan-partitions")
   record PlanPartitions(int partitions) implements MapChange {
     /// Partitions cannot be taken away again, so a mistyped number must not overwhelm the nodes.
-    private static final int MAX_MEAN_REPLICAS_PER_NODE = 2_000;
+    public static final int MAX_MEAN_REPLICAS_PER_NODE = 2_000;
 
     @Override
     public int formatLevel() {
@@ -265,6 +265,12 @@ public sealed interface MapChange {
         throw new IllegalArgumentException(
             "the cluster has or is getting %s partitions, and that number cannot fall to %s"
                 .formatted(map.plannedPartitions(), partitions));
+      } else if (!map.splits().isEmpty()
+          && partitions + 2 * map.splits().size() > ClusterConfig.MAX_GROUPS) {
+        throw new IllegalArgumentException(
+            "splits have added %s shards, so the cluster cannot have over %s partitions"
+                .formatted(
+                    2 * map.splits().size(), ClusterConfig.MAX_GROUPS - 2 * map.splits().size()));
       } else if (!map.formed()) {
         throw new IllegalArgumentException("the cluster is still forming: see 'depot status'");
       }
@@ -310,7 +316,11 @@ public sealed interface MapChange {
   /// @param steps each before those of its children
   @JsonTypeName("split-shards")
   record SplitShards(List<Step> steps) implements MapChange {
-    public record Step(int partition, int shard, long id) {
+    public record Step(int partition, int shard, long id, long bytes, long childBytes) {
+      public Step(int partition, int shard, long id) {
+        this(partition, shard, id, 0, 0);
+      }
+
       public Step {
         if (partition < 0 || !new ShardId(partition, shard).mayHaveChildren()) {
           throw new IllegalArgumentException(
@@ -332,7 +342,14 @@ public sealed interface MapChange {
     public CatalogMap applyTo(CatalogMap map) {
       var added = new TreeMap<ShardId, SplitRecord>();
       for (Step step : steps) {
-        var split = new SplitRecord(step.partition(), step.shard(), step.id(), map.epoch() + 1);
+        var split =
+            new SplitRecord(
+                step.partition(),
+                step.shard(),
+                step.id(),
+                step.bytes(),
+                step.childBytes(),
+                map.epoch() + 1);
         ShardId shard = split.parent();
         if (map.formed()
             && added.size() < map.splitsLeft()

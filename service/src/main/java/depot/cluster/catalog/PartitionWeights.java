@@ -29,7 +29,7 @@ public record PartitionWeights(Map<GroupId, Integer> measured, boolean complete)
     bytes.forEach((group, size) ->
         next.merge(
             group,
-            1 + (int) (size / BYTES_PER_UNIT),
+            weightOf(size),
             (old, now) -> Math.abs(now - old) * TOLERANCE_DIVISOR < old ? old : now));
     return new PartitionWeights(
         next,
@@ -37,6 +37,35 @@ public record PartitionWeights(Map<GroupId, Integer> measured, boolean complete)
             .filter(it -> !it.group().isCatalog() && map.isOpen(it.group()))
             .allMatch(
                 it -> next.containsKey(it.group()) || !ReplicaMovePlanner.hasMajority(map, it)));
+  }
+
+  /// These weights with what the splits foretell: a leaf will grow, and a shard that has split
+  /// since the last survey has.
+  ///
+  /// @param surveyedEpoch of the map at that survey
+  public PartitionWeights withGrowth(CatalogMap map, long surveyedEpoch) {
+    var expected = new HashMap<>(measured);
+    for (SplitRecord split : map.splits()) {
+      GroupId parent = map.groupOf(split.parent());
+      if (split.epoch() > surveyedEpoch || !measured.containsKey(parent)) {
+        expected.merge(parent, weightOf(split.bytes()), Math::max);
+      }
+      split.parent().children().stream()
+          .filter(child -> map.splitOf(child).isEmpty())
+          .forEach(
+              leaf -> expected.merge(map.groupOf(leaf), weightOf(split.childBytes()), Math::max));
+    }
+    return new PartitionWeights(expected, complete);
+  }
+
+  private static int weightOf(long bytes) {
+    return 1 + (int) (bytes / BYTES_PER_UNIT);
+  }
+
+  /// About the most that a replica takes; 0 for one so small that any disk that is not
+  /// [full][DiskLevel#FULL] has room.
+  public long bytesOf(GroupId group) {
+    return of(group) == 1 ? 0 : of(group) * BYTES_PER_UNIT;
   }
 
   int of(GroupId group) {

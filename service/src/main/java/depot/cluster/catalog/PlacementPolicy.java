@@ -62,16 +62,36 @@ public final class PlacementPolicy {
     boolean enough =
         joined >= map.config().nodesToForm()
             && nodes.stream().map(Member::machine).distinct().count() >= map.config().replicas();
-    return enough ? initialPlacement(map, new ReplicaCounts(map)) : List.of();
+    return enough ? initialPlacement(map, new ReplicaCounts(map), unplaced(map)) : List.of();
   }
 
-  /// Places the partitions that are being added. None while too few machines can take them.
+  /// Places the partitions that are being added, and the children of splits. None while too few
+  /// machines can take them. Children then go to disks that are low too, since their parent would
+  /// otherwise go on filling its own.
   ///
   /// @param silent nodes that are left out, though they are not marked away
   public static List<Step> ofAdded(CatalogMap map, Set<String> silent, PartitionWeights weights) {
+    List<ShardId> shards = unplaced(map);
+    if (shards.isEmpty()) {
+      return List.of();
+    }
     var counts = new ReplicaCounts(map, silent, weights);
-    long machines = counts.shardCandidates().stream().map(Member::machine).distinct().count();
-    return machines >= map.config().replicas() ? initialPlacement(map, counts) : List.of();
+    if (!hasMachinesEnough(map, counts)) {
+      counts = new ReplicaCounts(map, silent, weights, DiskLevel.LOW);
+      shards = shards.stream().filter(shard -> !shard.isRoot()).toList();
+    }
+    return hasMachinesEnough(map, counts) ? initialPlacement(map, counts, shards) : List.of();
+  }
+
+  private static boolean hasMachinesEnough(CatalogMap map, ReplicaCounts counts) {
+    return counts.shardCandidates().stream().map(Member::machine).distinct().count()
+        >= map.config().replicas();
+  }
+
+  private static List<ShardId> unplaced(CatalogMap map) {
+    return map.plannedShards().stream()
+        .filter(shard -> map.assignment(map.groupOf(shard)).isEmpty())
+        .toList();
   }
 
   /// The node to take the place of a member that the catalog has dropped, if any can without harm
@@ -138,21 +158,24 @@ public final class PlacementPolicy {
   /// Assigns every partition its leader before any gets a follower, so leaders are spread as evenly
   /// as replicas. In each round the partitions with home nodes are assigned first, so that the
   /// others can restore the balance.
-  private static List<Step> initialPlacement(CatalogMap map, ReplicaCounts counts) {
+  private static List<Step> initialPlacement(
+      CatalogMap map, ReplicaCounts counts, List<ShardId> shards) {
     Map<GroupId, List<String>> assigned = new TreeMap<>();
-    for (ShardId shard : map.plannedShards()) {
-      GroupId group = map.groupOf(shard);
-      if (map.assignment(group).isEmpty()) {
-        assigned.put(group, new ArrayList<>());
-      }
-    }
+    shards.forEach(shard -> assigned.put(map.groupOf(shard), new ArrayList<>()));
     var order = new ArrayList<>(assigned.entrySet());
     order.sort((a, b) -> counts.homes(b.getKey()).size() - counts.homes(a.getKey()).size());
     for (int round = 0; round < map.config().replicas(); round++) {
       for (var entry : order) {
         List<String> nodes = entry.getValue();
         counts.count(entry.getKey(), nodes, -1);
-        nodes.add(counts.choose(entry.getKey(), nodes, _ -> true).orElseThrow());
+        nodes.add(
+            counts
+                .choose(
+                    entry.getKey(),
+                    nodes,
+                    node -> !nodes.isEmpty() || counts.mayLead(entry.getKey(), node))
+                .or(() -> counts.choose(entry.getKey(), nodes, _ -> true))
+                .orElseThrow());
         counts.count(entry.getKey(), nodes, 1);
       }
     }

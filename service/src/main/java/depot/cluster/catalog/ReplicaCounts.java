@@ -1,6 +1,7 @@
 package depot.cluster.catalog;
 
 import depot.cluster.rpc.GroupId;
+import depot.plan.ShardId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -65,6 +66,11 @@ final class ReplicaCounts {
   }
 
   ReplicaCounts(CatalogMap map, Set<String> silent, PartitionWeights weights) {
+    this(map, silent, weights, DiskLevel.AMPLE);
+  }
+
+  /// @param fullest the level up to which a node is given replicas
+  ReplicaCounts(CatalogMap map, Set<String> silent, PartitionWeights weights, DiskLevel fullest) {
     this.map = map;
     this.weights = weights;
     this.heldByMachine = new int[map.nodeRecords().size()];
@@ -82,7 +88,7 @@ final class ReplicaCounts {
       suspectMachines[slot.machine] |= record.away() && record.standing().member();
       if (record.usable() && !silent.contains(node.id())) {
         catalogNodes.add(slot);
-        if (node.has(NodeRole.DATA) && hasRoom(node)) {
+        if (node.has(NodeRole.DATA) && hasRoom(node, fullest)) {
           dataNodes.add(slot);
         }
       }
@@ -141,13 +147,26 @@ final class ReplicaCounts {
   }
 
   /// The first placement copies nothing, and must not wait for room.
-  private boolean hasRoom(Member node) {
-    return !map.formed() || map.requireNode(node.id()).disk() == DiskLevel.AMPLE;
+  private boolean hasRoom(Member node, DiskLevel fullest) {
+    return !map.formed() || map.requireNode(node.id()).disk().compareTo(fullest) <= 0;
   }
 
-  /// The usable nodes that are home to a partition.
+  /// The usable nodes that are home to a partition. They hold only its first shard.
   List<Member> homes(GroupId group) {
-    return map.shardOf(group).map(shard -> homes.get(shard.partition())).orElse(List.of());
+    return map.shardOf(group)
+        .filter(ShardId::isRoot)
+        .map(shard -> homes.get(shard.partition()))
+        .orElse(List.of());
+  }
+
+  /// Whether the node suits a group as its leader: for a later shard of a partition that has homes,
+  /// it must be in the zone of one.
+  boolean mayLead(GroupId group, String node) {
+    return map.shardOf(group)
+        .filter(shard -> !shard.isRoot())
+        .map(shard -> homes.get(shard.partition()))
+        .map(all -> all.stream().anyMatch(home -> home.zone().equals(slot(node).member.zone())))
+        .orElse(true);
   }
 
   boolean isHome(GroupId group, String node) {

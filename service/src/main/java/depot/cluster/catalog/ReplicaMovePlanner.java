@@ -390,7 +390,10 @@ final class ReplicaMovePlanner {
         .findFirst()
         .or(() ->
             group.replicas().stream()
-                .filter(node -> counts.led(leader) >= counts.led(node) + 2)
+                .filter(node -> counts.mayLead(group.group(), node))
+                .filter(node ->
+                    !counts.mayLead(group.group(), leader)
+                        || counts.led(leader) >= counts.led(node) + 2)
                 .min(Comparator.comparingInt(counts::led)))
         .map(better -> {
           var order = new ArrayList<>(group.replicas());

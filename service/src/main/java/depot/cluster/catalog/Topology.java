@@ -17,9 +17,13 @@ public interface Topology {
   /// Returns at once; a newer map is fetched in the background, at a bounded rate.
   void doubt();
 
+  /// Leaves this node and another with the newer of their maps, if that one answers.
+  default void exchangeWith(String node) {}
+
   /// Brings the map up to the catalog's. Whatever acts on *every* partition calls this first.
   ///
-  /// @return whether the map now has every partition that was planned or opened before the call
+  /// @return whether the map now has every partition and shard that was planned or opened before
+  ///   the call
   default boolean confirmPartitions() {
     return true;
   }

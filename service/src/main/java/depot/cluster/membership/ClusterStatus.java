@@ -94,8 +94,12 @@ public record ClusterStatus(
       Optional<String> version) {}
 
   /// @param partition absent for the catalog
-  /// @param state `healthy`, `moving`, `degraded` or `unavailable`
+  /// @param state `healthy`, `moving`, `degraded` or `unavailable`; or for a shard that a split is
+  ///   adding, `opening`
   /// @param missingCopies absent if none is
+  /// @param shard present in the entries of `shards`
+  /// @param shards present once a partition splits. Its own entry then has their worst state and
+  ///   their sums, and the leader and replicas of shard 0
   @JsonInclude(JsonInclude.Include.NON_ABSENT)
   public record Group(
       Optional<Integer> partition,
@@ -104,9 +108,38 @@ public record ClusterStatus(
       Optional<Long> version,
       Optional<Long> drops,
       Optional<Long> missingCopies,
-      List<Copy> replicas) {
+      List<Copy> replicas,
+      Optional<Integer> shard,
+      Optional<List<Group>> shards) {
+    public Group(
+        Optional<Integer> partition,
+        String state,
+        Optional<String> leader,
+        Optional<Long> version,
+        Optional<Long> drops,
+        Optional<Long> missingCopies,
+        List<Copy> replicas) {
+      this(
+          partition,
+          state,
+          leader,
+          version,
+          drops,
+          missingCopies,
+          replicas,
+          Optional.empty(),
+          Optional.empty());
+    }
+
     public String name() {
-      return partition.map(number -> "partition " + number).orElse("the catalog");
+      return partition
+          .map(number -> "partition " + new ShardId(number, shard.orElse(0)))
+          .orElse("the catalog");
+    }
+
+    /// Its shards, or else itself.
+    public List<Group> raftGroups() {
+      return shards.orElse(List.of(this));
     }
 
     private Optional<String> problem() {
@@ -166,9 +199,10 @@ public record ClusterStatus(
         .toList();
   }
 
-  /// All groups, starting with the catalog.
+  /// All Raft groups, starting with the catalog.
   public Stream<Group> groups() {
-    return Stream.concat(Stream.of(catalog), partitions.stream());
+    return Stream.concat(
+        Stream.of(catalog), partitions.stream().flatMap(it -> it.raftGroups().stream()));
   }
 
   public List<Group> groupsOf(String node) {
@@ -239,14 +273,17 @@ public record ClusterStatus(
         map.space().toString(),
         map.partitions(),
         groups.stream().mapToLong(group -> group.drops().orElse(0L)).sum(),
-        map.assignments().stream().flatMap(it -> openLoads(it, copies).stream()).toList(),
+        map.assignments().stream()
+            .filter(it -> ShardId.ofCode(it.group().number()).isRoot())
+            .flatMap(it -> openLoads(it, copies).stream())
+            .toList(),
         nodes,
         map.nodeRecords().stream()
             .filter(record -> !record.standing().member())
             .map(record -> record.member().id())
             .toList(),
         groups.getFirst(),
-        groups.subList(1, groups.size()),
+        ShardStatus.byPartition(groups.subList(1, groups.size())),
         plans);
   }
 
@@ -331,6 +368,7 @@ public record ClusterStatus(
     return Stream.of(
             lostPlans,
             growth(map),
+            ShardStatus.problems(map, nodes, groups),
             ofNodes.limit(MAX_PROBLEMS / 2),
             remedy(groups),
             noPlanner(map),
@@ -345,7 +383,7 @@ public record ClusterStatus(
 
   /// The one command for the partitions that have lost two replicas, and that may wait for them.
   private static Stream<String> remedy(List<Group> groups) {
-    var partitions = new ArrayList<Integer>();
+    var partitions = new TreeSet<Integer>();
     var absent = new TreeSet<String>();
     for (Group group : groups) {
       List<String> silent =
@@ -354,7 +392,7 @@ public record ClusterStatus(
               .map(Copy::node)
               .toList();
       if (group.partition().isPresent()
-          && group.leader().isEmpty()
+          && group.state().equals(UNAVAILABLE)
           && silent.size() > 1
           && silent.size() == group.replicas().size() - 1) {
         partitions.add(group.partition().get());
@@ -417,7 +455,8 @@ public record ClusterStatus(
       List<String> zones = holders.stream().map(Member::zone).sorted().toList();
       if (!group.group().isCatalog()) {
         if (dataNodes.canImprove(holders)) {
-          partitions.add("partition %s, in %s".formatted(group.group(), zones));
+          partitions.add(
+              "partition %s, in %s".formatted(map.shardOf(group.group()).orElseThrow(), zones));
         }
       } else if (anyNodes.canImprove(holders)) {
         problems.add("the catalog is not spread over the zones: its members are in " + zones);
@@ -456,9 +495,8 @@ public record ClusterStatus(
         || map.assignments().stream().anyMatch(it -> map.isOpen(it.group()) && !it.founded())) {
       return "forming";
     }
-    // The catalog comes first, and the partitions that are being added last.
     if (groups.stream()
-        .limit(map.partitions() + 1L)
+        .filter(group -> group.partition().orElse(0) < map.partitions())
         .anyMatch(group -> group.state().equals(UNAVAILABLE))) {
       return UNAVAILABLE;
     }
@@ -513,14 +551,20 @@ public record ClusterStatus(
     long missing = copies.missing(assignment);
     String state = assignment.moving() || copies.strayMember(assignment) ? "moving" : HEALTHY;
     Optional<Contents> contents = leaders.flatMap(Held::contents);
+    Optional<ShardId> shard = map.shardOf(assignment.group());
+    boolean opening =
+        shard.filter(it -> !it.isRoot()).isPresent() && !map.isOpen(assignment.group());
+    String served = leader.isEmpty() ? UNAVAILABLE : missing > 0 ? DEGRADED : state;
     return new Group(
-        map.shardOf(assignment.group()).map(ShardId::asPartition),
-        leader.isEmpty() ? UNAVAILABLE : missing > 0 ? DEGRADED : state,
+        shard.map(ShardId::partition),
+        opening ? ShardStatus.OPENING : served,
         leader,
         contents.map(Contents::version),
         contents.map(Contents::drops),
-        Optional.of(missing).filter(count -> count > 0),
-        assignment.hosts().stream().map(node -> copy(assignment, node, copies, leaders)).toList());
+        Optional.of(missing).filter(count -> count > 0 && !opening),
+        assignment.hosts().stream().map(node -> copy(assignment, node, copies, leaders)).toList(),
+        shard.filter(it -> !it.isRoot() || map.splitOf(it).isPresent()).map(ShardId::number),
+        Optional.empty());
   }
 
   private static Copy copy(

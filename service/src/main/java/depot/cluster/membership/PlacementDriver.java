@@ -49,6 +49,7 @@ final class PlacementDriver {
   private final StuckNewcomers stuckNewcomers;
   private final FlappingNodes flappingNodes;
   private final ZoneOutages zoneOutages;
+  private final RoomCheck room;
   private final Function<CatalogMap, PartitionWeights> sizes;
   private PartitionWeights weights = PartitionWeights.UNKNOWN;
   private long settledEpoch;
@@ -82,6 +83,7 @@ final class PlacementDriver {
     this.flappingNodes = new FlappingNodes(repairDelay, nanoClock);
     this.zoneOutages = new ZoneOutages(reports::silent, repairDelay, zoneRepairDelay, nanoClock);
     this.nanoClock = nanoClock;
+    this.room = new RoomCheck(reports::of, nanoClock);
     this.sizes = sizes;
     this.repairDelay = repairDelay;
     this.nextSubstitutionNanos = nanoClock.getAsLong();
@@ -105,9 +107,13 @@ final class PlacementDriver {
       settledEpoch = 0;
     }
     Set<String> stuck = stuckNewcomers.nodes();
-    if (substituteInCatalog(map, leading.get(), stuck) || placeAddedPartitions(map, stuck)) {
-      return;
+    if (!substituteInCatalog(map, leading.get(), stuck)) {
+      placeNewGroups(map, stuck);
+      improve(cache.map(), stuck);
     }
+  }
+
+  private void improve(CatalogMap map, Set<String> stuck) {
     Set<String> awaited = zoneOutages.awaitedNodes(map);
     if (map.epoch() == settledEpoch
         && stuck.equals(settledStuck)
@@ -142,11 +148,20 @@ final class PlacementDriver {
     }
     if (map.formed() && new ZoneSpread(map.members()).zones().size() > 1) {
       steps = avoidingSilentZones(map, steps, stuck, awaited);
-      if (steps.isEmpty()) {
-        return;
-      }
     }
-    commit(map, steps);
+    if (map.formed()) {
+      Set<String> kept = awaited;
+      steps =
+          room.fitting(
+              map,
+              weights,
+              steps,
+              unfit ->
+                  PlacementPolicy.next(map, unfit, stuck, flappingNodes.current(), kept, weights));
+    }
+    if (!steps.isEmpty()) {
+      commit(map, steps);
+    }
   }
 
   /// Returns whether it has taken a step.
@@ -171,19 +186,22 @@ final class PlacementDriver {
     return step.isPresent();
   }
 
-  /// A partition is founded by all its first members together, so only nodes that answer get one.
-  /// Returns whether it has taken a step.
-  private boolean placeAddedPartitions(CatalogMap map, Set<String> stuck) {
-    if (map.unfoundedAdditions().stream().allMatch(it -> map.assignment(it).isPresent())) {
-      return false;
-    }
-    var avoided = new HashSet<>(stuck);
-    reports.silent(map.membersWith(NodeRole.DATA)).forEach(node -> avoided.add(node.id()));
-    List<Step> steps = PlacementPolicy.ofAdded(map, avoided, weights);
+  /// Those of added partitions, and of splits. Repairs go on in the same round, since during a
+  /// backfill every round has some.
+  private void placeNewGroups(CatalogMap map, Set<String> stuck) {
+    Function<Set<String>, List<Step>> plan =
+        unfit -> PlacementPolicy.ofAdded(map, union(stuck, unfit), weights);
+    List<Step> steps =
+        map.formed() ? room.fitting(map, weights, plan.apply(Set.of()), plan) : List.of();
     if (!steps.isEmpty()) {
       commit(map, steps);
     }
-    return !steps.isEmpty();
+  }
+
+  private static Set<String> union(Set<String> some, Set<String> others) {
+    var all = new HashSet<>(some);
+    all.addAll(others);
+    return all;
   }
 
   private void commit(CatalogMap map, List<Step> steps) {

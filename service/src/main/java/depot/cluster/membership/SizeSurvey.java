@@ -27,6 +27,8 @@ final class SizeSurvey {
   private final LongSupplier nanoClock;
   private PartitionWeights weights = PartitionWeights.UNKNOWN;
   private @Nullable CompletableFuture<Map<GroupId, Long>> running;
+  private long runningEpoch;
+  private long surveyedEpoch;
   private long lastEndNanos;
   private long lastCallNanos;
 
@@ -52,12 +54,14 @@ final class SizeSurvey {
       running = null;
       lastEndNanos = nanoClock.getAsLong();
       weights = weights.updatedBy(survey.join(), map);
+      surveyedEpoch = runningEpoch;
     } else if (survey == null
         && map.formed()
         && nanoClock.getAsLong() - lastEndNanos >= periods * period.toNanos()) {
+      runningEpoch = map.epoch();
       running = CompletableFuture.supplyAsync(() -> bytesByGroup(map), Thread::startVirtualThread);
     }
-    return weights;
+    return weights.withGrowth(map, surveyedEpoch);
   }
 
   /// The least of the running replicas, since each may also keep the files of old versions.

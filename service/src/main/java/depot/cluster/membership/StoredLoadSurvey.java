@@ -106,13 +106,13 @@ final class StoredLoadSurvey {
                 .add(
                     new Log(
                         copies
-                            .held(copies.groupOf(ShardId.only(loads.partition())), node)
+                            .held(copies.groupOf(ShardId.root(loads.partition())), node)
                             .orElseThrow(),
                         loads))));
     var chosen = new TreeMap<Integer, List<OpenLoad>>();
     logs.forEach((partition, ofPartition) -> {
       copies
-          .furthestApplied(copies.groupOf(ShardId.only(partition)))
+          .furthestApplied(copies.groupOf(ShardId.root(partition)))
           .map(held -> Log.appliedBy(partition, held))
           .ifPresent(ofPartition::add);
       var byId = new LinkedHashMap<String, OpenLoad>();
@@ -129,7 +129,10 @@ final class StoredLoadSurvey {
         .flatMap(report -> report.replicas().stream())
         .filter(held -> held.contents().isEmpty())
         .map(NodeReport.Held::group)
-        .filter(group -> !group.isCatalog() && copies.leader(group).isEmpty())
+        .filter(group ->
+            !group.isCatalog()
+                && ShardId.ofCode(group.number()).isRoot()
+                && copies.leader(group).isEmpty())
         .mapToInt(GroupId::number)
         .toArray();
   }

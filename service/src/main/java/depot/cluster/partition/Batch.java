@@ -22,6 +22,11 @@ public record Batch(BatchKey key, int drops, List<byte[]> blocks) {
   /// A block with more bytes is halved. Only one with weights or dates can have so many.
   private static final int MAX_BLOCK_BYTES = BLOCK_COORDINATES * Double.BYTES + 64;
 
+  /// The id under which a partition knows a batch that is of no load.
+  public static Digest hashOf(String id) {
+    return Digest.of(List.of(id.getBytes(UTF_8)));
+  }
+
   /// Whether some drop has a date, or weighs other than 1.
   public boolean hasColumns() {
     return blocks.stream().map(ByteBuffer::wrap).anyMatch(DropBinary::hasColumns);
@@ -73,7 +78,7 @@ public record Batch(BatchKey key, int drops, List<byte[]> blocks) {
       if (pending.size() > 0) {
         endBlock();
       }
-      var key = new BatchKey(Digest.of(List.of(id.getBytes(UTF_8))), Digest.of(blocks));
+      var key = new BatchKey(hashOf(id), Digest.of(blocks));
       return new Batch(key, drops, List.copyOf(blocks));
     }
 

@@ -6,12 +6,12 @@ import java.util.Map;
 /// Bounds the batches that a node has taken from its clients and not yet answered. With more, waits
 /// outgrow the clients' timeouts, and the node is soon busy with nothing but abandoned requests.
 ///
-/// Each partition has a congestion window. It shrinks to what the leader has taken whenever the
-/// leader refuses a batch, so the excess is refused here and never reaches it.
+/// Each shard, named by its code, has a congestion window. It shrinks to what the leader has taken
+/// whenever the leader refuses a batch, so the excess is refused here and never reaches it.
 final class BatchAdmission {
   static final int MAX_BATCHES = 384;
 
-  /// Lower, so that a partition that is overloaded or has no leader cannot block the others.
+  /// Lower, so that a shard that is overloaded or has no leader cannot block the others.
   static final int MAX_BATCHES_PER_PARTITION = 256;
 
   /// A window grows by one for so many batches that the leader takes. So an overloaded leader
@@ -23,29 +23,29 @@ final class BatchAdmission {
     double size = MAX_BATCHES_PER_PARTITION;
   }
 
-  /// Only of partitions with a batch in flight.
+  /// Only of shards with a batch in flight.
   private final Map<Integer, Window> windows = new HashMap<>();
 
   private int batches;
 
-  synchronized boolean hasRoom(int partition) {
-    Window window = windows.get(partition);
+  synchronized boolean hasRoom(int shard) {
+    Window window = windows.get(shard);
     return batches < MAX_BATCHES && (window == null || window.inFlight + 1 <= window.size);
   }
 
-  synchronized boolean tryEnter(int partition) {
-    if (!hasRoom(partition)) {
+  synchronized boolean tryEnter(int shard) {
+    if (!hasRoom(shard)) {
       return false;
     }
     batches++;
-    windows.computeIfAbsent(partition, _ -> new Window()).inFlight++;
+    windows.computeIfAbsent(shard, _ -> new Window()).inFlight++;
     return true;
   }
 
-  synchronized void leave(int partition, boolean leaderWasBusy) {
+  synchronized void leave(int shard, boolean leaderWasBusy) {
     batches--;
     windows.computeIfPresent(
-        partition,
+        shard,
         (_, window) -> {
           window.inFlight--;
           window.size =

@@ -6,11 +6,15 @@ import depot.cluster.rpc.Timeouts;
 import depot.plan.ShardId;
 import depot.shard.Lookup;
 import depot.store.BatchPart;
+import depot.store.Digest;
 import depot.store.LoadBatch;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -30,6 +34,7 @@ final class BatchRouter {
   private final LeaderForwarder forwarder;
   private final ShardLookups lookups;
   private final BatchAdmission admission = new BatchAdmission();
+  private final Map<ShardId, CompletableFuture<Void>> exchanges = new ConcurrentHashMap<>();
 
   BatchRouter(Topology topology, LeaderForwarder forwarder, ShardLookups lookups) {
     this.topology = topology;
@@ -37,13 +42,24 @@ final class BatchRouter {
     this.lookups = lookups;
   }
 
-  Optional<PartitionReply> earlyRefusal(int partition) {
-    return admission.hasRoom(partition) ? Optional.empty() : Optional.of(NO_ROOM);
+  /// The shard that takes a new batch with this id, once all in this node's map that have children
+  /// are sealed.
+  ShardId leafOf(int partition, Digest id) {
+    return new ShardId(
+        partition,
+        topology.map().tree(partition).pathOf(BatchGate.lookupOf(id).idHash()).getLast());
+  }
+
+  Optional<PartitionReply> earlyRefusal(int partition, Digest id) {
+    return admission.hasRoom(leafOf(partition, id).code())
+        ? Optional.empty()
+        : Optional.of(NO_ROOM);
   }
 
   PartitionReply save(int partition, Batch batch, Optional<LoadBatch> inLoad, Duration timeout)
       throws InterruptedException {
-    if (!admission.tryEnter(partition)) {
+    int leaf = leafOf(partition, batch.key().id()).code();
+    if (!admission.tryEnter(leaf)) {
       return NO_ROOM;
     }
     boolean leaderWasBusy = false;
@@ -53,7 +69,7 @@ final class BatchRouter {
       leaderWasBusy = reply.kind() == Kind.BUSY;
       return reply;
     } finally {
-      admission.leave(partition, leaderWasBusy);
+      admission.leave(leaf, leaderWasBusy);
     }
   }
 
@@ -81,9 +97,6 @@ final class BatchRouter {
     while (true) {
       Lookup lookup = next;
       var shard = new ShardId(partition, lookup.shard());
-      if (!topology.map().tree(partition).has(shard.number())) {
-        topology.doubt();
-      }
       PartitionReply reply =
           submission.send(
               parts(shard, batch, request, inLoad).stream()
@@ -93,6 +106,22 @@ final class BatchRouter {
         return reply.from(shard);
       }
       next = lookup.past(reply.state());
+      reply.leader().ifPresent(node -> learnChildren(shard, node));
+    }
+  }
+
+  /// From the replica that has shown the seal, so that no write waits for gossip or the catalog.
+  /// The batches that meet a new seal together share one call.
+  private void learnChildren(ShardId sealed, String replica) {
+    if (!topology.map().tree(sealed.partition()).isSplit(sealed.number())) {
+      exchanges
+          .computeIfAbsent(
+              sealed,
+              _ ->
+                  CompletableFuture.runAsync(
+                      () -> topology.exchangeWith(replica), Thread::startVirtualThread))
+          .whenComplete((_, _) -> exchanges.remove(sealed))
+          .join();
     }
   }
 

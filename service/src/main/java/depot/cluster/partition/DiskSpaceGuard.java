@@ -9,8 +9,6 @@ import java.util.function.LongSupplier;
 /// How much more a node may write. It keeps a reserve, so that when batches are refused the logs,
 /// pins and checkpoints still go on, and so do plans.
 public final class DiskSpaceGuard implements LongSupplier {
-  private static final long MAX_RESERVE_BYTES = 1L << 30;
-
   /// A node is given more replicas only while it has room for as many as it may copy at once.
   private static final int ROOM_FOR_REPLICAS = 4;
 
@@ -29,8 +27,7 @@ public final class DiskSpaceGuard implements LongSupplier {
 
   static DiskSpaceGuard of(Path directory) {
     File file = directory.toFile();
-    return new DiskSpaceGuard(
-        file::getUsableSpace, Math.min(MAX_RESERVE_BYTES, file.getTotalSpace() / 10));
+    return new DiskSpaceGuard(file::getUsableSpace, DiskLevel.reserveOf(file.getTotalSpace()));
   }
 
   /// The bytes that plans may still take on a directory's disk. They get half of the reserve, since

@@ -314,6 +314,10 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
         .isPresent();
   }
 
+  List<ShardId> shards() {
+    return hosted.keySet().stream().sorted().toList();
+  }
+
   Optional<HostedPartition> find(ShardId shard) {
     return Optional.ofNullable(hosted.get(shard));
   }

@@ -58,17 +58,17 @@ public final class PartitionLeaders {
   }
 
   /// The refusal that a batch would get now, if any, so that it need not be parsed first.
-  public Optional<PartitionReply> earlyRefusal(int partition) {
-    return batches.earlyRefusal(partition);
+  public Optional<PartitionReply> earlyRefusal(int partition, Digest batchId) {
+    return batches.earlyRefusal(partition, batchId);
   }
 
-  /// Waits for the leader of a partition that is known to lack one. A batch does so before it takes
-  /// memory or is admitted, which would keep out those of other partitions.
+  /// Waits for the leader of a batch's shard, if that is known to lack one. A batch does so before
+  /// it takes memory or is admitted, which would keep out those of other partitions.
   ///
   /// @return the refusal, if there is still no leader
-  public Optional<PartitionReply> awaitLeader(int partition, Duration timeout)
+  public Optional<PartitionReply> awaitLeader(int partition, Digest batchId, Duration timeout)
       throws InterruptedException {
-    var probe = new LoadCommand.ListLoads(ShardId.only(partition), NO_LOAD);
+    var probe = new LoadCommand.ListLoads(batches.leafOf(partition, batchId), NO_LOAD);
     return forwarder.awaitLeader(probe, Timeouts.after(timeout))
         ? Optional.empty()
         : Optional.of(PartitionReply.of(Kind.UNKNOWN, "it has no leader"));

@@ -17,6 +17,7 @@ import depot.server.http.HttpCall;
 import depot.server.http.HttpReply;
 import depot.server.http.ProblemException;
 import depot.server.http.Router;
+import depot.store.Digest;
 import depot.store.LoadBatch;
 import depot.store.LoadQuery;
 import depot.store.RestoreId;
@@ -144,15 +145,23 @@ public final class LoadRoutes {
             partition,
             id,
             true,
-            batch -> position(call, batch).batchId(),
+            batchId(call),
             batch -> leaders.save(partition, batch, position(call, batch), Timing.CLIENT_COMMIT),
             "sender");
     return batches.replyToBatch(
         call, partition, "batch %s of load '%s'".formatted(call.path("n"), id), outcome);
   }
 
+  static Digest batchId(HttpCall call) {
+    return LoadBatch.batchId(id(call), index(call));
+  }
+
+  private static int index(HttpCall call) {
+    return parse(() -> Integer.parseInt(call.path("n")));
+  }
+
   static LoadBatch position(HttpCall call, Batch batch) {
-    int index = parse(() -> Integer.parseInt(call.path("n")));
+    int index = index(call);
     return parse(
         () -> new LoadBatch(id(call), index, batch.drops(), call.query("sender").orElse("")));
   }

@@ -1,6 +1,5 @@
 package depot.server.api;
 
-import depot.client.BatchAcknowledgment;
 import depot.client.PartitionClient;
 import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.Topology;
@@ -37,6 +36,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import tools.jackson.databind.json.JsonMapper;
 
 /// `/v1/partitions`: how many there are, and the batches that are sent to each.
 public final class PartitionRoutes {
@@ -113,7 +113,7 @@ public final class PartitionRoutes {
             partition,
             id,
             true,
-            batch -> batch.key().id(),
+            Batch.hashOf(id),
             batch -> leaders.save(partition, batch, Timing.CLIENT_COMMIT));
     return replyToBatch(call, partition, "batch '%s'".formatted(id), outcome);
   }
@@ -154,15 +154,16 @@ public final class PartitionRoutes {
       int partition,
       String id,
       boolean checkArea,
-      Function<Batch, Digest> receiptId,
+      Digest receiptId,
       BatchChange change,
       String... otherParameters)
       throws InterruptedException {
-    Optional<PartitionReply> noLeader = leaders.awaitLeader(partition, Timing.CLIENT_COMMIT);
+    Optional<PartitionReply> noLeader =
+        leaders.awaitLeader(partition, receiptId, Timing.CLIENT_COMMIT);
     if (noLeader.isPresent()) {
       throw tryAgain(503, partition, noLeader.get());
     }
-    Optional<PartitionReply> refusal = leaders.earlyRefusal(partition);
+    Optional<PartitionReply> refusal = leaders.earlyRefusal(partition, receiptId);
     if (refusal.isPresent()) {
       throw tryAgain(429, partition, refusal.get());
     }
@@ -180,7 +181,7 @@ public final class PartitionRoutes {
                     columns.equals(ColumnMapping.DEFAULT)
                         ? BatchBodyParser.parseLiterally(space, id, type, body).stream()
                         : Stream.empty())
-                .filter(earlier -> hasReceipt(partition, receiptId.apply(earlier)))
+                .filter(_ -> hasReceipt(partition, receiptId))
                 .toList();
 
     Batch batch;
@@ -268,19 +269,23 @@ public final class PartitionRoutes {
               ? acknowledge(call, partition, outcome).withHeader("Idempotent-Replayed", "true")
               : acknowledge(call, partition, outcome);
       case CONFLICT ->
-          throw new ProblemException(
-                  409,
-                  "%s of partition %s was saved with other drops, as version %s. To change its places, weights or dates, retract it first, and then use a new id"
-                      .formatted(name, partition, outcome.version()))
-              .with("version", outcome.version());
+          throw withShard(
+              outcome,
+              new ProblemException(
+                      409,
+                      "%s of partition %s was saved with other drops, as version %s. To change its places, weights or dates, retract it first, and then use a new id"
+                          .formatted(name, partition, outcome.version()))
+                  .with("version", outcome.version()));
       case FORGOTTEN ->
-          throw new ProblemException(
-                  410,
-                  "%s of partition %s was saved, as version %s, and a purge has since forgotten its rows, so these cannot be compared with them. Nothing was added. If they are the same, do not send them again; other drops need a new id"
-                      .formatted(name, partition, outcome.version()))
-              .with("partition", partition)
-              .with("version", outcome.version())
-              .with("drops", outcome.drops());
+          throw withShard(
+              outcome,
+              new ProblemException(
+                      410,
+                      "%s of partition %s was saved, as version %s, and a purge has since forgotten its rows, so these cannot be compared with them. Nothing was added. If they are the same, do not send them again; other drops need a new id"
+                          .formatted(name, partition, outcome.version()))
+                  .with("partition", partition)
+                  .with("version", outcome.version())
+                  .with("drops", outcome.drops()));
       case REJECTED -> throw new ProblemException(409, outcome.text());
       case BUSY -> throw tryAgain(429, partition, outcome);
       case INCOMPLETE, REFUSED, UNKNOWN, NOT_LEADER, PASSED ->
@@ -288,9 +293,20 @@ public final class PartitionRoutes {
     };
   }
 
+  /// A version is a shard's.
+  private static ProblemException withShard(PartitionReply outcome, ProblemException problem) {
+    return outcome.shard() == 0 ? problem : problem.with("shard", outcome.shard());
+  }
+
   private HttpReply acknowledge(HttpCall call, int partition, PartitionReply outcome) {
+    var body =
+        JsonMapper.shared()
+            .createObjectNode()
+            .put("partition", partition)
+            .put("version", outcome.version())
+            .put("drops", outcome.drops());
     HttpReply reply =
-        HttpReply.json(200, new BatchAcknowledgment(partition, outcome.version(), outcome.drops()));
+        HttpReply.json(200, outcome.shard() == 0 ? body : body.put("shard", outcome.shard()));
     return outcome
         .leader()
         .filter(_ -> mayBeToldAddresses(call))

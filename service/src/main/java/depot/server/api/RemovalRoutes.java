@@ -3,6 +3,7 @@ package depot.server.api;
 import depot.client.RemovalAcknowledgment;
 import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.Topology;
+import depot.cluster.partition.Batch;
 import depot.cluster.partition.PartitionLeaders;
 import depot.cluster.partition.PartitionReply;
 import depot.cluster.purge.NodePurge;
@@ -65,7 +66,7 @@ public final class RemovalRoutes {
             partition,
             id,
             false,
-            batch -> batch.key().id(),
+            Batch.hashOf(id),
             batch ->
                 leaders.retract(
                     partition,
@@ -90,7 +91,7 @@ public final class RemovalRoutes {
             partition,
             call.path("id"),
             false,
-            batch -> LoadRoutes.position(call, batch).batchId(),
+            LoadRoutes.batchId(call),
             batch ->
                 leaders.retract(
                     partition,
