@@ -10,6 +10,7 @@ import depot.coreset.OccupancyExtractor;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.spatial.NestedGrid;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -64,8 +65,8 @@ public record OccupancyQuery(Space space, int level, List<Long> pageKeys, Covera
   }
 
   @Override
-  public OccupancyQuery restrictedTo(Set<Integer> partitions) {
-    return new OccupancyQuery(space, level, pageKeys, known.restrictedTo(partitions));
+  public OccupancyQuery restrictedTo(Set<ShardId> shards) {
+    return new OccupancyQuery(space, level, pageKeys, known.restrictedToShards(shards));
   }
 
   @Override

@@ -8,6 +8,7 @@ import depot.geometry.Space;
 import depot.index.Segment;
 import depot.plan.Coverage;
 import depot.plan.RoadMap;
+import depot.plan.ShardId;
 import depot.roads.RandomRoads;
 import depot.roads.StopDemand;
 import java.nio.ByteBuffer;
@@ -56,7 +57,7 @@ class StopDemandCacheTest {
     assertIsOf(cache.answer(whole, before, FORGOTTEN), first);
     var afterLoss = new PartitionSnapshot(0, 1, List.of(layer(second, 1)), _ -> 7);
     assertIsOf(cache.answer(whole, afterLoss, FORGOTTEN), second);
-    cache.purge(0, 2);
+    cache.purge(ShardId.root(0), 2);
     assertIsOf(cache.answer(whole, afterLoss, FORGOTTEN), second);
     assertThat(snappings).hasValue(5);
   }

@@ -90,6 +90,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   private final ShardSplitter splitter;
   private final PeriodicTask opening;
   private final PeriodicTask migration;
+  private final PeriodicTask walks;
   private final Backups backups;
   private final JitWarmUp warmUp;
   private final String allowedAreaDigest;
@@ -169,6 +170,9 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             Timing.Membership.RECONCILE_PERIOD,
             new PartitionOpener(topology, catalog, catalogReplica, partitions.leaders())
                 ::openIfDue);
+    walks =
+        new PeriodicTask(
+            "finishing-walks", Timing.Membership.RECONCILE_PERIOD, partitions.walkKeeper()::run);
     var lostErasureIds = new LostErasureIds(planning.records(), partitions);
     migration =
         new PeriodicTask(
@@ -307,6 +311,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     splitter.close();
     opening.close();
     migration.close();
+    walks.close();
     planning.close();
     roads.close();
     partitions.close();

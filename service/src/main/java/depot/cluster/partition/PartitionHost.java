@@ -79,6 +79,10 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     return leaders;
   }
 
+  public WalkKeeper walkKeeper() {
+    return new WalkKeeper(hosted, leaders.walks(), WalkKeeper.LISTING);
+  }
+
   /// From now on it keeps summaries of its large replicas, in a directory of their own.
   public void keepSummariesIn(Path directory) {
     upkeep = Optional.of(new SummaryUpkeep(topology, hosted, mergeThrottle, directory));
@@ -218,10 +222,10 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
           .orElseThrow()
           .summaries()
           .purge(
-              point.partition(),
+              point.shard(),
               kept ->
                   kept.version() >= point.removal()
-                      && digestAt(ShardId.only(kept.partition()), kept.version())
+                      && digestAt(kept.shard(), kept.version())
                           .equals(OptionalLong.of(kept.digest())));
     }
     return left;
@@ -243,6 +247,19 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
       ShardId shard, Optional<Marks.Mark> pinned, Marks marks, Duration timeout) {
     return find(shard)
         .flatMap(here -> new HistoryCheck(here, () -> pin(shard, timeout)).run(pinned, marks));
+  }
+
+  @Override
+  public Optional<CoveredResult<ShardStates>> pinWithState(ShardId shard, Duration timeout) {
+    return leaders.pinWithState(shard, timeout);
+  }
+
+  @Override
+  public ShardStates localState(ShardId shard) {
+    return find(shard)
+        .flatMap(here -> here.machine().store())
+        .map(store -> ShardStates.of(shard, store.shardState()))
+        .orElse(ShardStates.NONE);
   }
 
   @Override
