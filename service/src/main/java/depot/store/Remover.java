@@ -1,7 +1,5 @@
 package depot.store;
 
-import depot.shard.ShardTree;
-import depot.plan.ShardId;
 import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.geometry.Polygon;
@@ -9,7 +7,9 @@ import depot.geometry.Space;
 import depot.index.DatedSegments;
 import depot.index.Segment;
 import depot.load.Load;
+import depot.plan.ShardId;
 import depot.query.PolygonCodec;
+import depot.shard.ShardTree;
 import depot.spatial.Area;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,16 +1,12 @@
 package depot.cluster.purge;
 
-import java.util.stream.IntStream;
-import java.util.function.LongPredicate;
-import java.util.Objects;
-import java.io.UncheckedIOException;
-import depot.cluster.membership.BoundedFanOut;
-import depot.cluster.partition.PurgePoint;
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.CompleteCuts;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.PlanListing;
 import depot.cluster.jobs.RecentRequests;
+import depot.cluster.membership.BoundedFanOut;
+import depot.cluster.partition.PurgePoint;
 import depot.cluster.rpc.Timeouts;
 import depot.cut.Cut;
 import depot.geometry.Points;
@@ -19,15 +15,18 @@ import depot.plan.Plan;
 import depot.runtime.Timing;
 import depot.store.PlaceFilter;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -154,7 +153,8 @@ final class PlanPurge {
     // First, so that the partitions take their checkpoints while the catalog's log is padded.
     cluster.removals().forget(seals);
     long index = cluster.catalog().closeFile();
-    return new Outcome(List.copyOf(withdrawn.values()), seals.roots(), index, Optional.of(seals.others()));
+    return new Outcome(
+        List.copyOf(withdrawn.values()), seals.roots(), index, Optional.of(seals.others()));
   }
 
   /// Of all requests but the open ones.

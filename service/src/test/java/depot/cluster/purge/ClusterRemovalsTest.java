@@ -2,9 +2,9 @@ package depot.cluster.purge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.plan.ShardId;
 import depot.geometry.Polygon;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.store.PlaceFilter;
 import depot.store.RemovedPlaces;
 import java.util.Map;
