@@ -2,6 +2,7 @@ package depot.server;
 
 import depot.cluster.archive.LostErasureIds;
 import depot.cluster.archive.PlanChain;
+import depot.cluster.archive.PlannedCuts;
 import depot.cluster.archive.RecordAdministration;
 import depot.cluster.backup.Backups;
 import depot.cluster.catalog.CatalogClient;
@@ -86,6 +87,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   private final GrowthRoutes growthRoutes;
   private final PeriodicTask opening;
   private final PeriodicTask migration;
+  private final PeriodicTask walks;
   private final Backups backups;
   private final JitWarmUp warmUp;
   private final String allowedAreaDigest;
@@ -119,7 +121,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             ARCHIVE_LIMIT_BYTES);
     var administration = new RecordAdministration(planning.records(), partitions);
     recordRoutes = new RecordRoutes(topology, administration);
-    var exporter = new DropExporter(topology, peers, partitions);
+    DropExporter exporter = partitions.exporter();
     partitionRoutes =
         new PartitionRoutes(
             topology,
@@ -134,7 +136,8 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             partitions.leaders(),
             partitionRoutes,
             exporter,
-            planning.records()::objectionTo);
+            planning.records(),
+            new PlannedCuts(planning.archive()));
     restoreRoutes = new RestoreRoutes(topology, partitions, partitionRoutes, administration);
     allowedAreaDigest = policy.allowedAreaDigest();
     loadRoutes = new LoadRoutes(topology, partitions.leaders(), partitionRoutes, exportRoutes);
@@ -161,6 +164,9 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             Timing.Membership.RECONCILE_PERIOD,
             new PartitionOpener(topology, catalog, catalogReplica, partitions.leaders())
                 ::openIfDue);
+    walks =
+        new PeriodicTask(
+            "finishing-walks", Timing.Membership.RECONCILE_PERIOD, partitions.walkKeeper()::run);
     var lostErasureIds = new LostErasureIds(planning.records(), partitions);
     migration =
         new PeriodicTask(
@@ -297,6 +303,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     warmUp.close();
     opening.close();
     migration.close();
+    walks.close();
     planning.close();
     roads.close();
     partitions.close();

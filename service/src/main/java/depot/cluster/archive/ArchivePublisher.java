@@ -5,10 +5,13 @@ import depot.cluster.catalog.LeaderTime;
 import depot.cluster.membership.MissingPartitions;
 import depot.cluster.rpc.RpcTransport;
 import depot.cluster.tree.OpenLoadTotals;
+import depot.load.LoadShares;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
+import depot.plan.OpenLoad;
 import depot.plan.Plan;
 import depot.plan.Question;
+import depot.plan.ShardId;
 import depot.planner.LastStepTimes;
 import depot.planner.PlanOutcome;
 import depot.planner.PlanPublisher;
@@ -20,11 +23,14 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -270,11 +276,16 @@ public final class ArchivePublisher implements PlanPublisher {
 
   private Optional<Plan> publish(
       Plan plan, PublicationTicket current, RecordCommand.@Nullable Advance compared) {
-    plan = archive.asOwn(plan);
+    plan = archive.asOwn(withCut(plan, ArchivePublisher::withSharesSummed));
     try {
       PlanBody body = PlanBody.of(plan);
       if (body.bytes().length > MAX_BODY_BYTES) {
-        plan = withFewerOpenLoads(plan);
+        plan =
+            withCut(
+                plan,
+                cut ->
+                    cut.withOpenLoads(
+                        OpenLoadTotals.beyond(MAX_OPEN_LOADS_IF_TOO_LARGE, cut.openLoads())));
         body = PlanBody.of(plan);
       }
       if (body.bytes().length > MAX_BODY_BYTES) {
@@ -326,14 +337,26 @@ public final class ArchivePublisher implements PlanPublisher {
     }
   }
 
-  private static Plan withFewerOpenLoads(Plan plan) {
-    Coverage cut = plan.coverage();
-    return plan.toBuilder()
-        .coverage(
-            cut.withOpenLoads(OpenLoadTotals.beyond(MAX_OPEN_LOADS_IF_TOO_LARGE, cut.openLoads())))
-        .smallerPlans(
-            plan.smallerPlans().stream().map(ArchivePublisher::withFewerOpenLoads).toList())
-        .build();
+  private static Plan withCut(Plan plan, UnaryOperator<Coverage> change) {
+    Coverage changed = change.apply(plan.coverage());
+    return changed.equals(plan.coverage())
+        ? plan
+        : plan.toBuilder()
+            .coverage(changed)
+            .smallerPlans(plan.smallerPlans().stream().map(it -> withCut(it, change)).toList())
+            .build();
+  }
+
+  /// A plan names no shard's share of a load, but each partition's total.
+  private static Coverage withSharesSummed(Coverage cut) {
+    Map<Boolean, List<OpenLoad>> bySplit =
+        cut.openLoads().stream()
+            .map(load -> load.heldBy(ShardId.root(load.holder().partition())))
+            .collect(Collectors.partitioningBy(it -> cut.entriesOf(it.partition()).size() > 1));
+    return cut.withOpenLoads(
+        bySplit.entrySet().stream()
+            .flatMap(it -> (it.getKey() ? LoadShares.sum(it.getValue()) : it.getValue()).stream())
+            .toList());
   }
 
   /// Does not wait: if the catalog never hears of it, those behind will evict the reservation.

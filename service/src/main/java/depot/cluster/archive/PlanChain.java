@@ -2,7 +2,6 @@ package depot.cluster.archive;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.archive.PlanChainReply.TicketState;
-import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.CatalogTable;
 import depot.cluster.catalog.ClusterMap;
 import depot.cluster.catalog.LeaderTime;
@@ -314,7 +313,7 @@ public final class PlanChain implements CatalogTable {
   }
 
   @Override
-  public void mapChanged(CatalogMap now) {
+  public void mapChanged(ClusterMap now) {
     map = now;
   }
 

@@ -1,9 +1,10 @@
 package depot.cluster.partition;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonValue;
-import depot.cluster.rpc.ShardCodes;
 import depot.plan.Coverage;
 import depot.plan.ShardId;
 import depot.store.UnknownFormatException;
@@ -16,8 +17,6 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import tools.jackson.databind.annotation.JsonDeserialize;
-import tools.jackson.databind.annotation.JsonSerialize;
 
 /// Versions that shards are known to have had, in order of shard and version.
 ///
@@ -32,18 +31,26 @@ public record Marks(List<Mark> list) {
   /// has that digest there.
   ///
   /// @param digest [#ANY_DIGEST] if only the version is known
-  public record Mark(
-      @JsonProperty("partition")
-          @JsonSerialize(converter = ShardCodes.Packer.class)
-          @JsonDeserialize(converter = ShardCodes.Unpacker.class)
-          ShardId shard,
-      long version,
-      long digest) {
+  @JsonPropertyOrder({"partition", "version", "digest"})
+  public record Mark(@JsonIgnore ShardId shard, long version, long digest) {
     public static final long ANY_DIGEST = 0;
 
     /// A mark of a partition's first shard.
     public Mark(int partition, long version, long digest) {
       this(ShardId.root(partition), version, digest);
+    }
+
+    @JsonCreator
+    private static Mark read(
+        @JsonProperty("partition") int code,
+        @JsonProperty("version") long version,
+        @JsonProperty("digest") long digest) {
+      return new Mark(ShardId.ofCode(code), version, digest);
+    }
+
+    @JsonProperty("partition")
+    int code() {
+      return shard.code();
     }
 
     public static Mark of(Coverage.Entry entry) {

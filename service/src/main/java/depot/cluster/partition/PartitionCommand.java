@@ -7,6 +7,7 @@ import static depot.cluster.partition.CommandFormat.wrapped;
 
 import depot.cluster.catalog.FormatLevels;
 import depot.formats.DropBinary;
+import depot.load.Load;
 import depot.plan.ShardId;
 import depot.shard.Lookup;
 import depot.store.BatchPart;
@@ -15,6 +16,7 @@ import depot.store.LoadBatch;
 import depot.store.LoadFormat;
 import depot.store.Salt;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 
 /// An entry of a shard's log. Each kind may be applied any number of times. [CommandFormat] has
@@ -24,6 +26,7 @@ sealed interface PartitionCommand
     permits LoadCommand,
         RemovalCommand,
         RestoreCommand,
+        WalkCommand,
         PartitionCommand.Pin,
         PartitionCommand.Retain,
         PartitionCommand.Save,
@@ -31,6 +34,7 @@ sealed interface PartitionCommand
         PartitionCommand.Seal,
         PartitionCommand.Skip,
         PartitionCommand.Disown,
+        PartitionCommand.AdoptLineage,
         PartitionCommand.Strict,
         PartitionCommand.Recorded,
         PartitionCommand.Ordered,
@@ -118,10 +122,13 @@ sealed interface PartitionCommand
   }
 
   /// A batch or its retraction that has passed the shard's ancestors, with what they said.
-  record Routed(Lookup lookup, PartitionCommand entry) implements PartitionCommand {
+  ///
+  /// @param grant its load, if it has one; see [LoadGrants]
+  record Routed(Lookup lookup, List<Load> grant, PartitionCommand entry)
+      implements PartitionCommand {
     /// An entry for the root needs no lookup, and is as it was before format level 7.
-    static PartitionCommand of(Lookup lookup, PartitionCommand entry) {
-      return entry.shard().isRoot() ? entry : new Routed(lookup, entry);
+    static PartitionCommand of(Lookup lookup, List<Load> grant, PartitionCommand entry) {
+      return entry.shard().isRoot() ? entry : new Routed(lookup, grant, entry);
     }
 
     @Override
@@ -133,18 +140,18 @@ sealed interface PartitionCommand
     public byte[] encode() {
       byte[] inner = entry.encode();
       int length = inner.length - HEADER_BYTES + 1;
-      return header(shard(), 'r', 2 * Long.BYTES + 2 * Integer.BYTES + length)
+      byte[] load = LoadFormat.encode(grant);
+      return header(shard(), 'r', 2 * Long.BYTES + Integer.BYTES + load.length + length)
           .putLong(lookup.idHash())
           .putLong(lookup.lineage())
-          .putInt(lookup.fence())
           .putInt(lookup.expiredBefore())
+          .put(load)
           .put(inner, HEADER_BYTES - 1, length)
           .array();
     }
 
     static Lookup readLookup(ShardId shard, ByteBuffer bytes) {
-      return new Lookup(
-          bytes.getLong(), shard.number(), bytes.getLong(), bytes.getInt(), bytes.getInt());
+      return new Lookup(bytes.getLong(), shard.number(), bytes.getLong(), 0, bytes.getInt());
     }
 
     @Override
@@ -325,6 +332,20 @@ sealed interface PartitionCommand
     @Override
     public int formatLevel() {
       return FormatLevels.RELEASE_0_3;
+    }
+  }
+
+  /// Gives a shard the lineage of its ancestors' new seals, once their loss is accepted, and makes
+  /// an empty version. It does nothing unless the shard is at the version whose ids were compared.
+  record AdoptLineage(ShardId shard, long version, long lineage) implements PartitionCommand {
+    @Override
+    public byte[] encode() {
+      return header(shard, 'y', 2 * Long.BYTES).putLong(version).putLong(lineage).array();
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_4;
     }
   }
 

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.time.YearMonth;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -33,7 +34,6 @@ import java.util.function.Function;
 /// Has the shards' leaders carry out commands, from any node. What a client asks names a partition,
 /// and gets its shard here. What concerns one log, such as a pin or a purge, names the shard.
 public final class PartitionLeaders {
-  private static final Duration BUSY_PAUSE = Duration.ofMillis(10);
   private static final int PURGE_PADDING_BYTES = 1 << 20;
 
   /// No load has this hash.
@@ -111,22 +111,23 @@ public final class PartitionLeaders {
       Duration timeout)
       throws InterruptedException {
     Digest digest = Digest.of(List.of(id.getBytes(UTF_8)));
-    var erase = new RemovalCommand.Erase(ShardId.only(partition), dryRun, digest, polygons);
+    var erase = new RemovalCommand.Erase(ShardId.root(partition), dryRun, digest, polygons);
     Deadline deadline = Timeouts.after(timeout);
-    return new ScopedErasures(topology, forwarder, id, expected).submit(erase, deadline);
+    return new ScopedErasures(topology, forwarder, new RemovalWalks(walk(timeout)), id, expected)
+        .submit(erase, deadline);
   }
 
   /// Has the partition's leader remove the dated drops before a month, from any node.
   public PartitionReply expire(int partition, YearMonth before, boolean dryRun, Duration timeout)
       throws InterruptedException {
-    var expire = new RemovalCommand.Expire(ShardId.only(partition), dryRun, Days.monthOf(before));
-    return forwarder.submit(new PartitionCommand.Ordered(expire), Timeouts.after(timeout));
+    var expire = new RemovalCommand.Expire(ShardId.root(partition), dryRun, Days.monthOf(before));
+    return new RemovalWalks(walk(timeout)).expire(expire);
   }
 
   /// The answer's `drops` is the month of the partition's latest expiry, or [Days#NONE].
   public PartitionReply latestExpiry(int partition, Duration timeout) throws InterruptedException {
     return forwarder.submit(
-        new LoadCommand.ListLoads(ShardId.only(partition), NO_LOAD), Timeouts.after(timeout));
+        new LoadCommand.ListLoads(ShardId.root(partition), NO_LOAD), Timeouts.after(timeout));
   }
 
   /// Begins to purge a shard, from any node. Empty if it has no leader that takes the entries.
@@ -186,8 +187,7 @@ public final class PartitionLeaders {
   public PartitionReply openLoad(
       int partition, LoadManifest manifest, ExpectedRevision expected, Duration timeout)
       throws InterruptedException {
-    return changeLoad(
-        new LoadCommand.OpenLoad(ShardId.root(partition), manifest), expected, timeout);
+    return ShardWalk.orRefusal(() -> loadsOf(partition, timeout).open(manifest, expected));
   }
 
   /// Ends a load as it stands. The answer holds the load.
@@ -196,26 +196,25 @@ public final class PartitionLeaders {
   public PartitionReply closeLoad(
       int partition, String id, ExpectedRevision expected, Duration timeout)
       throws InterruptedException {
-    return changeLoad(new LoadCommand.CloseLoad(ShardId.root(partition), id), expected, timeout);
-  }
-
-  private PartitionReply changeLoad(
-      PartitionCommand change, ExpectedRevision expected, Duration timeout)
-      throws InterruptedException {
-    var strict = new PartitionCommand.Strict(change);
-    PartitionReply reply =
-        forwarder.submit(new LoadCommand.AtRevision(expected, strict), Timeouts.after(timeout));
-    if (reply.kind() == Kind.CONFLICT) {
-      expected.require(reply.version(), false);
-    }
-    return reply;
+    return ShardWalk.orRefusal(() -> loadsOf(partition, timeout).close(id, expected));
   }
 
   /// The answer holds a page of loads, read through the log and so never stale.
   public PartitionReply listLoads(int partition, LoadQuery query, Duration timeout)
       throws InterruptedException {
-    return forwarder.submit(
-        new LoadCommand.ListLoads(ShardId.root(partition), query), Timeouts.after(timeout));
+    return ShardWalk.orRefusal(() -> loadsOf(partition, timeout).list(query));
+  }
+
+  public PartitionWalks walks() {
+    return new PartitionWalks(topology, forwarder);
+  }
+
+  private LoadWalks loadsOf(int partition, Duration timeout) {
+    return new LoadWalks(walk(timeout), ShardId.root(partition));
+  }
+
+  private ShardWalk walk(Duration timeout) {
+    return new ShardWalk(topology, forwarder, timeout);
   }
 
   /// Ends a restore as it stands, which the strict rules would refuse. The answer holds the load.
@@ -248,6 +247,14 @@ public final class PartitionLeaders {
     return reached.kind() == Kind.DONE;
   }
 
+  /// Returns whether the shard was still at that version, and is known to have the lineage now.
+  public boolean adoptLineage(ShardId shard, long version, long lineage, Duration timeout)
+      throws InterruptedException {
+    var command = new PartitionCommand.AdoptLineage(shard, version, lineage);
+    PartitionReply reply = submitDespiteBusy(command, Timeouts.after(timeout));
+    return reply.kind() == Kind.DONE && reply.state().lineage().equals(OptionalLong.of(lineage));
+  }
+
   /// Ends the exports of a version. Returns whether that is known to be done.
   public boolean disown(ShardId shard, long version, Duration timeout) throws InterruptedException {
     var command = new PartitionCommand.Disown(shard, version);
@@ -272,7 +279,8 @@ public final class PartitionLeaders {
                               shard, answer.version(), answer.drops(), answer.digest()))
                       .withOpenLoads(
                           answer.loads().stream()
-                              .map(it -> it.asOpenLoad().heldBy(shard))
+                              .flatMap(it -> it.asPinnedShare().stream())
+                              .map(it -> it.heldBy(shard))
                               .toList()),
                   ShardStates.of(shard, answer.state())))
           : Optional.empty();
@@ -348,11 +356,6 @@ public final class PartitionLeaders {
 
   PartitionReply submitDespiteBusy(PartitionCommand command, Deadline deadline)
       throws InterruptedException {
-    PartitionReply answer = forwarder.submit(command, deadline);
-    while (answer.kind() == Kind.BUSY && !deadline.passed()) {
-      Thread.sleep(BUSY_PAUSE);
-      answer = forwarder.submit(command, deadline);
-    }
-    return answer;
+    return forwarder.submitDespiteBusy(command, deadline);
   }
 }

@@ -11,15 +11,15 @@ import tools.jackson.databind.util.StdConverter;
 
 /// Between nodes a [ShardId] is [one number][ShardId#code]. So a field that is named `partition`
 /// can hold any shard, and is unchanged for shard 0.
-public final class ShardCodes {
-  public static final class Packer extends StdConverter<ShardId, Integer> {
+final class ShardCodes {
+  static final class Packer extends StdConverter<ShardId, Integer> {
     @Override
     public Integer convert(ShardId shard) {
       return shard.code();
     }
   }
 
-  public static final class Unpacker extends StdConverter<Integer, ShardId> {
+  static final class Unpacker extends StdConverter<Integer, ShardId> {
     @Override
     public ShardId convert(Integer code) {
       return ShardId.ofCode(code);

@@ -131,7 +131,7 @@ public final class PartitionRoutes {
   private boolean hasReceipt(int partition, Digest id) {
     byte[] page =
         exporter
-            .receipts(partition, pin(partition), Optional.of(id.previous()))
+            .receipts(ShardId.only(partition), pin(partition), Optional.of(id.previous()))
             .orElseThrow(() ->
                 new ProblemException(
                     503, "no replica of partition %s answers".formatted(partition)));

@@ -299,15 +299,7 @@ class RecordedCutsTest {
   }
 
   private List<DropExporter> exporters() {
-    List<DropExporter> exporters = new ArrayList<>();
-    for (Member member : network.members()) {
-      exporters.add(
-          new DropExporter(
-              network.topologyOf(member.id()),
-              network.peersOf(member.id()),
-              hosts.get(exporters.size())));
-    }
-    return exporters;
+    return hosts.stream().map(PartitionHost::exporter).toList();
   }
 
   @Test
@@ -322,9 +314,13 @@ class RecordedCutsTest {
         leaders().pin(ShardId.root(0), TIMEOUT).orElseThrow().entries().getFirst();
 
     assertThat(present.version()).isEqualTo(lost.version());
-    assertThat(exporter.page(0, lost.version(), Optional.of(lost.digest()), new double[0]))
+    assertThat(
+            exporter.page(
+                ShardId.root(0), lost.version(), Optional.of(lost.digest()), new double[0]))
         .isInstanceOf(DropExporter.Outcome.Gone.class);
-    assertThat(exporter.page(0, lost.version(), Optional.of(present.digest()), new double[0]))
+    assertThat(
+            exporter.page(
+                ShardId.root(0), lost.version(), Optional.of(present.digest()), new double[0]))
         .isInstanceOf(DropExporter.Outcome.Page.class);
   }
 
@@ -347,7 +343,7 @@ class RecordedCutsTest {
         .map(version ->
             exporters
                 .getFirst()
-                .page(0, version, Optional.empty(), new double[0])
+                .page(ShardId.root(0), version, Optional.empty(), new double[0])
                 .getClass()
                 .getSimpleName())
         .containsExactly("Page", "Gone", "Gone", "Page");
