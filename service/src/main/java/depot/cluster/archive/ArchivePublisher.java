@@ -7,6 +7,7 @@ import depot.cluster.rpc.RpcTransport;
 import depot.cluster.tree.OpenLoadTotals;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
+import depot.plan.OpenLoad;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.planner.LastStepTimes;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -270,11 +272,21 @@ public final class ArchivePublisher implements PlanPublisher {
 
   private Optional<Plan> publish(
       Plan plan, PublicationTicket current, RecordCommand.@Nullable Advance compared) {
-    plan = archive.asOwn(plan);
+    // A plan names no shard's share of a load, but each partition's total.
+    List<OpenLoad> open = archive.openLoadsIn(plan.coverage()).orElse(null);
+    if (open == null) {
+      return fail("its open loads could not be counted. See 'depot status', and ask again");
+    }
+    plan = archive.asOwn(withCut(plan, cut -> cut.withOpenLoads(open)));
     try {
       PlanBody body = PlanBody.of(plan);
       if (body.bytes().length > MAX_BODY_BYTES) {
-        plan = withFewerOpenLoads(plan);
+        plan =
+            withCut(
+                plan,
+                cut ->
+                    cut.withOpenLoads(
+                        OpenLoadTotals.beyond(MAX_OPEN_LOADS_IF_TOO_LARGE, cut.openLoads())));
         body = PlanBody.of(plan);
       }
       if (body.bytes().length > MAX_BODY_BYTES) {
@@ -326,14 +338,14 @@ public final class ArchivePublisher implements PlanPublisher {
     }
   }
 
-  private static Plan withFewerOpenLoads(Plan plan) {
-    Coverage cut = plan.coverage();
-    return plan.toBuilder()
-        .coverage(
-            cut.withOpenLoads(OpenLoadTotals.beyond(MAX_OPEN_LOADS_IF_TOO_LARGE, cut.openLoads())))
-        .smallerPlans(
-            plan.smallerPlans().stream().map(ArchivePublisher::withFewerOpenLoads).toList())
-        .build();
+  private static Plan withCut(Plan plan, UnaryOperator<Coverage> change) {
+    Coverage changed = change.apply(plan.coverage());
+    return changed.equals(plan.coverage())
+        ? plan
+        : plan.toBuilder()
+            .coverage(changed)
+            .smallerPlans(plan.smallerPlans().stream().map(it -> withCut(it, change)).toList())
+            .build();
   }
 
   /// Does not wait: if the catalog never hears of it, those behind will evict the reservation.

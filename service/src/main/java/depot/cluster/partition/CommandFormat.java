@@ -118,6 +118,7 @@ final class CommandFormat {
       case 'P' -> new Pin(shard);
       case 'K' -> new Retain(shard, bytes.getLong());
       case 'V' -> new Skip(shard, bytes.getLong());
+      case 'y' -> new PartitionCommand.AdoptLineage(shard, bytes.getLong(), bytes.getLong());
       case 'D' -> new Disown(shard, bytes.getLong());
       case 'S' -> Save.read(shard, bytes);
       case 'T' -> new Retract(readFlag(bytes), Save.read(shard, bytes));

@@ -44,6 +44,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   private final DiskSpaceGuard disk;
   private final Map<ShardId, HostedPartition> hosted = new ConcurrentHashMap<>();
   private final PartitionLeaders leaders;
+  private final DropExporter exporter;
   private final LoadRoom loadRoom;
   private final CompactionThrottle throttle =
       new CompactionThrottle(System::nanoTime, LockSupport::parkNanos);
@@ -71,12 +72,17 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     this.clock = clock;
     this.disk = disk;
     this.leaders = new PartitionLeaders(topology, peers, this::find);
+    this.exporter = new DropExporter(topology, peers, this);
     this.loadRoom = new LoadRoom(topology, peers, this::hasRoomForLoads);
     this.maintenance = new PartitionMaintenance(hosted.values(), mergeThrottle);
   }
 
   public PartitionLeaders leaders() {
     return leaders;
+  }
+
+  public DropExporter exporter() {
+    return exporter;
   }
 
   public WalkKeeper walkKeeper() {

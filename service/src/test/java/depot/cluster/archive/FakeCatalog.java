@@ -1,6 +1,7 @@
 package depot.cluster.archive;
 
 import depot.cluster.catalog.Catalog;
+import depot.cluster.catalog.ClusterMap;
 import depot.cluster.catalog.LeaderTime;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -20,6 +21,7 @@ public final class FakeCatalog implements Catalog {
   private String process = "leader";
   private long nanos;
   private int grownTo;
+  private Optional<ClusterMap> map = Optional.empty();
   private Instant timeOfDay = Instant.parse("2027-01-04T02:00:00Z");
 
   @Override
@@ -30,6 +32,7 @@ public final class FakeCatalog implements Catalog {
     chain = new PlanChain();
     chain.restore(saved);
     chain.partitionsAdded(grownTo);
+    map.ifPresent(chain::mapChanged);
     return Optional.of(chain.apply(command, now()));
   }
 
@@ -58,6 +61,10 @@ public final class FakeCatalog implements Catalog {
   public synchronized void advance(Duration time) {
     nanos += time.toNanos();
     timeOfDay = timeOfDay.plus(time);
+  }
+
+  public synchronized void setMap(ClusterMap own) {
+    map = Optional.of(own);
   }
 
   public synchronized void growTo(int partitions) {

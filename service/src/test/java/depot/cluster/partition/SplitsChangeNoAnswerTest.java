@@ -48,7 +48,9 @@ class SplitsChangeNoAnswerTest {
         Object expected = request.sendTo(whole);
         history.add("%s %s: %s".formatted(kind, load, expected));
         assertThat(request.sendTo(split))
-            .as(() -> String.join("\n", history.subList(Math.max(0, history.size() - 30), history.size())))
+            .as(() ->
+                String.join(
+                    "\n", history.subList(Math.max(0, history.size() - 30), history.size())))
             .isEqualTo(expected);
         assertThat(split.drops()).isEqualTo(whole.drops());
       }
@@ -101,7 +103,8 @@ class SplitsChangeNoAnswerTest {
   /// Every third load wants the same days.
   private static LoadManifest manifest(String load) {
     Optional<LoadPeriod> period =
-        Optional.of(LoadPeriod.parse("2020-01-01..2020-12-31")).filter(_ -> load.hashCode() % 3 == 0);
+        Optional.of(LoadPeriod.parse("2020-01-01..2020-12-31"))
+            .filter(_ -> load.hashCode() % 3 == 0);
     return new LoadManifest(
         load, BATCHES * BATCH_ROWS, BATCH_ROWS, "ab".repeat(32), false, period, false);
   }
