@@ -46,10 +46,11 @@ class Forgetting:
         return [op for op in self.judge.ops.values() if op["does"] == "save" and op.get("load") == load]
 
     def may_be_gone(self, key: str, time: float) -> bool:
-        """Whether a batch, or the opening of a load, may get 410. A load's batches do only once the load has lost its own hash."""
+        """Whether a batch, or the opening of a load, may get 410."""
         judge, op = self.judge, self.judge.ops.get(key)
-        if not (load := op.get("load") if op else key):
+        if op:
             return self.lacks_hash(key, self.perhaps(time))
+        load = key
         batches = self.batches(load)
         saved = [op["key"] for op in batches if op["key"] in judge.ledgers[op["p"]].version and judge.sent[op["key"]] < time]
         finished = len(saved) == len(batches) or any(close["key"] == load and close["start"] < time for close in judge.of["close"])

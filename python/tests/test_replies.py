@@ -53,6 +53,17 @@ class RepliesTest(unittest.TestCase):
         self.addCleanup(server.shutdown)
         return depot.Cluster(f"http://127.0.0.1:{server.server_port}", retry_seconds=0, identity=IDENTITY)
 
+    def test_a_node_of_an_earlier_release_is_sent_no_large_erasure_and_no_expiry(self):
+        for drops, remove in [(1001, lambda it: it.erase({"type": "Polygon"}, id="a")), (1, lambda it: it.expire("2020-01"))]:
+            cluster = self.cluster(batch=json.dumps({"partitions": 1, "partition": 0, "removed": drops}).encode())
+            with self.assertRaisesRegex(depot.DepotError, "until every node has release 0.4.0"):
+                remove(cluster)
+
+    def test_a_batch_whose_hash_is_forgotten_does_not_stop_its_load(self):
+        self.cluster(410, b'{"detail": "saved", "drops": 1}').ingest([[1, 2]], 0, load="a")
+        with self.assertRaises(depot.DepotError):
+            self.cluster(410, b'{"detail": "saved", "drops": 2}').ingest([[1, 2]], 0, load="a")
+
     def test_only_a_nodes_reply_acknowledges_a_batch(self):
         other = b'{"partition": 0, "version": 1, "drops": 2}'
         for status, body in [(302, b""), (303, b""), (204, b""), (200, b"{}"), (200, b"<p>"), (200, other)]:

@@ -161,14 +161,19 @@ class Cluster:
         def save(start):
             batch = slice(start, start + batch_rows)
             rows = array[batch]
-            self._connection.json(
-                "PUT",
-                f"{path}/batches/{start // batch_rows}?sender={sender}",
-                _points.encode(rows, thousandths[batch], days[batch]),
-                {"Content-Type": _points.MEDIA_TYPE},
-                _BULK_TIMEOUT_SECONDS,
-                expect={"partition": partition, "version": int, "drops": len(rows)},
-            )
+            try:
+                self._connection.json(
+                    "PUT",
+                    f"{path}/batches/{start // batch_rows}?sender={sender}",
+                    _points.encode(rows, thousandths[batch], days[batch]),
+                    {"Content-Type": _points.MEDIA_TYPE},
+                    _BULK_TIMEOUT_SECONDS,
+                    expect={"partition": partition, "version": int, "drops": len(rows)},
+                )
+            except DepotError as error:
+                # It was saved, and a purge has forgotten its hash. The load's hash has shown these to be its rows.
+                if error.status != 410 or error.problem.get("drops") != len(rows):
+                    raise
             return start + len(rows)
 
         pool = ThreadPoolExecutor(_BATCHES_IN_FLIGHT)

@@ -14,6 +14,8 @@ _PARTITIONS_AT_ONCE = 16
 _TIMEOUT_SECONDS = 30.0
 _TOLERANCE_PERCENT = 1
 _NEW_ID_PREFIX_CHARS = 8
+_GUARDED_LEVEL = 7
+_MAX_UNCONFIRMED_DROPS = 1_000
 
 
 @dataclasses.dataclass(frozen=True)
@@ -28,13 +30,27 @@ class Removal:
         """Each partition's answer. All are counted first, so a mistyped request changes none."""
         counts: list[dict[str, Any]] = []
         answers: list[dict[str, Any]] = []
+        # A node of release 0.3.0 names no level, and neither asks for a count nor takes one.
+        guarded = self.connection.json("GET", "/v1/partitions").get("formatLevel", 0) >= _GUARDED_LEVEL
         with ThreadPoolExecutor(_PARTITIONS_AT_ONCE) as pool:
             while len(counts) < (partitions := self._partitions()):
                 counts += pool.map(self._count, range(len(counts), partitions))
                 if not dry_run:
+                    if not guarded:
+                        self._require_harmless(counts)
                     _require_confirmed(counts, expect)
                     answers += pool.map(self._remove, counts[len(answers):])
         return counts if dry_run else answers
+
+    def _require_harmless(self, counts: list[dict[str, Any]]) -> None:
+        if not self.body:
+            reason = "an expiry by hand would also take its drops from the existing backups"
+        elif any(it["removed"] > _MAX_UNCONFIRMED_DROPS for it in counts):
+            reason = f"an erasure may take {_MAX_UNCONFIRMED_DROPS:,} drops of each partition, and this would take {total(counts):,} in all"
+        else:
+            return
+        detail = f"until every node has release 0.4.0, {reason}. Finish the upgrade first"
+        raise DepotError(detail, 409, {"detail": detail})
 
     def _partitions(self) -> int:
         shape = self.connection.json("GET", "/v1/partitions?confirmed=true", expect={"partitions": int})

@@ -96,7 +96,7 @@ public final class LoadClient {
   private long send(Load load, Drops drops) throws IOException {
     try (var uploader = new BatchUploader(BATCHES_IN_FLIGHT, _ -> {})) {
       new LoadUpload(
-              load, (_, index, batch) -> save(load.partition(), load.id(), index, batch), uploader)
+              load, this::saveChecked, uploader)
           .add(drops);
       uploader.finish();
     }
@@ -147,6 +147,24 @@ public final class LoadClient {
       throws IOException {
     return partitions.put(
         partition, "%s/batches/%s?sender=%s".formatted(path(partition, id), index, sender), drops);
+  }
+
+  /// The same for a batch of the very rows whose hash has opened the load. A purge may have forgotten
+  /// that batch's own hash, and the refusal then says that it was saved.
+  public BatchAcknowledgment saveChecked(Load load, int index, Drops drops) throws IOException {
+    try {
+      return save(load.partition(), load.id(), index, drops);
+    } catch (ClusterException refusal) {
+      JsonNode saved = refusal.problem();
+      if (refusal.status() != 410 || saved.path("drops").asLong(0) != drops.size()) {
+        throw refusal;
+      }
+      return new BatchAcknowledgment(
+          load.partition(),
+          saved.path("version").asLong(),
+          drops.size(),
+          saved.path("shard").asInt(0));
+    }
   }
 
   /// The rows of a load that were first saved by this object, whatever replies were lost.

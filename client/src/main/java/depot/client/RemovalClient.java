@@ -1,5 +1,6 @@
 package depot.client;
 
+import depot.plan.FormatLevel;
 import depot.formats.DropBinary;
 import depot.formats.ExpectedDrops;
 import depot.formats.GeoJsonPolygons;
@@ -21,6 +22,13 @@ import tools.jackson.databind.JsonNode;
 /// @param expected see [#expecting]
 public record RemovalClient(
     ClusterConnection connection, boolean dryRun, Optional<ExpectedDrops> expected) {
+  /// An erasure or an expiry needs no count while it takes no more than this of each partition.
+  public static final long MAX_UNCONFIRMED_DROPS = 1_000;
+
+  /// Why no month expires by hand unless [#isGuarded].
+  public static final String EXPIRY_AWAITS_UPGRADE =
+      "until every node has release 0.4.0, an expiry by hand would also take its drops from the existing backups; nothing was changed. Finish the upgrade first";
+
   public RemovalClient(ClusterConnection connection, boolean dryRun) {
     this(connection, dryRun, Optional.empty());
   }
@@ -77,6 +85,13 @@ public record RemovalClient(
     String path =
         "/v1/partitions/%s/erasures/%s".formatted(partition, PartitionClient.pathSegment(id));
     return send(partition, "PUT", path, "application/geo+json", GeoJsonPolygons.write(polygons));
+  }
+
+  /// Whether every node guards large removals, and keeps an expiry from the backups. A node of
+  /// release 0.3.0 does neither, and names no level.
+  public boolean isGuarded() throws IOException {
+    return connection.getJson("/v1/partitions").path("formatLevel").asInt(0)
+        >= FormatLevel.RELEASE_0_4;
   }
 
   /// Removes a partition's drops that are dated before a month. It refuses any such from then on.

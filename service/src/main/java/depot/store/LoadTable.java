@@ -336,10 +336,6 @@ final class LoadTable {
     return load;
   }
 
-  boolean hasHash(String id) {
-    return Optional.ofNullable(all.get(id)).filter(it -> !it.manifest().lacksHashes()).isPresent();
-  }
-
   Load put(Load load) {
     Load before = all.put(load.id(), load);
     records = records + load.records() - (before == null ? 0 : before.records());

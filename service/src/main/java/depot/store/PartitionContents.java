@@ -222,11 +222,7 @@ final class PartitionContents {
       if (inLoad.isPresent() && earlier.get().batch().matches(batch) && has(RestoreGap.LOADS)) {
         countRestoredBatch(inLoad.get());
       }
-      // The opening of a load has vouched for its rows, and it must be able to finish.
-      return earlier.get().batch().isForgotten()
-              && inLoad.filter(position -> loads.hasHash(position.loadId())).isPresent()
-          ? new SaveResult.Saved(earlier.get().version(), earlier.get().drops())
-          : earlier.get().answer(batch);
+      return earlier.get().answer(batch);
     }
     loads.admit(inLoad);
     inLoad.ifPresent(position -> loads.requireInPeriod(position.loadId(), drops));

@@ -1,5 +1,6 @@
 package depot.cli.drops;
 
+import depot.client.RemovalClient;
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.ExitCode;
 import depot.cli.common.Terminal;
@@ -50,6 +51,9 @@ public final class ExpireCommand implements Callable<Integer> {
     Optional<ExpectedDrops> expected = expect.parse();
     try (Terminal terminal = Terminal.of(spec);
         ClusterConnection connection = cluster.connect()) {
+      if (!dryRun && !new RemovalClient(connection, true).isGuarded()) {
+        throw new IOException(RemovalClient.EXPIRY_AWAITS_UPGRADE);
+      }
       var expiry =
           new RemovalEverywhere(
               connection,

@@ -1,5 +1,6 @@
 package depot.cli.drops;
 
+import java.util.Collection;
 import depot.cli.common.FileOptions;
 import depot.cli.common.ParallelTasks;
 import depot.cli.common.Terminal;
@@ -50,6 +51,7 @@ final class FileLoads {
   private final ChunkChecksums checksums = new ChunkChecksums();
   private final Map<FilePart, FileScan.Share> shares = new LinkedHashMap<>();
   private final Map<DropFile, String> hashIds = new ConcurrentHashMap<>();
+  private Set<DropFile> withRows = Set.of();
   private boolean joined;
 
   /// @param files [as one][DropFiles#asOne] if they may share a partition
@@ -97,6 +99,7 @@ final class FileLoads {
       }
     }
     adopt(results, client);
+    withRows = filesOf(shares.keySet());
     boolean sharing = parts().stream().map(FilePart::partition).distinct().count() < shares.size();
     if (sharing) {
       requireNoCopy(results);
@@ -174,10 +177,9 @@ final class FileLoads {
     return joined ? List.of(first()) : List.copyOf(files.byPartition().values());
   }
 
-  /// Those that have no good row, and so no part.
+  /// Those that have no good row, also among the parts of one load.
   List<DropFile> empty() {
-    Set<DropFile> withRows = filesOf(shares.keySet());
-    return all().stream().filter(file -> !withRows.contains(file)).toList();
+    return files.byPartition().values().stream().filter(file -> !withRows.contains(file)).toList();
   }
 
   /// One for each load.
@@ -241,7 +243,7 @@ final class FileLoads {
     }
   }
 
-  static Set<DropFile> filesOf(Set<FilePart> parts) {
+  static Set<DropFile> filesOf(Collection<FilePart> parts) {
     return parts.stream().map(FilePart::file).collect(Collectors.toSet());
   }
 }

@@ -49,7 +49,7 @@ final class Ingestion {
   /// Call it before [#run].
   void refuseEmpty(DropFile file, Load underItsId) {
     refusals.put(
-        file,
+        files.nameOf(file),
         "%s has no good row, but load '%s' of partition %s was made of other rows"
             .formatted(file, underItsId.id(), underItsId.partition()));
   }
@@ -171,7 +171,7 @@ final class Ingestion {
   private long send(Map<FilePart, Load> loads, int batchesInFlight) throws IOException {
     files.send(
         loads,
-        (load, index, drops) -> client.save(load.partition(), load.id(), index, drops),
+        client::saveChecked,
         "Ingesting",
         batchesInFlight);
     var newRows = new LongAdder();

@@ -192,7 +192,8 @@ final class LoadOptions {
   /// A load that has been opened keeps its receipt, however many rows it set aside.
   void requireFewRejects(FileLoads files, LoadClient client) throws IOException {
     if (!reading.hasFewRejects()) {
-      var unsaved = new HashSet<>(files.empty());
+      var unsaved = new HashSet<>(files.all());
+      unsaved.removeAll(FileLoads.filesOf(files.parts()));
       for (FileLoads.FilePart part : files.parts()) {
         LoadManifest manifest = files.manifestOf(part);
         if (client

@@ -64,9 +64,14 @@ final class RemovalEverywhere {
         expected.isPresent()
             ? confirmedPartitions()
             : new PartitionClient(connection).shape().partitions();
+    // Read before the counts, which any node may then give.
+    boolean guarded = new RemovalClient(connection, true).isGuarded();
     try {
       while (answers.size() < partitions) {
         countUpTo(partitions);
+        if (!guarded) {
+          requireSmall();
+        }
         requireConfirmed(expected);
         removeUpTo(partitions);
         partitions = confirmedPartitions();
@@ -103,6 +108,19 @@ final class RemovalEverywhere {
           counts.put(partition, request.removal().in(client, partition));
           terminal.progress("Counted %s of %s partitions".formatted(counts.size(), partitions));
         });
+  }
+
+  /// A node of release 0.3.0 neither asks for a count nor takes one.
+  private void requireSmall() throws IOException {
+    if (counts.values().stream().anyMatch(it -> it.removed() > RemovalClient.MAX_UNCONFIRMED_DROPS)) {
+      throw new IOException(
+          "this %s would take %s. Until every node has release 0.4.0, it may take %,d of each partition; nothing %swas changed. Finish the upgrade first"
+              .formatted(
+                  request.name(),
+                  describe(counts.values()),
+                  RemovalClient.MAX_UNCONFIRMED_DROPS,
+                  answers.isEmpty() ? "" : "more "));
+    }
   }
 
   private void requireConfirmed(Optional<ExpectedDrops> expected) throws IOException {

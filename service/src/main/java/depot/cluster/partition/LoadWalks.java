@@ -62,7 +62,7 @@ record LoadWalks(ShardWalk walk, ShardId root) {
     if (reply.kind() == Kind.CONFLICT) {
       expected.require(reply.version(), false);
     }
-    return reply.kind() == Kind.DONE && needsCount(reply) ? list(byId(id)) : reply;
+    return needsCount(reply) ? PartitionReply.of(list(byId(id)).loads()) : reply;
   }
 
   /// A page that is never stale.

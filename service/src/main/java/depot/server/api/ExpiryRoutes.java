@@ -1,5 +1,7 @@
 package depot.server.api;
 
+import depot.cluster.catalog.FormatLevels;
+import depot.client.RemovalClient;
 import depot.cluster.partition.PartitionLeaders;
 import depot.cluster.partition.PartitionReply;
 import depot.geometry.Days;
@@ -47,6 +49,9 @@ public record ExpiryRoutes(
       throw new ProblemException(400, bad.getMessage() + "; nothing was changed");
     }
     requireEnded(before, partition);
+    if (!guard.dryRun() && batches.formatLevel() < FormatLevels.RELEASE_0_4) {
+      throw new ProblemException(409, RemovalClient.EXPIRY_AWAITS_UPGRADE);
+    }
     PartitionReply outcome =
         guard.submit(dryRun -> leaders.expire(partition, before, dryRun, Timing.CLIENT_COMMIT));
     return RemovalRoutes.reply(

@@ -1,5 +1,6 @@
 package depot.server.api;
 
+import depot.client.RemovalClient;
 import depot.cluster.partition.PartitionLeaders;
 import depot.cluster.partition.PartitionReply;
 import depot.formats.ExpectedDrops;
@@ -13,9 +14,7 @@ import tools.jackson.databind.node.ObjectNode;
 /// made only if its caller knows that count. See journal/decisions/large-removals.md.
 record GuardedRemoval(
     PartitionLeaders leaders, int partition, boolean dryRun, Optional<ExpectedDrops> expected) {
-  /// A removal is large if it takes more than both this, and [#MAX_UNCONFIRMED_PERCENT].
-  private static final long MAX_UNCONFIRMED_DROPS = 1_000;
-
+  /// A removal is large if it takes more than both this, and [RemovalClient#MAX_UNCONFIRMED_DROPS].
   private static final long MAX_UNCONFIRMED_PERCENT = 1;
 
   interface Removal {
@@ -70,7 +69,7 @@ record GuardedRemoval(
   }
 
   private boolean isLarge(long drops) throws InterruptedException {
-    return drops > MAX_UNCONFIRMED_DROPS && 100 * drops > MAX_UNCONFIRMED_PERCENT * dropsHeld();
+    return drops > RemovalClient.MAX_UNCONFIRMED_DROPS && 100 * drops > MAX_UNCONFIRMED_PERCENT * dropsHeld();
   }
 
   private long dropsHeld() throws InterruptedException {

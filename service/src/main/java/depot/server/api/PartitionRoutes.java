@@ -341,6 +341,10 @@ public final class PartitionRoutes {
     return new ProblemException(503, "partition " + partition + " is unavailable");
   }
 
+  int formatLevel() {
+    return topology.map().formatLevel();
+  }
+
   int partition(HttpCall call) {
     return partition(call.path("p"));
   }

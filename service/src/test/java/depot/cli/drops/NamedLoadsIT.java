@@ -259,6 +259,24 @@ class NamedLoadsIT {
   }
 
   @Test
+  void aPartitionsEmptiedFileIsNoticedAmongThePartsOfOneLoad() throws IOException {
+    Path night = root.resolve("night");
+    Path first = Files.createDirectories(night.resolve(partition + ".csv"));
+    Path second = Files.createDirectories(night.resolve(NEXT_PARTITION.getAndIncrement() + ".csv"));
+    Files.writeString(first.resolve("part-0.csv"), "lat,lon\n1,1\n");
+    Files.writeString(first.resolve("part-1.csv"), "lat,lon\n2,2\n");
+    Files.writeString(second.resolve("part-0.csv"), "lat,lon\n3,3\n");
+    run("ingest", night, "--load=monday").exits(0);
+
+    Files.writeString(second.resolve("part-0.csv"), "lat,lon\n");
+
+    for (String command : List.of("ingest", "retract")) {
+      assertThat(run(command, night, "--load=monday").exits(1).err()).contains("has no good row");
+    }
+    assertThat(held(partition)).isEqualTo(2);
+  }
+
+  @Test
   void theJavaClientGivesALoadTheDaysOfItsRows() throws IOException {
     var loads = new LoadClient(connection);
     Drops rows = Drops.of(Points.of(Space.GEO, 1, 2)).on(LocalDate.of(2026, 12, 1));

@@ -160,7 +160,8 @@ class ForgettingTest {
     assertThat(load("small").manifest().lacksHashes()).isTrue();
     assertThatThrownBy(() -> partition().openLoad(small, EntryRules.STRICT))
         .hasMessageContaining("has saved 1 of its 1 rows");
-    assertThat(save(tail, at(2))).isEqualTo(new SaveResult.Saved(2, 1));
+    assertThat(save(tail, at(2))).isEqualTo(new SaveResult.Forgotten(2, 1));
+    assertThat(save(tail, at(9))).isEqualTo(new SaveResult.Forgotten(2, 1));
     save(head, large(1000));
     assertThat(partition().openLoad(big, EntryRules.STRICT).hasAllRows()).isTrue();
     assertThatThrownBy(() ->

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import depot.server.api.ExpiryRoutes;
 import depot.KnownBug;
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.ExpectedRevision;
@@ -488,6 +489,24 @@ class PartitionHostTest {
       var waiting = node.putCsv("/v1/partitions/0/batches/b", "x,y\n1,2\n");
       group.leader = "n1";
       assertThat(waiting.join().statusCode()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void noMonthExpiresByHandUntilEveryNodeKeepsThatFromTheBackups() throws Exception {
+    var leaders = outsider().leaders();
+    var batches =
+        new PartitionRoutes(
+            network.topologyOf("n3"), leaders, exporters.get(3), _ -> "", List.of(), Optional::empty);
+    try (var node =
+        new RouteFixture(new ExpiryRoutes(leaders, batches, InstantSource.system())::addTo)) {
+      String path = "/v1/partitions/0/expiries/2020-01";
+      network.setFormatLevel(FormatLevels.RELEASE_0_3);
+      assertThat(node.putCsv(path, "").join().body()).contains("Finish the upgrade");
+      assertThat(node.putCsv(path + "?dryRun=true", "").join().statusCode()).isEqualTo(200);
+
+      network.setFormatLevel(FormatLevels.RELEASE_0_4);
+      assertThat(node.putCsv(path, "").join().statusCode()).isEqualTo(200);
     }
   }
 
