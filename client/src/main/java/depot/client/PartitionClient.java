@@ -9,6 +9,7 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.spatial.Area;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -16,6 +17,7 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -58,6 +60,9 @@ public final class PartitionClient {
 
   private static final int MIN_BYTES_PER_MILLISECOND = 50;
   private static final int USUAL_BYTES_PER_MILLISECOND = 5_000;
+
+  /// On a page of drops, once its partition has split. `Depot-Version` is then that shard's.
+  public static final String SHARD_HEADER = "Depot-Shard";
 
   /// What never changes about a cluster. Its partitions are numbered from 0.
   public record Shape(Space space, int partitions) {}
@@ -190,10 +195,20 @@ public final class PartitionClient {
     return page.headers().firstValue("Link").map(link -> link.substring(1, link.indexOf('>')));
   }
 
-  /// @throws ClusterException with status 404 if the partition has not reached the version
+  /// A version of a partition's first shard.
+  ///
+  /// @throws ClusterException with status 404 if it has not reached the version
   public VersionInfo version(int partition, long version) throws IOException {
+    return version(ShardId.root(partition), version);
+  }
+
+  /// The same for any shard. The status is also 404 if there is no such shard.
+  public VersionInfo version(ShardId shard, long version) throws IOException {
     JsonNode info =
-        connection.getJson("/v1/partitions/%s/versions/%s".formatted(partition, version));
+        connection.getJson(
+            "/v1/partitions/%s/versions/%s%s"
+                .formatted(
+                    shard.partition(), version, shard.isRoot() ? "" : "?shard=" + shard.number()));
     return JsonMapper.shared().treeToValue(info, VersionInfo.class);
   }
 
@@ -214,17 +229,21 @@ public final class PartitionClient {
   /// of the pages. Ranges that adjoin have each row once.
   public void export(int partition, long version, long from, long to, Consumer<Drops> rows)
       throws IOException {
-    export(new Coverage.Entry(partition, version, 0, 0), from, to, rows);
+    export(skipping(partition, "version=" + version, from), from, to, rows);
   }
 
-  /// The same for exactly the drops that a plan covered. Only a plan too old to have digests is
-  /// matched by its version alone.
+  /// The same for exactly the drops of one shard that a plan covered. Only a plan too old to have
+  /// digests is matched by its version alone.
   ///
   /// @throws ClusterException with status 410 if the version is no longer kept, or was lost
   public void export(Coverage.Entry covered, long from, long to, Consumer<Drops> rows)
       throws IOException {
-    HttpResponse<byte[]> page =
-        connection.send(skipping(covered.partition(), covered.version(), covered.digest(), from));
+    export(skipping(covered, from), from, to, rows);
+  }
+
+  private void export(ApiRequest firstPage, long from, long to, Consumer<Drops> rows)
+      throws IOException {
+    HttpResponse<byte[]> page = connection.send(firstPage);
     long passed = page.headers().firstValueAsLong(SKIPPED_HEADER).orElse(0);
     while (true) {
       Drops all = Segment.open(MemorySegment.ofArray(page.body())).toDrops();
@@ -246,20 +265,31 @@ public final class PartitionClient {
     }
   }
 
-  /// Has a partition's replicas keep a version as if it had just been read.
+  /// Has the replicas of a partition's first shard keep a version as if it had just been read.
   public void renew(int partition, long version) throws IOException {
-    var _ = connection.send(skipping(partition, version, 0, MAX_SKIP));
+    renew(new Coverage.Entry(partition, version, 0));
   }
 
-  /// @param digest 0 for any
-  private static ApiRequest skipping(int partition, long version, long digest, long drops) {
-    return pageRequest(
-        "/v1/partitions/%s/drops?version=%s%s%s"
+  /// The same for any shard.
+  public void renew(Coverage.Entry covered) throws IOException {
+    var _ = connection.send(skipping(covered, MAX_SKIP));
+  }
+
+  private static ApiRequest skipping(Coverage.Entry covered, long drops) {
+    return skipping(
+        covered.partition(),
+        "shard=%s&version=%s%s"
             .formatted(
-                partition,
-                version,
-                digest == 0 ? "" : "&digest=%016x".formatted(digest),
-                drops == 0 ? "" : "&skip=" + Math.min(drops, MAX_SKIP)));
+                covered.shard().number(),
+                covered.version(),
+                covered.digest() == 0 ? "" : "&digest=%016x".formatted(covered.digest())),
+        drops);
+  }
+
+  private static ApiRequest skipping(int partition, String query, long drops) {
+    return pageRequest(
+        "/v1/partitions/%s/drops?%s%s"
+            .formatted(partition, query, drops == 0 ? "" : "&skip=" + Math.min(drops, MAX_SKIP)));
   }
 
   private static ApiRequest pageRequest(String path) {
@@ -275,7 +305,7 @@ public final class PartitionClient {
   }
 
   /// Passes on the drops of a partition, with every batch acknowledged before this call, and
-  /// returns their version.
+  /// returns their version: the sum of its shards'.
   public long exportCurrent(int partition, Consumer<Segment> pages) throws IOException {
     return export(currentPage(partition), pages, Optional.empty());
   }
@@ -291,10 +321,10 @@ public final class PartitionClient {
     return "/v1/partitions/%s/drops".formatted(partition);
   }
 
-  /// Each page's link names the version of the first.
+  /// Each page's link names the version of its shard's first.
   private long export(String firstPage, Consumer<Segment> pages, Optional<Runnable> onUnchecked)
       throws IOException {
-    long version = 0;
+    var versionByShard = new HashMap<String, Long>();
     var next = Optional.of(firstPage);
     while (next.isPresent()) {
       ApiRequest request = pageRequest(next.get());
@@ -307,11 +337,13 @@ public final class PartitionClient {
           .ifPresent(Runnable::run);
       pages.accept(places);
       next = nextPage(page);
-      version = page.headers().firstValueAsLong("Depot-Version").orElse(-1);
+      versionByShard.put(
+          page.headers().firstValue(SHARD_HEADER).orElse("0"),
+          page.headers().firstValueAsLong("Depot-Version").orElse(-1));
       if (next.isEmpty()) {
         requireLast(page, places.toDrops().size());
       }
     }
-    return version;
+    return versionByShard.values().stream().mapToLong(Long::longValue).sum();
   }
 }

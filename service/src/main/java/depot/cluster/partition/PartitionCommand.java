@@ -34,6 +34,7 @@ sealed interface PartitionCommand
         PartitionCommand.Seal,
         PartitionCommand.Skip,
         PartitionCommand.Disown,
+        PartitionCommand.AdoptLineage,
         PartitionCommand.Strict,
         PartitionCommand.Recorded,
         PartitionCommand.Ordered,
@@ -331,6 +332,20 @@ sealed interface PartitionCommand
     @Override
     public int formatLevel() {
       return FormatLevels.RELEASE_0_3;
+    }
+  }
+
+  /// Gives a shard the lineage of its ancestors' new seals, once their loss is accepted, and makes
+  /// an empty version. It does nothing unless the shard is at the version whose ids were compared.
+  record AdoptLineage(ShardId shard, long version, long lineage) implements PartitionCommand {
+    @Override
+    public byte[] encode() {
+      return header(shard, 'y', 2 * Long.BYTES).putLong(version).putLong(lineage).array();
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_4;
     }
   }
 

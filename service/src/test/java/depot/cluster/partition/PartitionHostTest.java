@@ -85,7 +85,7 @@ class PartitionHostTest {
               InstantSource.system(),
               new DiskSpaceGuard(freeBytes::get, 0));
       hosts.add(host);
-      exporters.add(new DropExporter(topology, peers, host));
+      exporters.add(host.exporter());
       if (!node.equals("n3")) {
         host.host(ShardId.root(0), machine -> group.join(node, machine, empty));
       }
@@ -178,7 +178,7 @@ class PartitionHostTest {
   void aPausedNodeThatAnotherCallHasMetIsNotWaitedFor() throws Exception {
     network.paused.add("n0");
     group.leader = "n1";
-    assertThat(exporters.get(3).digest(0, 0, 0)).isPresent();
+    assertThat(exporters.get(3).digest(ShardId.root(0), 0, 0)).isPresent();
     assertThat(save("a", 5).version()).isEqualTo(1);
     assertThat(network.sent)
         .doesNotContain(new FakeNetwork.Sent("n3", "n0", LeaderForwarder.SUBMIT.name()));
@@ -359,7 +359,8 @@ class PartitionHostTest {
       run.writeLong(0);
     }
     var page =
-        (DropExporter.Outcome.Page) exporters.get(3).page(0, 1, Optional.empty(), new double[0]);
+        (DropExporter.Outcome.Page)
+            exporters.get(3).page(ShardId.root(0), 1, Optional.empty(), new double[0]);
     assertThat(page.places().bytes().mismatch(Segment.of(drops(20_000)).bytes())).isEqualTo(-1);
     assertThat(group.damaged).containsExactly("n0");
     assertThat(hosts.getFirst().read(ShardId.root(0), 1, PartitionSnapshot::entry)).isEmpty();
@@ -370,11 +371,12 @@ class PartitionHostTest {
     group.checkpoint("n0", root.resolve("checkpoint"));
     save("a", 5);
     group.replaying.add("n0");
-    assertThat(exporters.get(3).unconfirmedCut(0).orElseThrow().versionOf(0)).isEqualTo(1);
+    assertThat(exporters.get(3).unconfirmedCut(ShardId.root(0)).orElseThrow().versionOf(0))
+        .isEqualTo(1);
 
     group.replaying.addAll(List.of("n1", "n2"));
     group.putBack(root.resolve("checkpoint"));
-    assertThat(exporters.get(3).unconfirmedCut(0)).isEmpty();
+    assertThat(exporters.get(3).unconfirmedCut(ShardId.root(0))).isEmpty();
   }
 
   @Test
@@ -383,17 +385,18 @@ class PartitionHostTest {
     group.replaying.add("n0");
     network.dead.add("n2");
 
-    assertThat(exporters.get(3).unconfirmedCut(0).map(cut -> cut.versionOf(0))).contains(1L);
+    assertThat(exporters.get(3).unconfirmedCut(ShardId.root(0)).map(cut -> cut.versionOf(0)))
+        .contains(1L);
   }
 
   @Test
   void aVersionIsGoneOnlyIfEveryReplicaSaysSo() throws Exception {
     save("a", 10_000);
     save("b", 10_000);
-    assertThat(exporters.get(3).page(0, 1, Optional.empty(), new double[0]))
+    assertThat(exporters.get(3).page(ShardId.root(0), 1, Optional.empty(), new double[0]))
         .isEqualTo(new DropExporter.Outcome.Gone());
     network.dead.add("n1");
-    assertThat(exporters.get(3).page(0, 1, Optional.empty(), new double[0]))
+    assertThat(exporters.get(3).page(ShardId.root(0), 1, Optional.empty(), new double[0]))
         .isEqualTo(new DropExporter.Outcome.Unavailable());
   }
 
@@ -569,11 +572,11 @@ class PartitionHostTest {
     var exporter = new DropExporter(network.topologyOf("n3"), peers, outsider());
     network.paused.addAll(List.of("n0", "n1"));
 
-    assertThat(exporter.page(0, 1, Optional.empty(), new double[0]))
+    assertThat(exporter.page(ShardId.root(0), 1, Optional.empty(), new double[0]))
         .isInstanceOf(DropExporter.Outcome.Page.class);
     network.paused.add("n2");
-    assertThat(exporter.digest(0, 1, 1)).isEmpty();
-    assertThat(exporter.receipts(0, 1, Optional.empty())).isEmpty();
+    assertThat(exporter.digest(ShardId.root(0), 1, 1)).isEmpty();
+    assertThat(exporter.receipts(ShardId.root(0), 1, Optional.empty())).isEmpty();
 
     assertThat(timedOut).hasValue(0);
   }
@@ -584,10 +587,10 @@ class PartitionHostTest {
     var timedOut = new AtomicLong();
     DropExporter exporter = exporterWithStuckReads(Set.of("n0", "n1"), TIMEOUT, timedOut);
 
-    assertThat(exporter.page(0, 1, Optional.empty(), new double[0]))
+    assertThat(exporter.page(ShardId.root(0), 1, Optional.empty(), new double[0]))
         .isInstanceOf(DropExporter.Outcome.Page.class);
-    assertThat(exporter.digest(0, 1, 1)).isPresent();
-    assertThat(exporter.receipts(0, 1, Optional.empty())).isPresent();
+    assertThat(exporter.digest(ShardId.root(0), 1, 1)).isPresent();
+    assertThat(exporter.receipts(ShardId.root(0), 1, Optional.empty())).isPresent();
 
     assertThat(timedOut).hasValue(0);
   }
@@ -599,7 +602,7 @@ class PartitionHostTest {
     DropExporter exporter =
         exporterWithStuckReads(Set.of("n0", "n1", "n2"), Timeouts.SLOW_CALL, timedOut);
 
-    assertThat(exporter.page(0, 1, Optional.empty(), new double[0]))
+    assertThat(exporter.page(ShardId.root(0), 1, Optional.empty(), new double[0]))
         .isEqualTo(new DropExporter.Outcome.Silent());
 
     KnownBug.expectFailure(
@@ -615,7 +618,7 @@ class PartitionHostTest {
     DropExporter exporter =
         exporterWithStuckReads(Set.of("n0"), Timing.CLIENT_READ, new AtomicLong());
 
-    assertThat(exporter.page(0, 2, Optional.empty(), new double[0]))
+    assertThat(exporter.page(ShardId.root(0), 2, Optional.empty(), new double[0]))
         .isEqualTo(new DropExporter.Outcome.Silent());
   }
 
