@@ -34,6 +34,10 @@ public record DataPolicy(
           Optional.empty(),
           DEFAULT_SPLIT_AT_BYTES);
 
+  public DataPolicy splittingAt(long bytes) {
+    return new DataPolicy(allowedArea, planRetention, dropRetentionMonths, backups, bytes);
+  }
+
   String allowedAreaDigest() {
     var encoded = new byte[PolygonCodec.size(allowedArea)];
     PolygonCodec.put(ByteBuffer.wrap(encoded), allowedArea);

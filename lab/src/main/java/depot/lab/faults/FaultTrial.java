@@ -45,6 +45,7 @@ record FaultTrial(
     List<FaultSchedule> rounds) {
 
   private static final int FORMER_BATCHES_PER_PARTITION = 20;
+  private static final String SMALL_SHARDS = "128kB";
   private static final int DEFAULT_ZONE_REPAIR_SECONDS = 600;
 
   /// @param directory gets the nodes' disks and logs, `faults.log` and `history.json.gz`
@@ -57,6 +58,8 @@ record FaultTrial(
         zones,
         partitions,
         space,
+        "--split-at",
+        rounds.contains(FaultSchedule.SPLITS) ? SMALL_SHARDS : "512MB",
         "--repair-after",
         "" + Nemesis.REPAIR_AFTER_SECONDS,
         "--zone-repair-after",

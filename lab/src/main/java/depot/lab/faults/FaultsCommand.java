@@ -124,7 +124,8 @@ public final class FaultsCommand implements Callable<Integer> {
   }
 
   /// The mixed trial, and then the standalone and the unattended schedules whose turn it is. After
-  /// the last standalone one come storms over dated drops, and after the first, added partitions.
+  /// the last standalone one come storms over dated drops, after the first added partitions, and
+  /// after the second splits.
   List<FaultTrial> trialsOf(long own) {
     if (rounds != null) {
       return List.of(trial(own, rounds));
@@ -141,6 +142,16 @@ public final class FaultsCommand implements Callable<Integer> {
           trial(
               own,
               List.of(FaultSchedule.GROWTH, FaultSchedule.GROWTH_POWER_LOSS, FaultSchedule.STORM)));
+    } else if (turn == 1) {
+      trials.add(
+          trial(
+              own,
+              List.of(
+                  FaultSchedule.SPLITS,
+                  FaultSchedule.REMOVALS,
+                  FaultSchedule.STORM,
+                  FaultSchedule.SPLITS,
+                  FaultSchedule.STORM)));
     }
     List<FaultSchedule> unattended = FaultSchedule.unattended();
     for (int next = turn; next < unattended.size(); next += standalone.size()) {

@@ -79,7 +79,14 @@ record TrialResults(
         "plans checked: %d (%d partial, %d what-ifs, %d with their certificate)"
             .formatted(
                 plans(), total(Verdict::partialPlans), whatIfs(), total(Verdict::certificates)));
+    if (splits() > 0) {
+      lines.add("splits: " + splits());
+    }
     return lines.add("violations: " + violations.size()).toString();
+  }
+
+  int splits() {
+    return total(Verdict::splits);
   }
 
   int whatIfs() {

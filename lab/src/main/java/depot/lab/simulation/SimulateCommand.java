@@ -55,6 +55,13 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "Plants these bugs in turn, or all, and fails unless each is found.")
   private @Nullable List<SimulatedBug> bugs;
 
+  // Gains about a dozen splits in each seed, among removals. Off, so that a seed keeps its trial.
+  // Turn it on for a second run. See journal/decisions/splitting-partitions.md.
+  @Option(
+      names = "--splits",
+      description = "Makes shards so small that they split, and removes drops.")
+  private boolean splits;
+
   @Option(names = "--jvms", description = "How many seeds run at once.")
   private int jvms = Runtime.getRuntime().availableProcessors();
 
@@ -68,11 +75,11 @@ public final class SimulateCommand implements Callable<Integer> {
       if (replay != null) {
         var launcher =
             new SimulationLauncher(
-                directory, Stream.ofNullable(bugs).flatMap(List::stream).findFirst());
+                directory, Stream.ofNullable(bugs).flatMap(List::stream).findFirst(), splits);
         return summarize(launcher.run(List.of(replay), logLevel, SimulateCommand::print));
       }
       if (bugs == null) {
-        return summarize(runSeeds(new SimulationLauncher(directory, Optional.empty())));
+        return summarize(runSeeds(new SimulationLauncher(directory, Optional.empty(), splits)));
       }
       List<SimulatedBug> planted = bugs.isEmpty() ? List.of(SimulatedBug.values()) : bugs;
       long found =
@@ -98,7 +105,7 @@ public final class SimulateCommand implements Callable<Integer> {
 
   private boolean isFound(SimulatedBug bug, Path directory)
       throws IOException, InterruptedException {
-    var launcher = new SimulationLauncher(directory, Optional.of(bug));
+    var launcher = new SimulationLauncher(directory, Optional.of(bug), splits);
     for (List<Long> seeds : seedsInShares(SEEDS_PER_BUG, SEEDS_PER_ATTEMPT)) {
       for (SimulationResult result : launcher.run(seeds, "off", _ -> {})) {
         for (Violation violation : result.violations()) {

@@ -46,8 +46,12 @@ final class SimulatedCluster {
       int zones,
       int partitions,
       Space space,
-      Duration repairDelay) {
-    static Shape draw(RandomGenerator random) {
+      Duration repairDelay,
+      long splitAtBytes) {
+    /// A few dozen batches, so that a trial has about a dozen splits.
+    private static final long SMALL_SHARD_BYTES = 16_000;
+
+    static Shape draw(RandomGenerator random, boolean splits) {
       int nodes = random.nextInt(4, 9);
       return new Shape(
           nodes,
@@ -56,7 +60,8 @@ final class SimulatedCluster {
           random.nextInt(3) == 0 ? 3 : 1,
           random.nextInt(2, 7),
           Space.values()[random.nextInt(Space.values().length)],
-          Duration.ofSeconds(random.nextBoolean() ? 4 : 30));
+          Duration.ofSeconds(random.nextBoolean() ? 4 : 30),
+          splits ? SMALL_SHARD_BYTES : DataPolicy.DEFAULT_SPLIT_AT_BYTES);
     }
   }
 
@@ -127,7 +132,7 @@ final class SimulatedCluster {
         shape.repairDelay,
         Optional.empty(),
         Question.MAX_SECONDS,
-        DataPolicy.NONE,
+        DataPolicy.NONE.splittingAt(shape.splitAtBytes),
         Optional.empty());
   }
 

@@ -37,18 +37,22 @@ final class SimulatedTrial {
   private static final Duration MAX_ROUND = Duration.ofMinutes(10);
 
   private final long seed;
+  private final boolean splits;
   private final EventLoop loop;
   private final SimulatedCluster.Shape shape;
   private final SimulatedCluster cluster;
   private final List<Violation> violations = new ArrayList<>();
   private boolean finishing;
   private Map<SimulatedFault, Integer> faults = Map.of();
-  private HistoryChecker.Verdict verdict = new HistoryChecker.Verdict(0, 0, 0, 0, 0, 0, List.of());
+  private HistoryChecker.Verdict verdict =
+      new HistoryChecker.Verdict(0, 0, 0, 0, 0, 0, 0, List.of());
 
-  SimulatedTrial(long seed) {
+  /// @param splits whether shards are small, and drops are also removed
+  SimulatedTrial(long seed, boolean splits) {
+    this.splits = splits;
     this.seed = seed;
     loop = new EventLoop(seed);
-    shape = SimulatedCluster.Shape.draw(loop.random());
+    shape = SimulatedCluster.Shape.draw(loop.random(), splits);
     cluster = new SimulatedCluster(shape, new SimulatedNetwork(loop, ZONE_LATENCY), this::report);
   }
 
@@ -73,6 +77,7 @@ final class SimulatedTrial {
         faults,
         verdict.batches(),
         verdict.plans(),
+        verdict.splits(),
         violations);
   }
 
@@ -87,6 +92,9 @@ final class SimulatedTrial {
       var nemesis = new SimulatedNemesis(cluster, operator, clients, loop.random().split());
       faults = nemesis.counts();
       traffic.start();
+      if (splits) {
+        traffic.startRemovals();
+      }
       var loads = new LoadTraffic(clients, operator, shape, loop.random().split(), this::report);
       var requests = new RequestTraffic(clients, operator, loop.random().split(), this::report);
       List<Thread> senders = List.of(repeat(loads::sendLoad), repeat(requests::ask));

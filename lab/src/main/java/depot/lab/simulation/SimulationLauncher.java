@@ -41,9 +41,13 @@ final class SimulationLauncher {
   private final Path directory;
   private final Path jdk;
   private final Path classes;
+  private final boolean splits;
 
   /// @param directory gets the edited classes and the nodes' disks
-  SimulationLauncher(Path directory, Optional<SimulatedBug> bug) throws IOException {
+  /// @param splits see [SimulatedTrial]
+  SimulationLauncher(Path directory, Optional<SimulatedBug> bug, boolean splits)
+      throws IOException {
+    this.splits = splits;
     this.directory = directory.toAbsolutePath();
     jdk = Files.createTempDirectory(this.directory, "jdk");
     classes = Files.createTempDirectory(this.directory, "classes");
@@ -66,6 +70,7 @@ final class SimulationLauncher {
     command.addAll(JVM_OPTIONS);
     command.addAll(List.of("-cp", classPath(), SimulationWorker.class.getName()));
     command.add(logLevel);
+    command.add(Boolean.toString(splits));
     seeds.forEach(seed -> command.add(seed.toString()));
     Path disks = Files.createTempDirectory(directory, "disks");
     Process worker =

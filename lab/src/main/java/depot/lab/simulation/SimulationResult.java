@@ -17,6 +17,7 @@ record SimulationResult(
     Map<SimulatedFault, Integer> faults,
     int batches,
     int plans,
+    int splits,
     List<Violation> violations) {
   int faultCount() {
     return faults.values().stream().mapToInt(count -> count).sum();
@@ -24,7 +25,7 @@ record SimulationResult(
 
   @Override
   public String toString() {
-    return "seed %d: trace %016x, %.0f s, %d faults, %d batches, %d plans, %d violations"
-        .formatted(seed, trace, seconds, faultCount(), batches, plans, violations.size());
+    return "seed %d: trace %016x, %.0f s, %d faults, %d batches, %d plans, %d splits, %d violations"
+        .formatted(seed, trace, seconds, faultCount(), batches, plans, splits, violations.size());
   }
 }

@@ -26,14 +26,14 @@ public final class SimulationWorker {
 
   private SimulationWorker() {}
 
-  /// @param arguments the level of the log, and the seeds
+  /// @param arguments the level of the log, whether shards split, and the seeds
   public static void main(String[] arguments) throws IOException {
     Level level = Level.toLevel(arguments[0]);
     Thread watchdog = new Thread(SimulationWorker::watch, "watchdog");
     watchdog.setDaemon(true);
     watchdog.start();
-    for (String seed : List.of(arguments).subList(1, arguments.length)) {
-      var trial = new SimulatedTrial(Long.parseLong(seed));
+    for (String seed : List.of(arguments).subList(2, arguments.length)) {
+      var trial = new SimulatedTrial(Long.parseLong(seed), Boolean.parseBoolean(arguments[1]));
       captureLog(level, trial::report);
       SimulationResult result = trial.run();
       System.out.println(RESULT_PREFIX + JsonMapper.shared().writeValueAsString(result));

@@ -87,6 +87,19 @@ class FaultsIT {
   }
 
   @Test
+  void splitsKeepEveryPromise() throws IOException, InterruptedException {
+    var variant = new ProgramVariant(true, Optional.empty());
+    List<FaultSchedule> rounds = List.of(FaultSchedule.SPLITS, FaultSchedule.REMOVALS, STORM);
+
+    TrialResults found =
+        new FaultTrial(SEED, 5, 2, Space.GEO, variant, PACE, rounds).run(directory);
+
+    System.out.println(found);
+    assertThat(found.violations()).as("see %s", directory).isEmpty();
+    assertThat(found.splits()).isGreaterThanOrEqualTo(3);
+  }
+
+  @Test
   void aPlantedBugIsFound() throws IOException, InterruptedException {
     var variant = new ProgramVariant(true, Optional.of(PlantedBug.ACKNOWLEDGE_BEFORE_SYNC));
 

@@ -34,6 +34,17 @@ class SimulationIT {
   }
 
   @Test
+  void everyPromiseHoldsWhileShardsSplit() throws IOException, InterruptedException {
+    var launcher = new SimulationLauncher(directory, Optional.empty(), true);
+
+    assertThat(launcher.run(List.of(1L, 2L), "off", System.out::println))
+        .allSatisfy(result -> {
+          assertThat(result.violations()).as("seed %d, with --splits", result.seed()).isEmpty();
+          assertThat(result.splits()).isGreaterThan(3);
+        });
+  }
+
+  @Test
   void aPlantedBugIsFound() throws IOException, InterruptedException {
     assertThat(simulate(Optional.of(SimulatedBug.DROPPED_SUMMARY), List.of(1L)))
         .flatMap(SimulationResult::violations)
@@ -43,6 +54,6 @@ class SimulationIT {
 
   private List<SimulationResult> simulate(Optional<SimulatedBug> bug, List<Long> seeds)
       throws IOException, InterruptedException {
-    return new SimulationLauncher(directory, bug).run(seeds, "off", System.out::println);
+    return new SimulationLauncher(directory, bug, false).run(seeds, "off", System.out::println);
   }
 }

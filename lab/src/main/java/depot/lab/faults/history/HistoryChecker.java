@@ -13,6 +13,7 @@ public final class HistoryChecker {
   /// @param plans those seen, each of which was recomputed
   /// @param whatIfs the plans with fixed depots, candidates, a radius, a score or a scope
   /// @param certificates the plans whose certificate was also fetched and checked
+  /// @param splits the seals that plans have covered
   public record Verdict(
       int exchanges,
       int batches,
@@ -20,6 +21,7 @@ public final class HistoryChecker {
       int partialPlans,
       int whatIfs,
       int certificates,
+      int splits,
       List<Violation> violations) {}
 
   private HistoryChecker() {}
@@ -38,6 +40,8 @@ public final class HistoryChecker {
                     history, saved, sightings, seen.lastAbsentMicros(sightings.getFirst().plan())))
             .toList();
     int acknowledged = saved.count();
+    saved.followSplits(
+        plans.stream().flatMap(it -> it.getFirst().plan().entries().stream()).toList());
     checks.reversed().forEach(check -> check.fillGaps(certificates, discs));
     saved.checkRemovedCounts();
     checks.reversed().parallelStream()
@@ -57,6 +61,7 @@ public final class HistoryChecker {
             plans.stream()
                 .filter(sightings -> sightings.getFirst().plan().hasProofIn(certificates, discs))
                 .count(),
+        saved.seals(),
         violations);
   }
 

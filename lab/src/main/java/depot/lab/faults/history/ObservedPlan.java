@@ -17,7 +17,14 @@ record ObservedPlan(JsonNode json) {
           "radius", "score", "fixed", "only", "within", "exclude", "since", "until", "months",
           "undated");
 
-  record Entry(int partition, long version, long drops, long leftOut) {}
+  /// @param shards as the plan lists them, or else shard 0 alone
+  record Entry(int partition, long version, long drops, long leftOut, List<Shard> shards) {
+    long versionOf(int shard) {
+      return shards.stream().filter(it -> it.number == shard).mapToLong(Shard::version).sum();
+    }
+  }
+
+  record Shard(int number, long version, long drops) {}
 
   static ObservedPlan parse(String body) {
     var json = (ObjectNode) JsonMapper.shared().readTree(body);
@@ -109,8 +116,18 @@ record ObservedPlan(JsonNode json) {
                 entry.required("partition").asInt(),
                 entry.required("version").asLong(),
                 entry.required("drops").asLong(),
-                filters() ? entry.required("leftOut").asLong() : 0))
+                filters() ? entry.required("leftOut").asLong() : 0,
+                entry.has("shards")
+                    ? entry.get("shards").valueStream().map(ObservedPlan::shard).toList()
+                    : List.of(shard(entry))))
         .toList();
+  }
+
+  private static Shard shard(JsonNode entry) {
+    return new Shard(
+        entry.path("shard").asInt(0),
+        entry.required("version").asLong(),
+        entry.required("drops").asLong());
   }
 
   @Override

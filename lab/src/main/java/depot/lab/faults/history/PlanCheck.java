@@ -108,7 +108,7 @@ final class PlanCheck {
       List<String> ofSuspects =
           Verifier.checkSuspects(read, PlanJson.suspects(json).orElse(List.of()));
       for (ObservedPlan.Entry entry : plan.entries()) {
-        for (Drops drops : saved.dropsAt(entry.partition(), entry.version())) {
+        for (Drops drops : saved.dropsAt(entry)) {
           verifier.accept(entry.partition(), drops);
         }
       }
@@ -166,13 +166,18 @@ final class PlanCheck {
   }
 
   private void checkVersion(ObservedPlan.Entry entry) {
-    Collection<Batch> covered = saved.upTo(entry.partition(), entry.version());
-    long drops = saved.countAt(entry.partition(), entry.version());
+    Collection<Batch> covered = saved.upTo(entry);
+    long drops = saved.countAt(entry);
     if (covered.size() != entry.version() || drops != entry.drops() + entry.leftOut()) {
       violations.add(
           EXACT.broken(
               "%s has %s, but clients know of %d batches up to there, with %d drops. %d of its batches were never answered, and no choice of them was found that makes the plan true",
               plan, entry, covered.size(), drops, saved.unanswered(entry.partition())));
+    }
+    if (entry.shards().stream().mapToLong(ObservedPlan.Shard::version).sum() != entry.version()
+        || entry.shards().stream().mapToLong(ObservedPlan.Shard::drops).sum() != entry.drops()
+        || (entry.shards().size() > 1 && !saved.hasCountsOfShards(entry))) {
+      violations.add(EXACT.broken("%s has %s, whose shards do not hold that", plan, entry));
     }
     covered.stream()
         .filter(batch -> batch.first().sentMicros() > firstSeen.endedMicros())
@@ -180,7 +185,7 @@ final class PlanCheck {
         .map(batch -> EXACT.broken("%s has %s, and came before %s", plan, entry, batch.first()))
         .forEach(violations::add);
     long issuedMicros = issuedMicros();
-    saved.after(entry.partition(), entry.version()).stream()
+    saved.after(entry).stream()
         .filter(batch -> batch.acknowledgment().endedMicros() < issuedMicros)
         .limit(1)
         .map(batch ->
@@ -201,7 +206,7 @@ final class PlanCheck {
     }
     long dueMicros = lastAbsentMicros - TimeUnit.MICROSECONDS.convert(MAX_CUT_AGE);
     plan.entries().stream()
-        .flatMap(entry -> saved.after(entry.partition(), entry.version()).stream())
+        .flatMap(entry -> saved.after(entry).stream())
         .filter(batch -> batch.acknowledgment().endedMicros() < dueMicros)
         .limit(1)
         .map(batch ->

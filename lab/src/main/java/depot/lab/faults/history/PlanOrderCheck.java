@@ -89,13 +89,15 @@ final class PlanOrderCheck {
   }
 
   private void checkVersionsAlongIds() {
-    var lowestLater = new HashMap<Integer, Long>();
+    var lowestLater = new HashMap<Integer, ObservedPlan.Entry>();
     for (List<Sighting> sightings : byId.values()) {
       ObservedPlan plan = sightings.getFirst().plan;
       for (ObservedPlan.Entry entry : plan.entries()) {
-        long later = lowestLater.merge(entry.partition(), entry.version(), Math::min);
-        if (later < entry.version()) {
-          report.accept(NEVER_BACK.broken("%s has %s, and a later plan %d", plan, entry, later));
+        ObservedPlan.Entry later = lowestLater.getOrDefault(entry.partition(), entry);
+        if (entry.shards().stream().anyMatch(it -> later.versionOf(it.number()) < it.version())) {
+          report.accept(NEVER_BACK.broken("%s has %s, and a later plan %s", plan, entry, later));
+        } else {
+          lowestLater.put(entry.partition(), entry);
         }
       }
     }

@@ -10,6 +10,7 @@ import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Weights;
+import depot.plan.ShardId;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.YearMonth;
@@ -24,20 +25,22 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/// What each version of each partition holds, according to the acknowledgments.
+/// What each version of each shard holds, according to the acknowledgments.
 ///
 /// The traffic ends by sending every batch again until it is acknowledged. So a batch whose reply
 /// was lost learns its version, and one that the cluster lost is exposed by getting a second
 /// version. If the cluster never recovers, some stay unanswered, and may [fill a gap][#fillGaps].
+/// The versions of a split partition that no reply names are found by [SplitHistory].
 final class SavedBatches {
   /// What made a version: a batch, or a removal.
   ///
@@ -54,7 +57,10 @@ final class SavedBatches {
   private static final String ERASURES = "/erasures/";
   private static final String EXPIRIES = "/expiries/";
 
-  private final List<NavigableMap<Long, Batch>> byPartition = new ArrayList<>();
+  private final NavigableMap<ShardId, NavigableMap<Long, Batch>> byShard =
+      new ConcurrentSkipListMap<>();
+  private final Set<Integer> splitPartitions = new TreeSet<>();
+  private int seals;
   private final Space space;
   private final List<Batch> unanswered = new ArrayList<>();
   private final Consumer<Violation> report;
@@ -62,10 +68,6 @@ final class SavedBatches {
   SavedBatches(History history, Consumer<Violation> report) {
     this.space = history.space();
     this.report = report;
-    int partitions = history.partitionCountsBy(Long.MAX_VALUE).max().orElseThrow();
-    for (int partition = 0; partition < partitions; partition++) {
-      byPartition.add(new TreeMap<>());
-    }
     history.exchanges().stream()
         .filter(exchange -> exchange.method().equals("PUT") || isRemoval(exchange))
         // A 429 says that its request saved nothing, so it must explain no version.
@@ -73,11 +75,46 @@ final class SavedBatches {
         .collect(groupingBy(HttpExchangeRecord::target, LinkedHashMap::new, toList()))
         .values()
         .forEach(this::add);
-    byPartition.forEach(this::checkOrder);
+  }
+
+  NavigableMap<Long, Batch> versionsOf(ShardId shard) {
+    return byShard.computeIfAbsent(shard, _ -> new TreeMap<>());
+  }
+
+  List<ShardId> shardsOf(int partition) {
+    return List.copyOf(
+        byShard.subMap(ShardId.root(partition), ShardId.root(partition + 1)).keySet());
+  }
+
+  /// Enters the seals and the erasures of the partitions that have split, and checks the order of
+  /// every shard's versions.
+  ///
+  /// @param entries those of all plans
+  void followSplits(List<ObservedPlan.Entry> entries) {
+    byShard.keySet().stream()
+        .filter(it -> !it.isRoot())
+        .forEach(it -> splitPartitions.add(it.partition()));
+    entries.stream()
+        .filter(it -> it.shards().size() > 1)
+        .forEach(it -> splitPartitions.add(it.partition()));
+    for (int partition : splitPartitions) {
+      seals +=
+          new SplitHistory(
+                  this,
+                  partition,
+                  entries.stream().filter(it -> it.partition() == partition).toList(),
+                  space)
+              .complete(report);
+    }
+    byShard.values().forEach(this::checkOrder);
+  }
+
+  int seals() {
+    return seals;
   }
 
   int count() {
-    return byPartition.stream().mapToInt(NavigableMap::size).sum();
+    return byShard.values().stream().mapToInt(NavigableMap::size).sum();
   }
 
   /// How many batches and removals got no answer, even at the end. Each may have made a version.
@@ -101,16 +138,16 @@ final class SavedBatches {
     ObservedPlan.Entry entry = entries.getFirst();
     OptionalLong gap = firstGap(entry);
     if (gap.isEmpty()) {
-      return countAt(entry.partition(), entry.version()) == entry.drops() + entry.leftOut()
+      return countAt(entry) == entry.drops() + entry.leftOut()
           && fill(entries.subList(1, entries.size()), isTrue, triesLeft);
     }
-    NavigableMap<Long, Batch> versions = byPartition.get(entry.partition());
+    NavigableMap<Long, Batch> versions = versionsOf(ShardId.root(entry.partition()));
     for (int index = 0; index < unanswered.size(); index++) {
       Batch batch = unanswered.get(index);
       long version = gap.getAsLong();
       if (partitionOf(batch.first) == entry.partition()
           && triesLeft.decrementAndGet() >= 0
-          && after(entry.partition(), version).stream()
+          && versions.tailMap(version, false).values().stream()
               .noneMatch(later -> later.acknowledgment.endedMicros() < batch.first.sentMicros())) {
         unanswered.remove(index);
         versions.put(version, new Batch(version, batch.drops, batch.first, batch.acknowledgment));
@@ -125,7 +162,10 @@ final class SavedBatches {
   }
 
   private OptionalLong firstGap(ObservedPlan.Entry entry) {
-    NavigableMap<Long, Batch> versions = byPartition.get(entry.partition());
+    if (splitPartitions.contains(entry.partition())) {
+      return OptionalLong.empty();
+    }
+    NavigableMap<Long, Batch> versions = versionsOf(ShardId.root(entry.partition()));
     return LongStream.rangeClosed(1, entry.version())
         .filter(version -> !versions.containsKey(version))
         .findFirst();
@@ -133,24 +173,45 @@ final class SavedBatches {
 
   /// Whether any partition from `first` on had acknowledged a change before some time.
   boolean anyAcknowledgedFrom(int first, long micros) {
-    return byPartition.stream()
-        .skip(first)
+    return byShard.tailMap(ShardId.root(first)).values().stream()
         .flatMap(versions -> versions.values().stream())
         .anyMatch(batch -> batch.acknowledgment.endedMicros() < micros);
   }
 
-  Collection<Batch> upTo(int partition, long version) {
-    return byPartition.get(partition).headMap(version, true).values();
+  Collection<Batch> upTo(ObservedPlan.Entry entry) {
+    return shardsOf(entry.partition()).stream()
+        .flatMap(it -> versionsOf(it).headMap(entry.versionOf(it.number()), true).values().stream())
+        .toList();
+  }
+
+  List<Drops> dropsAt(ObservedPlan.Entry entry) {
+    return shardsOf(entry.partition()).stream()
+        .flatMap(it -> dropsAt(it, entry.versionOf(it.number())).stream())
+        .toList();
+  }
+
+  long countAt(ObservedPlan.Entry entry) {
+    return dropsAt(entry).stream().mapToLong(Drops::size).sum();
+  }
+
+  /// A plan states only for the whole partition how many drops it leaves out.
+  boolean hasCountsOfShards(ObservedPlan.Entry entry) {
+    return entry.shards().stream()
+        .allMatch(it -> {
+          long leftOut =
+              countAt(new ShardId(entry.partition(), it.number()), it.version()) - it.drops();
+          return 0 <= leftOut && leftOut <= entry.leftOut();
+        });
   }
 
   /// The drops of each batch up to a version, without those that removals up to it took. Unlike a
   /// partition, it knows which batch each drop came from.
-  List<Drops> dropsAt(int partition, long version) {
+  private List<Drops> dropsAt(ShardId shard, long version) {
     var retracted = new HashSet<String>();
     var erasedLater = new HashSet<List<Double>>();
     var left = new ArrayList<Drops>();
     long firstDay = 0;
-    for (Batch batch : byPartition.get(partition).headMap(version, true).descendingMap().values()) {
+    for (Batch batch : versionsOf(shard).headMap(version, true).descendingMap().values()) {
       String target = pathOf(batch.first);
       if (target.endsWith(RETRACT)) {
         retracted.add(target);
@@ -166,12 +227,16 @@ final class SavedBatches {
     return left;
   }
 
-  long countAt(int partition, long version) {
-    return dropsAt(partition, version).stream().mapToLong(Drops::size).sum();
+  long countAt(ShardId shard, long version) {
+    return dropsAt(shard, version).stream().mapToLong(Drops::size).sum();
   }
 
-  Collection<Batch> after(int partition, long version) {
-    return byPartition.get(partition).tailMap(version, false).values();
+  /// A shard that is not listed is at version 0.
+  Collection<Batch> after(ObservedPlan.Entry entry) {
+    return shardsOf(entry.partition()).stream()
+        .flatMap(
+            it -> versionsOf(it).tailMap(entry.versionOf(it.number()), false).values().stream())
+        .toList();
   }
 
   /// @param attempts all under one id, in the order sent. Other content follows an acknowledgment.
@@ -219,7 +284,9 @@ final class SavedBatches {
           NEVER_WRONG.broken(
               "%s of %d drops said %s", batch.acknowledgment, batch.drops.size(), answer));
     }
-    Batch rival = byPartition.get(partition).putIfAbsent(batch.version, batch);
+    Batch rival =
+        versionsOf(new ShardId(partition, answer.path("shard").asInt(0)))
+            .putIfAbsent(batch.version, batch);
     if (rival != null) {
       report.accept(
           SAVED_ONCE.broken(
@@ -247,26 +314,36 @@ final class SavedBatches {
   /// Each removal that was answered must have said how many drops it took. Call it once the gaps
   /// are filled, since a removal above a gap cannot be checked.
   void checkRemovedCounts() {
-    IntStream.range(0, byPartition.size()).forEach(this::checkRemovedCounts);
-  }
-
-  private void checkRemovedCounts(int partition) {
-    for (Batch removal : byPartition.get(partition).values()) {
-      if (isRemoval(removal.first)
-          && removal.acknowledgment.status() == 200
-          && upTo(partition, removal.version).size() == removal.version) {
-        long due = countAt(partition, removal.version - 1) - countAt(partition, removal.version);
-        JsonNode answer = answer(removal.acknowledgment);
-        if (answer.path("removed").asLong(-1) != due) {
-          report.accept(
-              Promise.EXACT.broken(
-                  "%s should remove %d drops, and said %s", removal.acknowledgment, due, answer));
+    var dueByReply = new LinkedHashMap<HttpExchangeRecord, Long>();
+    var aboveGaps = new HashSet<HttpExchangeRecord>();
+    byShard.forEach((shard, versions) -> {
+      for (Batch removal : versions.values()) {
+        if (isRemoval(removal.first) && removal.acknowledgment.status() == 200) {
+          if (versions.headMap(removal.version, true).size() < removal.version) {
+            aboveGaps.add(removal.acknowledgment);
+          }
+          dueByReply.merge(
+              removal.acknowledgment,
+              countAt(shard, removal.version - 1) - countAt(shard, removal.version),
+              Long::sum);
         }
       }
-    }
+    });
+    dueByReply.keySet().removeAll(aboveGaps);
+    dueByReply.forEach((reply, due) -> {
+      if (answer(reply).path("removed").asLong(-1) != due) {
+        report.accept(
+            Promise.EXACT.broken(
+                "%s should remove %d drops, and said %s", reply, due, answer(reply)));
+      }
+    });
   }
 
-  private static boolean isRemoval(HttpExchangeRecord exchange) {
+  static boolean isErasure(HttpExchangeRecord exchange) {
+    return exchange.target().contains(ERASURES);
+  }
+
+  static boolean isRemoval(HttpExchangeRecord exchange) {
     return pathOf(exchange).endsWith(RETRACT)
         || exchange.target().contains(ERASURES)
         || exchange.target().contains(EXPIRIES);

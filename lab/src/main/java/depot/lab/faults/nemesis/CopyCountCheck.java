@@ -7,6 +7,7 @@ import depot.cluster.membership.ClusterStatus;
 import depot.lab.faults.history.Violation;
 import depot.lab.faults.rig.FaultyCluster;
 import depot.lab.faults.rig.FaultyMachine;
+import depot.plan.ShardId;
 import depot.raft.storage.LogEnd;
 import depot.store.Digest;
 import depot.store.DurableFiles;
@@ -90,11 +91,28 @@ final class CopyCountCheck {
         rig.machines().stream()
             .filter(machine -> status.nodes().stream().anyMatch(it -> it.id().equals(machine.id())))
             .toList();
-    return status.state().equals("healthy") ? check(members) : Optional.empty();
+    return status.state().equals("healthy") ? check(members, unopenedIn(status)) : Optional.empty();
+  }
+
+  /// The children of a split hold nothing, and promise no copy, until they are open.
+  private Set<String> unopenedIn(ClusterStatus status) {
+    var names = new HashSet<>(dueIndexes.keySet());
+    names.removeIf(name -> !name.matches("partition-\\d{6,}"));
+    status
+        .groups()
+        .filter(it -> it.shard().isPresent() && !it.state().equals("opening"))
+        .map(it -> new ShardId(it.partition().orElseThrow(), it.shard().orElseThrow()))
+        .forEach(shard -> names.remove("partition-" + shard.code()));
+    return names;
   }
 
   /// The first thing that is on too few of these machines' disks.
   Optional<Violation> check(List<FaultyMachine> members) throws IOException {
+    return check(members, Set.of());
+  }
+
+  private Optional<Violation> check(List<FaultyMachine> members, Set<String> unopened)
+      throws IOException {
     var copies = new HashMap<String, Integer>();
     for (FaultyMachine machine : members) {
       soundPlans(machine).forEach(plan -> copies.merge(plan, 1, Integer::sum));
@@ -114,7 +132,7 @@ final class CopyCountCheck {
       for (FaultyMachine machine : members) {
         count += logEnd(machine, name) >= due ? 1 : 0;
       }
-      if (count < COPIES) {
+      if (count < COPIES && !unopened.contains(name)) {
         return Optional.of(
             REAL_COPIES.broken(
                 "no copy is said to be missing, but entry %d of %s is on %d disks",

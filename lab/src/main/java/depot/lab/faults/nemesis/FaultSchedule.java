@@ -63,6 +63,8 @@ public enum FaultSchedule {
   // So do these two.
   GROWTH(GrowthSchedules::pastAPausedPlanner),
   GROWTH_POWER_LOSS(GrowthSchedules::throughAPowerLoss),
+  // Its cluster has small shards, which split all through its trial.
+  SPLITS(GrowthSchedules::splitThroughAPowerLoss),
   // From here on, each has a cluster of its own.
   STALLED_LINKS(StalledLinkSchedules::recoverInTurn),
   NEWCOMER_DIES(StuckMoveSchedules::newcomerDies),

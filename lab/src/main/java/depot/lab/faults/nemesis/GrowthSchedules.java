@@ -2,12 +2,16 @@ package depot.lab.faults.nemesis;
 
 import static depot.lab.faults.history.Promise.RECOVERS;
 
+import depot.client.ApiRequest;
+import depot.client.ClusterConnection;
+import depot.cluster.membership.ClusterStatus.Group;
 import depot.lab.faults.history.HttpExchangeRecord;
 import depot.lab.faults.rig.FaultyMachine;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 
-/// Schedules that add partitions under traffic.
+/// Schedules that add partitions or shards under traffic.
 final class GrowthSchedules {
   static final int MIN_MACHINES = 5;
 
@@ -50,6 +54,51 @@ final class GrowthSchedules {
       victim.start();
     }
     awaitOpen(context, total);
+  }
+
+  /// Machines lose power while a partition's leaves double: as the children are placed, founded or
+  /// opened, or their parents sealed.
+  static void splitThroughAPowerLoss(FaultContext context)
+      throws IOException, InterruptedException {
+    Group partition =
+        context.shuffled(context.status().partitions()).stream()
+            .min(Comparator.comparingInt(it -> it.raftGroups().size()))
+            .orElseThrow();
+    List<FaultyMachine> victims =
+        context.any(
+            List.of(
+                context.rig().machines(),
+                List.of(context.leaderOf(context.status().catalog())),
+                List.of(context.leaderOf(partition)),
+                List.of(context.damageable())));
+    context.faultLog().inject("split-through-a-power-loss", victims);
+    int leaves = Math.max(4, partition.raftGroups().size() + 1);
+    String path =
+        "/v1/admin/partitions/%d/split?leaves=%d"
+            .formatted(partition.partition().orElseThrow(), leaves);
+    ApiRequest request = ApiRequest.of("POST", path, "application/json", new byte[0]);
+    ClusterConnection.json(context.rig().operator().send(request), "ready");
+    context.waitSeconds(0, 3);
+    context.cutPower(victims);
+    if (victims.contains(context.damageable()) && context.random().nextBoolean()) {
+      context.damageable().disk().wipe();
+    }
+    for (FaultyMachine victim : victims) {
+      victim.start();
+    }
+    if (!context.await((int) RecoveryCheck.LIMIT.toSeconds(), () -> isReady(context, request))) {
+      throw new BrokenPromiseException(RECOVERS.broken("%s never became ready", path));
+    }
+  }
+
+  private static boolean isReady(FaultContext context, ApiRequest split) {
+    try {
+      return ClusterConnection.json(context.rig().operator().send(split), "ready")
+          .path("ready")
+          .asBoolean();
+    } catch (IOException stillStarting) {
+      return false;
+    }
   }
 
   private static int grow(FaultContext context) throws IOException, InterruptedException {

@@ -10,6 +10,7 @@ import depot.lab.faults.history.HttpExchangeRecord;
 import depot.lab.faults.history.Violation;
 import depot.lab.faults.rig.FaultyCluster;
 import depot.lab.faults.traffic.ClientTraffic;
+import depot.plan.ShardId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import tools.jackson.databind.json.JsonMapper;
 
 /// The rule for when faults end: within 60 s every partition takes a write, a complete plan is
@@ -32,7 +32,7 @@ public final class RecoveryCheck {
   private final ClientTraffic traffic;
   private final long endNanos = System.nanoTime() + LIMIT.toNanos();
 
-  /// The version that each partition was first seen to have after its write.
+  /// The version that each shard was first seen to have after its write.
   private final Map<Integer, Long> dueVersions = new HashMap<>();
 
   private Optional<ClusterStatus> healthy = Optional.empty();
@@ -100,8 +100,10 @@ public final class RecoveryCheck {
         miscount = copies.get().check(status);
       }
       List<Group> groups =
-          Stream.concat(Stream.of(status.catalog()), status.partitions().stream())
-              .filter(it -> !caughtUp(it, dueVersions))
+          status
+              .groups()
+              // Under traffic, some split may always be under way.
+              .filter(it -> !it.state().equals("opening") && !caughtUp(it, dueVersions))
               .toList();
       List<ClusterStatus.Node> nodes =
           status.nodes().stream().filter(node -> !node.state().equals("ready")).toList();
@@ -129,8 +131,9 @@ public final class RecoveryCheck {
     if (group.partition().isEmpty()) {
       return true;
     }
-    group.version().ifPresent(version -> dueVersions.putIfAbsent(group.partition().get(), version));
-    long due = dueVersions.getOrDefault(group.partition().get(), Long.MAX_VALUE);
+    int shard = new ShardId(group.partition().get(), group.shard().orElse(0)).code();
+    group.version().ifPresent(version -> dueVersions.putIfAbsent(shard, version));
+    long due = dueVersions.getOrDefault(shard, Long.MAX_VALUE);
     return group.replicas().stream().allMatch(copy -> copy.version().orElse(-1L) >= due);
   }
 

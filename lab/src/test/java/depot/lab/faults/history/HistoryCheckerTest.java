@@ -40,7 +40,7 @@ class HistoryCheckerTest {
         .get("latest?atLeast=3", 409, "{}");
 
     assertThat(HistoryChecker.check(story.history()))
-        .isEqualTo(new HistoryChecker.Verdict(17, 4, 2, 0, 0, 2, List.of()));
+        .isEqualTo(new HistoryChecker.Verdict(17, 4, 2, 0, 0, 2, 0, List.of()));
   }
 
   @ParameterizedTest
