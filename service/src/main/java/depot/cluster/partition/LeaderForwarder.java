@@ -41,6 +41,8 @@ final class LeaderForwarder {
   private static final Duration BUSY_PAUSE = Duration.ofMillis(10);
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
 
+  final OverdueSeals overdueSeals = new OverdueSeals();
+
   private final Topology topology;
   private final Peers peers;
   private final Function<ShardId, Optional<HostedPartition>> local;
@@ -203,9 +205,17 @@ final class LeaderForwarder {
   private PartitionReply submitHere(byte[] encoded, Deadline deadline) throws InterruptedException {
     PartitionCommand command = PartitionCommand.decode(encoded);
     Optional<HostedPartition> here = local.apply(command.shard());
-    return here.isEmpty() || aboveFormatLevel(command)
-        ? PartitionReply.of(Kind.NOT_LEADER, "")
-        : here.get().submit(command, encoded, deadline.timeLeft());
+    if (here.isEmpty() || aboveFormatLevel(command)) {
+      return PartitionReply.of(Kind.NOT_LEADER, "");
+    }
+    Optional<PartitionCommand.Seal> seal = overdueSeals.before(command, here.get(), topology.map());
+    if (seal.isPresent()) {
+      PartitionReply sealed = here.get().submit(seal.get(), seal.get().encode(), deadline.timeLeft());
+      if (sealed.kind() != Kind.DONE) {
+        return sealed;
+      }
+    }
+    return here.get().submit(command, encoded, deadline.timeLeft());
   }
 
   /// Whether some member may be unable to parse it. If only this node's map is behind, the sender

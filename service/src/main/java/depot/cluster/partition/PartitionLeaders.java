@@ -245,6 +245,10 @@ public final class PartitionLeaders {
     return submitDespiteBusy(new PartitionCommand.Seal(shard, split), Timeouts.after(timeout));
   }
 
+  OverdueSeals overdueSeals() {
+    return forwarder.overdueSeals;
+  }
+
   /// A shard's state in any running replica, which may be behind. Empty if none answers.
   public Optional<ShardState> stateOf(ShardId shard) {
     return lookups.stateOf(shard);

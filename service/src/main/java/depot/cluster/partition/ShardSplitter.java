@@ -70,6 +70,7 @@ public final class ShardSplitter implements AutoCloseable {
               } catch (InterruptedException _) {
                 Thread.currentThread().interrupt();
               } finally {
+                host.leaders().overdueSeals().end(shard);
                 busy.remove(shard);
               }
             });
@@ -105,6 +106,9 @@ public final class ShardSplitter implements AutoCloseable {
       return;
     }
     PartitionStore store = led.get();
+    if (!treeOf(shard).isSplit(shard.number())) {
+      host.leaders().overdueSeals().beginOpening(shard);
+    }
     if (cache.map().splitOf(shard).isEmpty()
         && RULES.maySplit(treeOf(shard), shard.number(), store.shardState())) {
       long bytes = store.bytes();

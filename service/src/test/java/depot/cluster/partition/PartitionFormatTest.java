@@ -16,6 +16,7 @@ class PartitionFormatTest {
         "partition reply", PartitionReply.class, PartitionReply::decode, PartitionReply::encode);
     FormatSamples.checkJson("partition reply kinds", PartitionReply.Kind[].class);
     FormatSamples.checkCodec("leader request", LeaderHints.Request.class);
+    FormatSamples.checkCodec("lookup request", ShardLookups.Request.class);
     FormatSamples.checkCodec("leader hint", LeaderHints.Hint.class);
     FormatSamples.checkCodec("local pin request", QuorumPins.Request.class);
     FormatSamples.checkCodec("local pin", QuorumPins.Answer.class);
