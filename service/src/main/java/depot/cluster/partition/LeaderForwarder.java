@@ -210,7 +210,8 @@ final class LeaderForwarder {
     }
     Optional<PartitionCommand.Seal> seal = overdueSeals.before(command, here.get(), topology.map());
     if (seal.isPresent()) {
-      PartitionReply sealed = here.get().submit(seal.get(), seal.get().encode(), deadline.timeLeft());
+      PartitionReply sealed =
+          here.get().submit(seal.get(), seal.get().encode(), deadline.timeLeft());
       if (sealed.kind() != Kind.DONE) {
         return sealed;
       }

@@ -7,9 +7,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/// A leader that finds its shard unsealed, with open children, may have lost the seal. It would then
-/// save again a batch that a child has, so it seals before it takes any. Only the leader that has
-/// just seen the children open knows better, and goes on while they get ready.
+/// A leader that finds its shard unsealed, with open children, may have lost the seal. It would
+/// then save again a batch that a child has, so it seals before it takes any. Only the leader that
+/// has just seen the children open knows better, and goes on while they get ready.
 final class OverdueSeals {
   private final Set<ShardId> opening = ConcurrentHashMap.newKeySet();
 
@@ -23,7 +23,8 @@ final class OverdueSeals {
   }
 
   /// The seal that must come before a command, if any.
-  Optional<PartitionCommand.Seal> before(PartitionCommand command, HostedPartition here, ClusterMap map) {
+  Optional<PartitionCommand.Seal> before(
+      PartitionCommand command, HostedPartition here, ClusterMap map) {
     ShardId shard = command.shard();
     ShardTree.Split split = map.tree(shard.partition()).splitByParent().get(shard.number());
     return split == null

@@ -9,7 +9,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SplitSizeTest {
   @ParameterizedTest
-  @CsvSource({"512MB, 512000000", "64kB, 64000", "64 KB, 64000", "1.5GiB, 1610612736", "2tb, 2000000000000"})
+  @CsvSource({
+    "512MB, 512000000",
+    "64kB, 64000",
+    "64 KB, 64000",
+    "1.5GiB, 1610612736",
+    "2tb, 2000000000000"
+  })
   void aSizeHasAUnit(String text, long bytes) {
     assertThat(SplitSize.bytes(text)).isEqualTo(bytes);
   }
@@ -17,6 +23,8 @@ class SplitSizeTest {
   @ParameterizedTest
   @ValueSource(strings = {"512", "0MB", "-1GB", "0.5kB", "999999TB", "MB", "1,5GB", ""})
   void anyOtherIsRefused(String text) {
-    assertThatIllegalArgumentException().isThrownBy(() -> SplitSize.bytes(text)).withMessageContaining("such as 512MB");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> SplitSize.bytes(text))
+        .withMessageContaining("such as 512MB");
   }
 }

@@ -39,7 +39,8 @@ class ShardSplitsTest {
   void aSplitIsMadeOnceAndOnlyOfAShardThatExists() {
     CatalogMap map = split(unsplit, 0);
     var other = new SplitShards(List.of(new SplitShards.Step(0, 0, 7)));
-    var orphans = new SplitShards(List.of(new SplitShards.Step(0, 3, 7), new SplitShards.Step(1, 0, 7)));
+    var orphans =
+        new SplitShards(List.of(new SplitShards.Step(0, 3, 7), new SplitShards.Step(1, 0, 7)));
 
     assertThat(other.applyTo(map)).isSameAs(map);
     assertThat(other.obstacleIn(map)).get().asString().contains("other children");
@@ -49,7 +50,8 @@ class ShardSplitsTest {
   @Test
   void noShardSplitsPastTheLimitOfGroups() {
     CatalogMap many = TestClusterMaps.formed(TestClusterMaps.nodes(40), 1);
-    CatalogMap map = split(new MapChange.PlanPartitions(ClusterConfig.MAX_GROUPS - 5).applyTo(many), 0, 1, 2);
+    CatalogMap map =
+        split(new MapChange.PlanPartitions(ClusterConfig.MAX_GROUPS - 5).applyTo(many), 0, 1, 2);
 
     assertThat(map.splits()).map(SplitRecord::shard).containsExactly(0, 1);
     assertThat(map.splitsLeft()).isZero();
@@ -62,23 +64,32 @@ class ShardSplitsTest {
   void childrenGoToOtherMachines() {
     CatalogMap map = placed(split(unsplit, 0));
 
-    assertThat(map.plannedShards().stream().flatMap(it -> map.replicasOf(it).stream())).hasSize(9).doesNotHaveDuplicates();
+    assertThat(map.plannedShards().stream().flatMap(it -> map.replicasOf(it).stream()))
+        .hasSize(9)
+        .doesNotHaveDuplicates();
   }
 
   @Test
   void aLeafWeighsWhatItWillAndASealedShardWhatItDid() {
-    CatalogMap map = new SplitShards(List.of(new SplitShards.Step(0, 0, 1, 9 * UNIT, 4 * UNIT))).applyTo(unsplit);
+    CatalogMap map =
+        new SplitShards(List.of(new SplitShards.Step(0, 0, 1, 9 * UNIT, 4 * UNIT)))
+            .applyTo(unsplit);
     var measured = new PartitionWeights(Map.of(group(0), 2, group(2), 7), true);
 
-    assertThat(measured.withGrowth(map, unsplit.epoch()).measured()).isEqualTo(Map.of(group(0), 10, group(1), 5, group(2), 7));
-    assertThat(measured.withGrowth(map, map.epoch()).of(group(0))).as("measured since").isEqualTo(2);
+    assertThat(measured.withGrowth(map, unsplit.epoch()).measured())
+        .isEqualTo(Map.of(group(0), 10, group(1), 5, group(2), 7));
+    assertThat(measured.withGrowth(map, map.epoch()).of(group(0)))
+        .as("measured since")
+        .isEqualTo(2);
   }
 
   @Test
   void childrenTakeLowDisksIfNoOthersAreLeftButNoFullOnes() {
     CatalogMap map = split(unsplit, 0);
     for (int node = 0; node < 9; node++) {
-      map = new MapChange.ReportDisk("n" + node, node < 3 ? DiskLevel.LOW : DiskLevel.FULL).applyTo(map);
+      map =
+          new MapChange.ReportDisk("n" + node, node < 3 ? DiskLevel.LOW : DiskLevel.FULL)
+              .applyTo(map);
     }
 
     assertThat(PlacementPolicy.ofAdded(map, Set.of(), PartitionWeights.EQUAL))
@@ -90,26 +101,36 @@ class ShardSplitsTest {
   void aHomeHoldsShardZeroAndItsZoneLeadsTheOthers() {
     List<Member> nodes =
         IntStream.range(0, 9)
-            .mapToObj(i -> (i == 4 ? TestClusterMaps.node(i, i, 0) : TestClusterMaps.node(i, i)).inZone("z" + i % 3))
+            .mapToObj(i ->
+                (i == 4 ? TestClusterMaps.node(i, i, 0) : TestClusterMaps.node(i, i))
+                    .inZone("z" + i % 3))
             .toList();
     CatalogMap planned = placed(split(TestClusterMaps.formed(nodes, 1), 0, 1, 2));
     CatalogMap map = TestClusterMaps.settled(founded(planned, 1, 2, 3, 4, 5, 6));
 
     assertThat(map.replicasOf(shard(0)).getFirst().id()).isEqualTo("n4");
-    assertThat(map.shards(0)).hasSize(7).allMatch(it -> map.replicasOf(it).getFirst().zone().equals("z1"));
-    assertThat(map.assignmentsOf("n4")).filteredOn(it -> !it.group().isCatalog()).hasSizeLessThan(4);
+    assertThat(map.shards(0))
+        .hasSize(7)
+        .allMatch(it -> map.replicasOf(it).getFirst().zone().equals("z1"));
+    assertThat(map.assignmentsOf("n4"))
+        .filteredOn(it -> !it.group().isCatalog())
+        .hasSizeLessThan(4);
   }
 
   private static CatalogMap split(CatalogMap map, int... shards) {
-    return new SplitShards(IntStream.of(shards).mapToObj(it -> new SplitShards.Step(0, it, 100 + it)).toList()).applyTo(map);
+    return new SplitShards(
+            IntStream.of(shards).mapToObj(it -> new SplitShards.Step(0, it, 100 + it)).toList())
+        .applyTo(map);
   }
 
   private static CatalogMap placed(CatalogMap map) {
-    return new MapChange.PlaceGroups(PlacementPolicy.ofAdded(map, Set.of(), PartitionWeights.EQUAL)).applyTo(map);
+    return new MapChange.PlaceGroups(PlacementPolicy.ofAdded(map, Set.of(), PartitionWeights.EQUAL))
+        .applyTo(map);
   }
 
   private static CatalogMap founded(CatalogMap map, int... shards) {
-    return new MapChange.Founded(IntStream.of(shards).mapToObj(ShardSplitsTest::group).toList()).applyTo(map);
+    return new MapChange.Founded(IntStream.of(shards).mapToObj(ShardSplitsTest::group).toList())
+        .applyTo(map);
   }
 
   private static ShardId shard(int number) {

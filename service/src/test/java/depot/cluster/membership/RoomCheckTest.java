@@ -3,7 +3,6 @@ package depot.cluster.membership;
 import static java.util.Optional.empty;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.atomic.AtomicLong;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.MapChange.PlaceGroups.Step;
 import depot.cluster.catalog.MapChange.SplitShards;
@@ -17,17 +16,21 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class RoomCheckTest {
   private static final long GIB = 1L << 30;
 
-  private final CatalogMap map = TestClusterMaps.settled(TestClusterMaps.formed(TestClusterMaps.nodes(12), 1));
+  private final CatalogMap map =
+      TestClusterMaps.settled(TestClusterMaps.formed(TestClusterMaps.nodes(12), 1));
   private final List<String> holders = map.assignment(GroupId.of(0)).orElseThrow().replicas();
-  private final List<String> others = map.members().stream().map(Member::id).filter(it -> !holders.contains(it)).toList();
+  private final List<String> others =
+      map.members().stream().map(Member::id).filter(it -> !holders.contains(it)).toList();
 
-  /// Beyond the reserve of 1 GiB. Any other node has plenty, and one with less than nothing is silent.
+  /// Beyond the reserve of 1 GiB. Any other node has plenty, and one with less than nothing is
+  /// silent.
   private final Map<String, Long> freeGib = new HashMap<>();
 
   private final List<Member> asked = new ArrayList<>();
@@ -46,7 +49,10 @@ class RoomCheckTest {
     freeGib.put(chosen.get(0), -1L);
     freeGib.put(chosen.get(1), 3L);
 
-    assertThat(children()).hasSize(2).flatMap(Step::target).doesNotContain(chosen.get(0), chosen.get(1));
+    assertThat(children())
+        .hasSize(2)
+        .flatMap(Step::target)
+        .doesNotContain(chosen.get(0), chosen.get(1));
   }
 
   @Test
@@ -56,7 +62,9 @@ class RoomCheckTest {
 
     freeGib.put(others.getLast(), 10L);
     nanos.addAndGet(1_000_000_000);
-    assertThat(repairs(40)).singleElement().satisfies(step -> assertThat(step.target()).contains(others.getLast()));
+    assertThat(repairs(40))
+        .singleElement()
+        .satisfies(step -> assertThat(step.target()).contains(others.getLast()));
   }
 
   @Test
@@ -66,9 +74,11 @@ class RoomCheckTest {
   }
 
   private List<Step> children() {
-    CatalogMap split = new SplitShards(List.of(new SplitShards.Step(0, 0, 1, 2 * GIB, 2 * GIB))).applyTo(map);
+    CatalogMap split =
+        new SplitShards(List.of(new SplitShards.Step(0, 0, 1, 2 * GIB, 2 * GIB))).applyTo(map);
     PartitionWeights weights = PartitionWeights.EQUAL.withGrowth(split, 0);
-    Function<Set<String>, List<Step>> plan = unfit -> PlacementPolicy.ofAdded(split, unfit, weights);
+    Function<Set<String>, List<Step>> plan =
+        unfit -> PlacementPolicy.ofAdded(split, unfit, weights);
     return check.fitting(split, weights, plan.apply(Set.of()), plan);
   }
 
@@ -76,8 +86,11 @@ class RoomCheckTest {
   private List<Step> repairs(int weight) {
     CatalogMap away = TestClusterMaps.away(map, holders.getLast());
     var weights = new PartitionWeights(Map.of(GroupId.of(0), weight), true);
-    Function<Set<String>, List<Step>> plan = unfit -> PlacementPolicy.next(away, unfit, Set.of(), Set.of(), Set.of(), weights);
-    return check.fitting(away, weights, plan.apply(Set.of()), plan).stream().filter(it -> !it.group().isCatalog()).toList();
+    Function<Set<String>, List<Step>> plan =
+        unfit -> PlacementPolicy.next(away, unfit, Set.of(), Set.of(), Set.of(), weights);
+    return check.fitting(away, weights, plan.apply(Set.of()), plan).stream()
+        .filter(it -> !it.group().isCatalog())
+        .toList();
   }
 
   private Map<String, NodeReport> reports(List<Member> nodes) {
@@ -88,7 +101,16 @@ class RoomCheckTest {
       if (free >= 0) {
         answers.put(
             node.id(),
-            new NodeReport(node.machine(), empty(), empty(), (free + 1) * GIB, 100 * GIB, List.of(), empty(), empty(), empty()));
+            new NodeReport(
+                node.machine(),
+                empty(),
+                empty(),
+                (free + 1) * GIB,
+                100 * GIB,
+                List.of(),
+                empty(),
+                empty(),
+                empty()));
       }
     }
     return answers;

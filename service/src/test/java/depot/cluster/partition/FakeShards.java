@@ -44,7 +44,7 @@ final class FakeShards implements AutoCloseable {
   /// For a call that meets a shard with no leader.
   static final Duration BRIEFLY = Duration.ofMillis(300);
 
-  private final FakeNetwork network = new FakeNetwork(3, 1);
+  final FakeNetwork network = new FakeNetwork(3, 1);
   private final Peers peers = network.peersOf("n0");
   private final Map<Integer, FakeGroup> groups = new TreeMap<>();
   private final Path root;

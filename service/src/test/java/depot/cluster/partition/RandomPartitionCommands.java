@@ -55,6 +55,8 @@ final class RandomPartitionCommands {
             .map(digits -> PartitionCommand.decode(HexFormat.of().parseHex(digits)))
             // The samples of batches have one hash for different drops, as no true batches do.
             .filter(sample -> !(sample.unwrapped() instanceof PartitionCommand.Save))
+            // Those of other shards, such as a seal, are for no root's log.
+            .filter(sample -> sample.shard().isRoot())
             .toList();
     partition = samples.getFirst().shard().partition();
   }
