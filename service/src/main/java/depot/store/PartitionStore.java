@@ -123,7 +123,7 @@ public final class PartitionStore implements AutoCloseable {
     var views = new RemovalViews(settings.heap());
     this.compaction = new Compactor(this, contents, views, directory, settings, clock);
     this.digests = new VersionDigests(this, contents);
-    this.remover = new Remover(contents, space, shard.isRoot());
+    this.remover = new Remover(contents, space, shard);
     this.shares = new ShardLoads(contents, remover, shard.isRoot());
     this.snapshots = new SnapshotReader(shard, contents, digests, views, clock);
   }
@@ -513,6 +513,13 @@ public final class PartitionStore implements AutoCloseable {
     shares.followGrant(granted);
   }
 
+  /// Its shares of some loads at a version, however old. Empty if that has not been reached.
+  public synchronized Optional<List<LoadCount>> countLoads(List<String> ids, long version) {
+    return closed || version > contents.version()
+        ? Optional.empty()
+        : Optional.of(shares.count(ids, version));
+  }
+
   /// The unfinished loads, and those that pins still list.
   public synchronized List<Load> unsettledLoads() {
     return contents.loads.unsettled();
@@ -739,7 +746,7 @@ public final class PartitionStore implements AutoCloseable {
   public synchronized Coverage current() {
     return Coverage.of(
             new Coverage.Entry(
-                shard.code(), contents.version(), contents.drops(), contents.digest()))
+                shard, contents.version(), contents.drops(), contents.digest()))
         .withOpenLoads(openLoads().stream().map(Load::asOpenLoad).toList());
   }
 
@@ -814,7 +821,7 @@ public final class PartitionStore implements AutoCloseable {
     runs.forEach(SortedRun::retain);
     List<Segment> segments = runs.stream().map(SortedRun::segment).toList();
     return new SnapshotHandle(
-        PartitionSnapshot.of(shard.code(), contents.runs.lastVersion(), segments), runs);
+        PartitionSnapshot.of(shard, contents.runs.lastVersion(), segments), runs);
   }
 
   /// Puts the whole state into an empty directory, as hard links and a manifest. The caller syncs.
@@ -881,6 +888,11 @@ public final class PartitionStore implements AutoCloseable {
         }
       }
     }
+  }
+
+  /// The size by which a shard splits: its drops and receipts, without old versions.
+  public synchronized long bytes() {
+    return contents.bytes();
   }
 
   /// Does not wait for a batch that is being saved.

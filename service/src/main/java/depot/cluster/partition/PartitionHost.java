@@ -231,7 +231,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
               point.shard(),
               kept ->
                   kept.version() >= point.removal()
-                      && digestAt(ShardId.only(kept.partition()), kept.version())
+                      && digestAt(kept.shard(), kept.version())
                           .equals(OptionalLong.of(kept.digest())));
     }
     return left;
@@ -335,6 +335,10 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
         .flatMap(here -> here.machine().store())
         .filter(store -> store.hasMergedAway(version))
         .isPresent();
+  }
+
+  List<ShardId> shards() {
+    return hosted.keySet().stream().sorted().toList();
   }
 
   Optional<HostedPartition> find(ShardId shard) {

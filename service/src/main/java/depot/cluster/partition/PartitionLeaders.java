@@ -54,21 +54,22 @@ public final class PartitionLeaders {
     this.forwarder = new LeaderForwarder(topology, peers, local);
     this.lookups = new ShardLookups(topology, peers, local);
     this.batches = new BatchRouter(topology, forwarder, lookups);
+    OpenLoadCounts.serve(peers, local);
     this.quorumPins = new QuorumPins(topology, peers, local);
   }
 
   /// The refusal that a batch would get now, if any, so that it need not be parsed first.
-  public Optional<PartitionReply> earlyRefusal(int partition) {
-    return batches.earlyRefusal(partition);
+  public Optional<PartitionReply> earlyRefusal(int partition, Digest batchId) {
+    return batches.earlyRefusal(partition, batchId);
   }
 
-  /// Waits for the leader of a partition that is known to lack one. A batch does so before it takes
-  /// memory or is admitted, which would keep out those of other partitions.
+  /// Waits for the leader of a batch's shard, if that is known to lack one. A batch does so before
+  /// it takes memory or is admitted, which would keep out those of other partitions.
   ///
   /// @return the refusal, if there is still no leader
-  public Optional<PartitionReply> awaitLeader(int partition, Duration timeout)
+  public Optional<PartitionReply> awaitLeader(int partition, Digest batchId, Duration timeout)
       throws InterruptedException {
-    var probe = new LoadCommand.ListLoads(ShardId.only(partition), NO_LOAD);
+    var probe = new LoadCommand.ListLoads(batches.leafOf(partition, batchId), NO_LOAD);
     return forwarder.awaitLeader(probe, Timeouts.after(timeout))
         ? Optional.empty()
         : Optional.of(PartitionReply.of(Kind.UNKNOWN, "it has no leader"));
@@ -147,7 +148,7 @@ public final class PartitionLeaders {
               Timeouts.after(timeout));
     }
     return last.kind() == Kind.DONE
-        ? Optional.of(new PurgePoint(shard.asPartition(), begun.version(), begun.drops()))
+        ? Optional.of(new PurgePoint(shard.code(), begun.version(), begun.drops()))
         : Optional.empty();
   }
 
@@ -203,6 +204,20 @@ public final class PartitionLeaders {
   public PartitionReply listLoads(int partition, LoadQuery query, Duration timeout)
       throws InterruptedException {
     return ShardWalk.orRefusal(() -> loadsOf(partition, timeout).list(query));
+  }
+
+  /// The answer's `drops` are those of all the partition's shards.
+  public PartitionReply countDrops(int partition, Duration timeout) throws InterruptedException {
+    ShardWalk walk = walk(timeout);
+    var pin = new PartitionCommand.Pin(ShardId.root(partition));
+    return ShardWalk.orRefusal(() -> {
+      PartitionReply root =
+          ShardWalk.requireDone(pinEitherWay(pin.shard(), Timeouts.after(timeout)));
+      List<PartitionReply> below =
+          walk.goesOn(pin, root) ? walk.below(partition, PartitionCommand.Pin::new) : List.of();
+      long drops = root.drops() + below.stream().mapToLong(PartitionReply::drops).sum();
+      return new PartitionReply(Kind.DONE, root.version(), drops, 0, "");
+    });
   }
 
   public PartitionWalks walks() {
@@ -279,7 +294,7 @@ public final class PartitionLeaders {
                               shard, answer.version(), answer.drops(), answer.digest()))
                       .withOpenLoads(
                           answer.loads().stream()
-                              .flatMap(it -> it.asPinnedShare().stream())
+                              .flatMap(load -> load.asPinnedShare().stream())
                               .map(it -> it.heldBy(shard))
                               .toList()),
                   ShardStates.of(shard, answer.state())))
