@@ -44,9 +44,14 @@ public record PartitionSnapshot(
   }
 
   /// Gives every segment the snapshot's own version.
-  public static PartitionSnapshot of(int partition, long version, List<Segment> segments) {
+  public static PartitionSnapshot of(ShardId shard, long version, List<Segment> segments) {
     return new PartitionSnapshot(
-        partition, version, segments.stream().map(segment -> new Layer(segment, version)).toList());
+        shard, version, segments.stream().map(segment -> new Layer(segment, version)).toList(), _ -> 0, 0);
+  }
+
+  /// The same for a partition's first shard.
+  public static PartitionSnapshot of(int partition, long version, List<Segment> segments) {
+    return of(ShardId.root(partition), version, segments);
   }
 
   public int partition() {
