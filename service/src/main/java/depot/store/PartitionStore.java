@@ -746,7 +746,7 @@ public final class PartitionStore implements AutoCloseable {
   public synchronized Coverage current() {
     return Coverage.of(
             new Coverage.Entry(
-                shard.code(), contents.version(), contents.drops(), contents.digest()))
+                shard, contents.version(), contents.drops(), contents.digest()))
         .withOpenLoads(openLoads().stream().map(Load::asOpenLoad).toList());
   }
 
@@ -821,7 +821,7 @@ public final class PartitionStore implements AutoCloseable {
     runs.forEach(SortedRun::retain);
     List<Segment> segments = runs.stream().map(SortedRun::segment).toList();
     return new SnapshotHandle(
-        PartitionSnapshot.of(shard.code(), contents.runs.lastVersion(), segments), runs);
+        PartitionSnapshot.of(shard, contents.runs.lastVersion(), segments), runs);
   }
 
   /// Puts the whole state into an empty directory, as hard links and a manifest. The caller syncs.
