@@ -95,9 +95,7 @@ public final class LoadClient {
   /// Returns the rows that this object has been the first to save.
   private long send(Load load, Drops drops) throws IOException {
     try (var uploader = new BatchUploader(BATCHES_IN_FLIGHT, _ -> {})) {
-      new LoadUpload(
-              load, this::saveChecked, uploader)
-          .add(drops);
+      new LoadUpload(load, this::saveChecked, uploader).add(drops);
       uploader.finish();
     }
     Load sent = find(load.partition(), load.id()).orElseThrow();
@@ -149,8 +147,8 @@ public final class LoadClient {
         partition, "%s/batches/%s?sender=%s".formatted(path(partition, id), index, sender), drops);
   }
 
-  /// The same for a batch of the very rows whose hash has opened the load. A purge may have forgotten
-  /// that batch's own hash, and the refusal then says that it was saved.
+  /// The same for a batch of the very rows whose hash has opened the load. A purge may have
+  /// forgotten that batch's own hash, and the refusal then says that it was saved.
   public BatchAcknowledgment saveChecked(Load load, int index, Drops drops) throws IOException {
     try {
       return save(load.partition(), load.id(), index, drops);

@@ -1,6 +1,5 @@
 package depot.client;
 
-import depot.plan.FormatLevel;
 import depot.formats.DropBinary;
 import depot.formats.ExpectedDrops;
 import depot.formats.GeoJsonPolygons;
@@ -8,6 +7,7 @@ import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.load.Load;
+import depot.plan.FormatLevel;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.YearMonth;

@@ -1,11 +1,11 @@
 package depot.cli.drops;
 
-import depot.client.RemovalClient;
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.ExitCode;
 import depot.cli.common.Terminal;
 import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
+import depot.client.RemovalClient;
 import depot.formats.ExpectedDrops;
 import depot.geometry.Days;
 import java.io.IOException;

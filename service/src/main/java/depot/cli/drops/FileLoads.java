@@ -1,6 +1,5 @@
 package depot.cli.drops;
 
-import java.util.Collection;
 import depot.cli.common.FileOptions;
 import depot.cli.common.ParallelTasks;
 import depot.cli.common.Terminal;
@@ -15,6 +14,7 @@ import depot.load.LoadManifest;
 import depot.load.LoadTerms;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -169,11 +169,7 @@ final class Ingestion {
 
   /// Returns how many rows were new.
   private long send(Map<FilePart, Load> loads, int batchesInFlight) throws IOException {
-    files.send(
-        loads,
-        client::saveChecked,
-        "Ingesting",
-        batchesInFlight);
+    files.send(loads, client::saveChecked, "Ingesting", batchesInFlight);
     var newRows = new LongAdder();
     ParallelTasks.forEach(
         List.copyOf(loads.entrySet()),

@@ -112,7 +112,8 @@ final class RemovalEverywhere {
 
   /// A node of release 0.3.0 neither asks for a count nor takes one.
   private void requireSmall() throws IOException {
-    if (counts.values().stream().anyMatch(it -> it.removed() > RemovalClient.MAX_UNCONFIRMED_DROPS)) {
+    if (counts.values().stream()
+        .anyMatch(it -> it.removed() > RemovalClient.MAX_UNCONFIRMED_DROPS)) {
       throw new IOException(
           "this %s would take %s. Until every node has release 0.4.0, it may take %,d of each partition; nothing %swas changed. Finish the upgrade first"
               .formatted(

@@ -1,7 +1,7 @@
 package depot.server.api;
 
-import depot.cluster.catalog.FormatLevels;
 import depot.client.RemovalClient;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.partition.PartitionLeaders;
 import depot.cluster.partition.PartitionReply;
 import depot.geometry.Days;

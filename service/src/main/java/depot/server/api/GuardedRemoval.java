@@ -69,7 +69,8 @@ record GuardedRemoval(
   }
 
   private boolean isLarge(long drops) throws InterruptedException {
-    return drops > RemovalClient.MAX_UNCONFIRMED_DROPS && 100 * drops > MAX_UNCONFIRMED_PERCENT * dropsHeld();
+    return drops > RemovalClient.MAX_UNCONFIRMED_DROPS
+        && 100 * drops > MAX_UNCONFIRMED_PERCENT * dropsHeld();
   }
 
   private long dropsHeld() throws InterruptedException {

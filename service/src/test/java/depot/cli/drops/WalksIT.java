@@ -5,9 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import depot.client.RowHasher;
-import depot.load.LoadTerms;
-import depot.geometry.Drops;
 import depot.cli.CommandRun;
 import depot.client.ClusterConnection;
 import depot.client.ClusterException;
@@ -15,13 +12,16 @@ import depot.client.LoadClient;
 import depot.client.PartitionClient;
 import depot.client.RemovalAcknowledgment;
 import depot.client.RemovalClient;
+import depot.client.RowHasher;
 import depot.cluster.TestCluster;
 import depot.cluster.membership.ClusterStatus;
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.load.Load;
 import depot.load.LoadManifest;
+import depot.load.LoadTerms;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -152,7 +152,7 @@ class WalksIT {
         ClusterConnection connection = cluster.connect()) {
       cluster.split(0, 2);
       var loads = new LoadClient(connection);
-      var hasher = new RowHasher(Space.GEO);
+      var hasher = new RowHasher();
       hasher.add(rows);
       loads.open(0, new LoadManifest("a", 65_540, 65_536, hasher.finish(), false));
       loads.save(0, "a", 1, rows.slice(65_536, 65_540));

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import depot.server.api.ExpiryRoutes;
 import depot.KnownBug;
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.ExpectedRevision;
@@ -31,6 +30,7 @@ import depot.query.PartitionSnapshot;
 import depot.raft.RaftReply;
 import depot.raft.Replica;
 import depot.runtime.Timing;
+import depot.server.api.ExpiryRoutes;
 import depot.server.api.PartitionRoutes;
 import depot.server.api.RouteFixture;
 import depot.store.BatchPart;
@@ -497,7 +497,12 @@ class PartitionHostTest {
     var leaders = outsider().leaders();
     var batches =
         new PartitionRoutes(
-            network.topologyOf("n3"), leaders, exporters.get(3), _ -> "", List.of(), Optional::empty);
+            network.topologyOf("n3"),
+            leaders,
+            exporters.get(3),
+            _ -> "",
+            List.of(),
+            Optional::empty);
     try (var node =
         new RouteFixture(new ExpiryRoutes(leaders, batches, InstantSource.system())::addTo)) {
       String path = "/v1/partitions/0/expiries/2020-01";
