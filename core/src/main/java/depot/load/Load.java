@@ -179,6 +179,13 @@ public record Load(
     return 1 + rowsBySender.size() + stored.parts().size() + stored.readings().size() / 3;
   }
 
+  /// With the senders that it may yet gain, since no batch is refused for its sender.
+  public int recordsOnceComplete() {
+    return isOpen()
+        ? records() - rowsBySender.size() + Math.min(LoadShare.MAX_SENDERS, manifest.batches())
+        : records();
+  }
+
   public Load withoutFingerprints() {
     return withManifest(manifest.withoutFingerprints());
   }

@@ -1,5 +1,6 @@
 package depot.load;
 
+import java.util.regex.Pattern;
 import java.util.Optional;
 
 /// What a load holds, declared before any of it is sent. Batch `n` of a load is always its rows
@@ -38,6 +39,8 @@ public record LoadManifest(
   /// So much of the hash, from its start, depends on the places alone and not on weights or dates.
   public static final int PLACES_HEX_DIGITS = 32;
 
+  private static final Pattern SHA256 = Pattern.compile("[0-9a-f]{64}");
+  private static final Pattern ID = Pattern.compile("(?!\\.{1,2}\\z)\\P{Cc}+");
   private static final String WITHHELD_HASH = "0".repeat(64);
 
   public LoadManifest {
@@ -52,7 +55,7 @@ public record LoadManifest(
           "a load has from 1 row to %s batches, not %s rows in batches of %s"
               .formatted(MAX_BATCHES, rows, batchRows));
     }
-    if (!sha256.matches("[0-9a-f]{64}")) {
+    if (!SHA256.matcher(sha256).matches()) {
       throw new IllegalArgumentException("sha256 is 64 hexadecimal digits in lower case");
     }
     if (late && period.isEmpty()) {
@@ -119,7 +122,7 @@ public record LoadManifest(
 
   /// @throws IllegalArgumentException if the text cannot be the id of a load
   public static String requireValidId(String id) {
-    if (id.length() > MAX_ID_CHARS || id.matches("\\.{0,2}") || !id.matches("\\P{Cc}+")) {
+    if (id.length() > MAX_ID_CHARS || !ID.matcher(id).matches()) {
       throw new IllegalArgumentException(
           "a load id has 1 to %s characters, no control character, and is not '.' or '..'"
               .formatted(MAX_ID_CHARS));

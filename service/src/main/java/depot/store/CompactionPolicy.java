@@ -51,6 +51,11 @@ final class CompactionPolicy {
     if (forPurge.isPresent()) {
       return forPurge;
     }
+    Optional<RunMerge> oldest =
+        oldestAwaited().filter(it -> RunSet.sizeBytes(it.inputs()) <= freeBytes.getAsLong());
+    if (oldest.isPresent()) {
+      return claim(oldest);
+    }
     // A removal may be waiting for disk. The runs after it must not pile up meanwhile.
     List<SortedRun> newer = live.subList(contents.removals.endOfPendingIn(live), live.size());
     double ratio = isIdle() ? IDLE_MERGE_RATIO : settings.busyMergeRatio();
@@ -67,6 +72,27 @@ final class CompactionPolicy {
             .removals
             .mergeToApply(runs)
             .filter(merge -> RunSet.sizeBytes(merge.inputs()) <= freeBytes.getAsLong()));
+  }
+
+  /// What can be done for a removal once [#begin] has found no room for it. As for a merge, the
+  /// caller must release its inputs, and [#end] it.
+  Optional<RunRewrite> beginRewrite(LongSupplier freeBytes) {
+    if (merging) {
+      return Optional.empty();
+    }
+    Optional<RunRewrite> rewrite =
+        oldestAwaited()
+            .flatMap(merge -> RunRewrite.firstStepOf(merge, contents.loads.anyRestore()))
+            .filter(it -> it.oldest().sizeBytes() <= freeBytes.getAsLong());
+    var _ = claim(rewrite.map(RunRewrite::part));
+    return rewrite;
+  }
+
+  /// Only a sealed shard can be too large for its disk for good. Any other is split.
+  private Optional<RunMerge> oldestAwaited() {
+    return contents.state.isSealed() && contents.awaitsRemoval()
+        ? contents.removals.mergeToApplyOldest(contents.runs.live())
+        : Optional.empty();
   }
 
   private Optional<RunMerge> claim(Optional<RunMerge> merge) {

@@ -121,7 +121,7 @@ final class Compactor {
   boolean compact(LongSupplier freeBytes, Runnable throttle) throws IOException {
     Optional<RunMerge> merge = beginMerge(freeBytes);
     if (merge.isEmpty()) {
-      return false;
+      return rewriteOneRun(freeBytes);
     }
     // Plans may be waiting for a large retraction, so it is not throttled.
     boolean applies = merge.get().isUrgent();
@@ -135,6 +135,32 @@ final class Compactor {
           }
           return closed || (removalWaits && !applies);
         });
+  }
+
+  /// Somebody waits for it, so it is not throttled.
+  private boolean rewriteOneRun(LongSupplier freeBytes) throws IOException {
+    RunRewrite rewrite;
+    synchronized (lock) {
+      rewrite = closed ? null : policy.beginRewrite(freeBytes).orElse(null);
+    }
+    if (rewrite == null) {
+      return false;
+    }
+    try {
+      RunRewrite.Result result = rewrite.writeInto(directory, () -> closed);
+      synchronized (lock) {
+        if (closed || !contents.runs.live().containsAll(rewrite.part().inputs())) {
+          result.run().delete();
+        } else {
+          rewrite.install(result, contents, directory);
+        }
+      }
+      return true;
+    } catch (CancellationException _) {
+      return false;
+    } finally {
+      endMerge(rewrite.part());
+    }
   }
 
   /// A query that uses no processor time is taken to hang, and its partition to be missing. So a

@@ -92,6 +92,10 @@ public final class LoadFormat {
     return loads;
   }
 
+  static String idOfFirst(ByteBuffer loads) {
+    return readText(loads.position(loads.position() + 2 * Integer.BYTES));
+  }
+
   /// Reads the next byte only if it is this tag.
   private static boolean skips(ByteBuffer bytes, char tag) {
     boolean found = bytes.get() == tag;

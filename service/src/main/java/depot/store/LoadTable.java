@@ -1,5 +1,6 @@
 package depot.store;
 
+import java.nio.file.Path;
 import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.load.Load;
@@ -26,12 +27,12 @@ final class LoadTable {
   /// Bounds what a pin and the status carry.
   private static final int MAX_OPEN_LOADS = 4096;
 
-  /// Loads are on the heap for ever. See [Load#records].
+  /// Every checkpoint has all loads. See [Load#records].
   static final int MAX_RECORDS = 1 << 17;
 
   private final int partition;
   private final BooleanSupplier split;
-  private final NavigableMap<String, Load> all = new TreeMap<>();
+  private final LoadIndex all;
 
   /// The [unfinished][Load#isUnfinished] ones, so that pins and the status pass over no other.
   private final NavigableMap<String, Load> open = new TreeMap<>();
@@ -39,23 +40,28 @@ final class LoadTable {
   /// The others in the stage [Load.Stage#LISTED].
   private final NavigableMap<String, Load> listed = new TreeMap<>();
 
-  private final NavigableMap<String, Load> withPeriod = new TreeMap<>();
 
   private Optional<String> openRestore = Optional.empty();
   private boolean anyRestore;
   private long retracted;
   private long records;
-  private volatile long recordsOnceComplete;
 
   /// @param split whether the partition has other shards than this, which may have rows of a load
-  LoadTable(int partition, BooleanSupplier split, List<Load> loads) {
+  LoadTable(int partition, BooleanSupplier split, List<Load> loads, Path scratch) {
+    this.all = new LoadIndex(scratch.resolve("loads"));
     this.partition = partition;
     this.split = split;
-    loads.forEach(this::put);
+    loads.forEach(this::note);
+    all.fileEnded(false);
   }
 
-  Collection<Load> all() {
-    return all.values();
+  List<Load> all() {
+    return all.all();
+  }
+
+  /// Once hashes have been forgotten.
+  void rewrite() {
+    all.fileEnded(true);
   }
 
   /// Whether a restore was ever begun here.
@@ -67,10 +73,9 @@ final class LoadTable {
     return retracted;
   }
 
-  /// Counts the senders that open loads may yet gain too, since no batch is refused for its sender.
-  /// For any thread.
+  /// Those on the heap: see [Load#recordsOnceComplete]. For any thread.
   long recordsOnceComplete() {
-    return recordsOnceComplete;
+    return all.heapRecords();
   }
 
   List<Load> openLoads() {
@@ -87,12 +92,11 @@ final class LoadTable {
   }
 
   List<Load> list(LoadQuery query) {
-    NavigableMap<String, Load> among = query.state().equals(State.OPEN.toString()) ? open : all;
-    if (!query.id().isEmpty()) {
-      among = new TreeMap<>(among.subMap(query.id(), true, query.id(), true));
+    if (query.id().isEmpty() && !query.state().equals(State.OPEN.toString())) {
+      return all.page(query);
     }
-    return among.tailMap(query.afterId(), false).values().stream()
-        .filter(query::matches)
+    return (query.id().isEmpty() ? open.values().stream() : find(query.id()).stream())
+        .filter(load -> load.id().compareTo(query.afterId()) > 0 && query.matches(load))
         .limit(LoadQuery.MAX_LOADS_PER_PAGE)
         .toList();
   }
@@ -101,7 +105,7 @@ final class LoadTable {
   ///
   /// @param version the partition's
   Load open(LoadManifest manifest, long version, EntryRules rules) {
-    Load known = all.get(manifest.id());
+    Load known = all.find(manifest.id()).orElse(null);
     requireNotRetracted(manifest.id());
     if (known != null
         && known.manifest().lacksHashes()
@@ -138,7 +142,7 @@ final class LoadTable {
     }
     requireNoRestore();
     if (manifest.onlyIfFirst()) {
-      Load.objectionToUnnamed(manifest.id(), all.values()).ifPresent(LoadTable::refuse);
+      Load.objectionToUnnamed(manifest.id(), all()).ifPresent(LoadTable::refuse);
     }
     requireNoOverlap(known == null ? manifest : known.manifest());
     if (open.size() >= MAX_OPEN_LOADS) {
@@ -159,8 +163,7 @@ final class LoadTable {
   }
 
   private void requireNoOverlap(LoadManifest manifest) {
-    boolean hasReadings = !manifest.fingerprints().readings().isEmpty();
-    for (Load other : (hasReadings ? all : withPeriod).values()) {
+    for (Load other : all.rivalsOf(manifest)) {
       if (other.claimsRows() && FingerprintRule.refuses(manifest, other)) {
         refuse(
             "these are the rows of load '%s' of partition %s, so they would count twice. If they are new deliveries, give a new id with --load"
@@ -218,7 +221,7 @@ final class LoadTable {
   }
 
   void requireNotRetracted(String id) {
-    Load load = all.get(id);
+    Load load = all.find(id).orElse(null);
     if (load != null && load.isRetracted()) {
       throw new RefusedException(
           "load '%s' of partition %s was retracted; to save its rows again, use a new id"
@@ -288,17 +291,18 @@ final class LoadTable {
     if (rules.areStrict() && load.isRetracted()) {
       state = savedRows == load.savedRows() ? load.state() : State.RETRACTED;
     }
-    if (!all.containsKey(load.id())) {
+    if (!has(load.id())) {
       put(new Load(partition, load.manifest(), state, savedRows, new LinkedHashMap<>()));
     }
   }
 
   /// Forgets the loads that a restore has brought.
   void keepOnly(Load restore) {
-    List.of(all, open, listed, withPeriod).forEach(Map::clear);
+    all.clear();
+    open.clear();
+    listed.clear();
     retracted = 0;
     records = 0;
-    recordsOnceComplete = 0;
     put(restore);
   }
 
@@ -317,11 +321,11 @@ final class LoadTable {
   }
 
   boolean has(String id) {
-    return all.containsKey(id);
+    return find(id).isPresent();
   }
 
   Optional<Load> find(String id) {
-    return Optional.ofNullable(all.get(id));
+    return all.find(id);
   }
 
   Optional<Load> findOpen(String id) {
@@ -329,7 +333,7 @@ final class LoadTable {
   }
 
   Load require(String id) {
-    Load load = all.get(id);
+    Load load = all.find(id).orElse(null);
     if (load == null) {
       throw new RefusedException("partition %s has no load '%s'".formatted(partition, id));
     }
@@ -337,13 +341,15 @@ final class LoadTable {
   }
 
   Load put(Load load) {
-    Load before = all.put(load.id(), load);
+    note(load);
+    all.fileEnded(false);
+    return load;
+  }
+
+  private void note(Load load) {
+    Load before = all.find(load.id()).orElse(null);
+    all.put(load);
     records = records + load.records() - (before == null ? 0 : before.records());
-    if (load.manifest().period().isPresent()) {
-      withPeriod.put(load.id(), load);
-    }
-    recordsOnceComplete =
-        recordsOnceComplete + mostRecordsOf(load) - (before == null ? 0 : mostRecordsOf(before));
     anyRestore |= load.manifest().restore();
     if (load.isRetracted() && (before == null || !before.isRetracted())) {
       retracted++;
@@ -363,14 +369,5 @@ final class LoadTable {
     } else {
       openRestore = openRestore.filter(id -> !id.equals(load.id()));
     }
-    return load;
-  }
-
-  private static int mostRecordsOf(Load load) {
-    return load.isOpen()
-        ? load.records()
-            - load.rowsBySender().size()
-            + Math.min(LoadShare.MAX_SENDERS, load.manifest().batches())
-        : load.records();
   }
 }

@@ -103,7 +103,7 @@ final class PartitionContents {
     this.pins = new PinnedVersions(settings.maxPins(), manifest.pins(), nowMillis);
     this.loads =
         new LoadTable(
-            shard.partition(), () -> !shard.isRoot() || state.isSealed(), manifest.loads());
+            shard.partition(), () -> !shard.isRoot() || state.isSealed(), manifest.loads(), directory);
     this.walks = manifest.walks();
     this.removals = new RemovalTable(manifest.removals());
     removals.noteForgottenErasure(manifest.forgottenErasure());
@@ -191,7 +191,7 @@ final class PartitionContents {
   /// The runs that, with the memtable, have every batch up to a version. Empty if it has not been
   /// reached, or has been merged away.
   Optional<RunSet.Cover> coverOf(long version) {
-    return version < 0 || version > version()
+    return version < removals.firstReadableVersion() || version > version()
         ? Optional.empty()
         : Optional.of(runs.cover(version))
             .filter(it ->
@@ -466,7 +466,7 @@ final class PartitionContents {
         names,
         pendingParts.parts(),
         pins.usedAtMillis(),
-        List.copyOf(loads.all()),
+        loads.all(),
         removals.pruned(runs.all()),
         unpurged,
         removals.forgottenErasure(),
@@ -502,6 +502,11 @@ final class PartitionContents {
         .map(pin -> upTo(purging, runs.cover(pin).whole()))
         .filter(removals::anyPendingIn)
         .findFirst();
+  }
+
+  /// Whether a purge or a reader waits for a pending removal.
+  boolean awaitsRemoval() {
+    return removals.anyPendingIn(upTo(purging, runs.live())) || removals.blocksReading(runs.live());
   }
 
   private static List<SortedRun> upTo(long version, List<SortedRun> runs) {

@@ -438,6 +438,7 @@ public final class PartitionStore implements AutoCloseable {
     notifyAll();
     forgetRemovedPlaces(seal);
     remover.forgetUpTo(seal);
+    contents.loads.rewrite();
     long expiry = remover.lastUnrecordedExpiry();
     if (expiry > 0 && expiry <= seal) {
       contents.notePurgedExpiry(expiry);
@@ -892,6 +893,13 @@ public final class PartitionStore implements AutoCloseable {
   /// The size by which a shard splits: its drops and receipts, without old versions.
   public synchronized long bytes() {
     return contents.bytes();
+  }
+
+  /// The free disk that it may need to apply a removal.
+  public synchronized long bytesToRewrite() {
+    return isSealed()
+        ? contents.runs.live().stream().mapToLong(SortedRun::sizeBytes).max().orElse(0)
+        : contents.runs.liveBytes();
   }
 
   /// Does not wait for a batch that is being saved.

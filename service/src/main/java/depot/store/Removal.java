@@ -18,18 +18,28 @@ import java.util.WeakHashMap;
 /// @param drops how many it took
 /// @param erased the polygons of an erasure; otherwise none. Once it is applied, those that a later
 ///   erasure repeats may be left out
-record Removal(long version, long since, long drops, List<Polygon> erased) {
+/// @param takenEarly those of its drops that a [RunRewrite] has taken while it was pending
+record Removal(long version, long since, long drops, List<Polygon> erased, long takenEarly) {
   /// An erasure goes to every partition, and may be repeated every night. Equal polygons are
   /// therefore one object in a process.
   private static final Map<Polygon, WeakReference<Polygon>> INTERNED = new WeakHashMap<>();
 
   Removal {
-    if (since < 0 || version <= since + 1 || drops < 1) {
+    if (since < 0 || version <= since + 1 || drops < 1 || takenEarly < 0 || takenEarly > drops) {
       throw new IllegalArgumentException(
           "version %s cannot remove %s drops saved after version %s"
               .formatted(version, drops, since));
     }
     erased = erased.stream().map(Removal::intern).toList();
+  }
+
+  Removal(long version, long since, long drops, List<Polygon> erased) {
+    this(version, since, drops, erased, 0);
+  }
+
+  /// Those that the runs still have, while it is pending.
+  long dropsLeft() {
+    return drops - takenEarly;
   }
 
   static Polygon intern(Polygon polygon) {
@@ -45,14 +55,21 @@ record Removal(long version, long since, long drops, List<Polygon> erased) {
   }
 
   static Removal read(ByteBuffer bytes) {
-    return new Removal(bytes.getLong(), bytes.getLong(), bytes.getLong(), PolygonCodec.read(bytes));
+    long version = bytes.getLong();
+    long since = bytes.getLong();
+    long drops = bytes.getLong();
+    long takenEarly = drops < 0 ? bytes.getLong() : 0;
+    return new Removal(version, since, Math.abs(drops), PolygonCodec.read(bytes), takenEarly);
   }
 
   int bytes() {
-    return 3 * Long.BYTES + PolygonCodec.size(erased);
+    return (takenEarly > 0 ? 4 : 3) * Long.BYTES + PolygonCodec.size(erased);
   }
 
+  /// Negated drops say that `takenEarly` follows.
   void write(ByteBuffer bytes) {
-    PolygonCodec.put(bytes.putLong(version).putLong(since).putLong(drops), erased);
+    bytes.putLong(version).putLong(since);
+    PolygonCodec.put(
+        takenEarly > 0 ? bytes.putLong(-drops).putLong(takenEarly) : bytes.putLong(drops), erased);
   }
 }

@@ -50,6 +50,7 @@ final class RemovalTable {
   private final Map<Polygon, Long> erasedBefore = new HashMap<>();
 
   private long forgottenErasure;
+  private long firstReadableVersion;
 
   RemovalTable(List<Removal> removals) {
     removals.forEach(this::add);
@@ -58,7 +59,7 @@ final class RemovalTable {
 
   /// Replaces any of the same version.
   void add(Removal removal) {
-    byVersion.put(removal.version(), removal);
+    put(removal);
     for (Polygon polygon : removal.erased()) {
       long last = lastErased.getOrDefault(polygon, 0L);
       if (last < removal.version()) {
@@ -66,6 +67,24 @@ final class RemovalTable {
         lastErased.put(polygon, removal.version());
       }
     }
+  }
+
+  private void put(Removal removal) {
+    byVersion.put(removal.version(), removal);
+    if (removal.takenEarly() > 0) {
+      firstReadableVersion = Math.max(firstReadableVersion, removal.version());
+    }
+  }
+
+  /// A [RunRewrite] has applied a pending removal to the versions up to `since`.
+  void noteTaken(long version, long since, long drops) {
+    Removal was = at(version).orElseThrow();
+    put(new Removal(version, since, was.drops(), was.erased(), was.takenEarly() + drops));
+  }
+
+  /// The runs lack drops of every earlier version.
+  long firstReadableVersion() {
+    return firstReadableVersion;
   }
 
   /// Forgets the polygons of the erasures up to a version. A pending one keeps its own until it is
@@ -108,7 +127,8 @@ final class RemovalTable {
                 removal.drops(),
                 removal.erased().stream()
                     .filter(polygon -> version.equals(lastErased.get(polygon)))
-                    .toList()));
+                    .toList(),
+                removal.takenEarly()));
     return List.copyOf(byVersion.values());
   }
 
@@ -308,7 +328,7 @@ final class RemovalTable {
   /// The drops that some consecutive runs add, less those that they remove.
   long netDrops(List<SortedRun> runs) {
     return runs.stream()
-        .mapToLong(run -> pendingIn(run).map(it -> -it.drops()).orElse(run.segment().drops()))
+        .mapToLong(run -> pendingIn(run).map(it -> -it.dropsLeft()).orElse(run.segment().drops()))
         .sum();
   }
 
@@ -319,6 +339,19 @@ final class RemovalTable {
       end--;
     }
     return end;
+  }
+
+  /// The same as [#mergeToApply], among the pending removals that no drop has come between.
+  Optional<RunMerge> mergeToApplyOldest(List<SortedRun> runs) {
+    int end = 0;
+    while (end < runs.size() && pendingIn(runs.get(end)).isEmpty()) {
+      end++;
+    }
+    while (end < runs.size()
+        && (pendingIn(runs.get(end)).isPresent() || runs.get(end).segment().drops() == 0)) {
+      end++;
+    }
+    return mergeToApply(runs.subList(0, end));
   }
 
   /// The merge that applies the newest pending removal among runs that lie end to end from version

@@ -48,7 +48,7 @@ record RemovalView(List<SortedRun> runs, List<Layer> layers) {
     long lastRetraction = 0;
     for (int index = 0; index < runs.size(); index++) {
       SortedRun run = runs.get(index);
-      if (pending.isRetraction(run)) {
+      if (pending.isRetraction(run) && run.segment().drops() > 0) {
         retracted.addAll(left.get(index));
         since = Math.min(since, pending.pendingIn(run).orElseThrow().since());
         lastRetraction = run.range().to();

@@ -204,7 +204,7 @@ final class Remover {
     contents.removals.forgetErasuresUpTo(seal);
     contents.masks.forgetUpTo(seal);
     if (!contents.loads.isSplit()) {
-      List.copyOf(contents.loads.all()).stream()
+      contents.loads.all().stream()
           .filter(this::isGuessable)
           .forEach(load -> contents.loads.put(load.withoutHashes()));
     }

@@ -19,7 +19,7 @@ record RetractionRepair(Space space, RunSet runs, RemovalTable removals, Path di
       SortedRun run = runs.live().get(index);
       List<SortedRun> older = runs.live().subList(0, index);
       Optional<Removal> pending = removals.pendingIn(run);
-      if (pending.isEmpty() || removals.isExpiry(run)) {
+      if (pending.isEmpty() || pending.get().takenEarly() > 0 || removals.isExpiry(run)) {
         continue;
       }
       if (pending.get().erased().isEmpty()) {

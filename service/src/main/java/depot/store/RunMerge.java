@@ -96,7 +96,7 @@ record RunMerge(List<SortedRun> inputs, List<Removal> removals) {
 
   /// An erasure hides its area in every older run, whether that adds drops or retracts them.
   /// Returns how many drops the result must have.
-  private long writeRemaining(RunWriter writer, Runnable progress) {
+  long writeRemaining(RunWriter writer, Runnable progress) {
     Space space = inputs.getFirst().segment().space();
     var table = new RemovalTable(removals);
     var added = new ArrayList<Segment>();

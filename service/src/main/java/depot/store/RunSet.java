@@ -42,9 +42,15 @@ final class RunSet {
 
   /// Puts a run in the place of the one with the same versions, which is deleted.
   void replace(SortedRun run) throws IOException {
+    swap(run).delete();
+  }
+
+  /// The same, but it returns the old one, for the caller to delete.
+  SortedRun swap(SortedRun run) {
     SortedRun old = Objects.requireNonNull(byRange.remove(run.range()));
     add(run);
-    old.delete();
+    deletedBytes += old.sizeBytes();
+    return old;
   }
 
   List<SortedRun> all() {

@@ -26,7 +26,7 @@ import java.util.TreeMap;
 /// parts    = count:4 (id:16 content:16 index:1 count:1)*      in order of arrival
 /// pins     = count:4 (version:8 usedAtMillis:8)*
 /// loads    = see LoadFormat
-/// removals = count:4 (version:8 since:8 drops:8 polygons)*    see PolygonCodec
+/// removals = count:4 (version:8 since:8 drops:8 early:8? polygons)*    see Removal
 /// unpurged = see UnpurgedPlaces                               from format 6, (0 | 1 unpurged)
 /// forgetting = forgottenErasure:8 masks                       see ReceiptMasks
 /// state    = see ShardStateFormat, and then UnfinishedWalks

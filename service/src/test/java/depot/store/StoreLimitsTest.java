@@ -3,6 +3,11 @@ package depot.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
+import java.util.Map;
+import depot.geometry.Days;
+import depot.load.Load;
+import depot.load.LoadPeriod;
 import com.sun.management.ThreadMXBean;
 import depot.geometry.Drops;
 import depot.geometry.Points;
@@ -144,6 +149,44 @@ class StoreLimitsTest {
       assertThat(rig.store.openLoad(load("open")).isOpen()).isTrue();
       assertThat(rig.store.openLoad(load("of an old log"), EntryRules.ORIGINAL).isOpen()).isTrue();
     }
+  }
+
+  @Test
+  void yearsOfNightlyLoadsTakeLittleHeapAndKeepTheirRules() throws IOException {
+    try (var rig = new StoreFixture(SPACE, StoreSettings.DEFAULT)) {
+      Points row = Points.of(SPACE, 1, 2);
+      for (int night = 0; night < 1_095; night++) {
+        String id = "night-" + night;
+        rig.store.openLoad(nightly(id, night));
+        var part = new BatchPart(StoreFixture.key(id, row), 0, 1);
+        rig.store.save(part, Optional.of(new LoadBatch(id, 0, 1, "s")), Drops.of(row));
+      }
+
+      for (int start = 0; start < 2; start++) {
+        assertThat(rig.store.loadRecords()).isLessThan(200);
+        assertThatThrownBy(() -> rig.store.openLoad(nightly("again", 17)))
+            .hasMessageContaining("that of load 'night-17'");
+        assertThat(rig.store.loads(new LoadQuery("", "", nightly("any", 500).sha256(), "")))
+            .singleElement()
+            .returns("night-500", Load::id)
+            .returns(Map.of("s", 1L), Load::rowsBySender);
+        var listed = new ArrayList<String>();
+        for (String after = ""; listed.size() % 500 == 0; after = listed.getLast()) {
+          rig.store.loads(new LoadQuery("", "", "", after)).forEach(it -> listed.add(it.id()));
+        }
+        assertThat(listed).hasSize(1_095).isSorted().doesNotHaveDuplicates();
+        rig.restore(rig.checkpoint());
+      }
+      var part = new BatchPart(StoreFixture.key("night-17", row), 0, 1);
+      rig.store.retract(part, Optional.of(new LoadBatch("night-17", 0, 1, "")), row, false);
+      assertThat(rig.store.openLoad(nightly("again", 17)).isOpen()).isTrue();
+    }
+  }
+
+  private static LoadManifest nightly(String id, int night) {
+    var day = new LoadPeriod(Days.FIRST + night, Days.FIRST + night);
+    return new LoadManifest(
+        id, 1, 1, "%08x".formatted(night + 1).repeat(8), false, Optional.of(day), false);
   }
 
   /// Or loads that were opened while there was room could take many times that room.

@@ -153,8 +153,8 @@ record HostedPartition(
     }
     if (entry instanceof RemovalCommand.Retract || entry instanceof RemovalCommand.Erase) {
       // The partition may have to be rewritten. Batches keep half of the runs for themselves.
-      long liveBytes = machine.store().map(store -> store.statistics().liveBytes()).orElse(0L);
-      return write(salted(entry.shard(), encoded), liveBytes, MAX_RUNS / 2, timeout);
+      long neededBytes = machine.store().map(PartitionStore::bytesToRewrite).orElse(0L);
+      return write(salted(entry.shard(), encoded), neededBytes, MAX_RUNS / 2, timeout);
     }
     if (entry instanceof RemovalCommand.Purge) {
       return withAppliedIndex(write(encoded, 0, MAX_RUNS, timeout));
