@@ -348,8 +348,7 @@ public final class Timing {
     /// Its pauses double from this.
     public static final Duration FIRST_RECOUNT_PAUSE = Duration.ofMillis(125);
 
-    /// How often each node reads the clock of the catalog's leader. It costs one call and no
-    /// commit.
+    /// How often a node reads the clock of the catalog's leader. It costs one call and no commit.
     public static final Duration LEADER_CLOCK_PERIOD = Duration.ofSeconds(2);
 
     /// How often the catalog records the partitions' versions without a plan. A loss of changes
@@ -373,6 +372,10 @@ public final class Timing {
 
     /// For a TLS handshake or a request's headers, which come before any credentials are checked.
     public static final Duration HEADER_TIMEOUT = Duration.ofSeconds(10);
+
+    /// A new connection is refused if it would wait longer for its turn. A handshake takes two
+    /// turns, and an address may have a few nodes, so all end well within the time above.
+    public static final Duration MAX_HANDSHAKE_TURN_WAIT = Duration.ofMillis(500);
 
     /// Each check visits every connection, so the timeout is enforced only to within a fifth.
     public static final Duration HEADER_CHECK_DELAY = HEADER_TIMEOUT.dividedBy(5);

@@ -1,7 +1,9 @@
 package depot.server;
 
 import depot.cluster.catalog.CatalogClient;
+import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.CatalogState;
+import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.Member;
@@ -10,9 +12,11 @@ import depot.cluster.membership.AddressAnnouncements;
 import depot.cluster.membership.Bootstrap;
 import depot.cluster.membership.LocalReplicas;
 import depot.cluster.membership.MembershipTasks;
+import depot.cluster.rpc.Crowd;
 import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.HttpRpcTransport;
 import depot.cluster.rpc.Peers;
+import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.tls.NodeTls;
 import depot.raft.Replication;
 import depot.raft.replica.RatisReplication;
@@ -36,6 +40,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,13 +55,18 @@ public final class Node implements AutoCloseable {
   public interface Environment {
     /// Serves the routes on the node's port, until the result is closed.
     default AutoCloseable listen(
-        NodeSettings settings, Optional<SSLContext> tls, Router router, PrometheusRegistry metrics)
+        NodeSettings settings,
+        Optional<SSLContext> tls,
+        Router router,
+        Supplier<Crowd> crowd,
+        PrometheusRegistry metrics)
         throws IOException {
       return new HttpServer(
           new InetSocketAddress(settings.bindHost(), settings.self().port()),
           settings.credentials(),
           settings.allowedHosts(),
-          HttpServer.clientConnectionsFor(heapBytes(), settings.self().has(NodeRole.PLANNER)),
+          HttpServer.Capacity.of(
+              heapBytes(), settings.self().has(NodeRole.PLANNER), new HubAddresses(crowd)),
           tls,
           router,
           metrics);
@@ -109,7 +119,8 @@ public final class Node implements AutoCloseable {
             new HttpRpcTransport(
                 settings.cluster(), self.id(), settings.credentials().secret(), tls));
     RpcRoute.addTo(router, transport);
-    open(environment.listen(settings, tls, router, metrics));
+    transport.setCrowd(crowdIn(Optional.empty()));
+    open(environment.listen(settings, tls, router, transport::crowd, metrics));
     var directory = open(new NodeDirectory(settings.directory(), settings.cluster(), self.id()));
     log.info("{} listens at {}", self.id(), transport.url(self.endpoint()));
 
@@ -187,6 +198,8 @@ public final class Node implements AutoCloseable {
   private MembershipTasks.Parts findCluster(
       HttpRpcTransport transport, NodeDirectory directory, Optional<SSLContext> tls, Router router)
       throws IOException, InterruptedException {
+    Optional<CatalogMap> storedMap = directory.storedMap();
+    transport.setCrowd(crowdIn(storedMap));
     var bootstrap =
         new Bootstrap(
             transport,
@@ -194,7 +207,7 @@ public final class Node implements AutoCloseable {
             settings.seeds(),
             settings.config(),
             directory.storedCluster(),
-            directory.storedMap(),
+            storedMap,
             directory.hadOtherSeeds(settings.seeds()));
     problem = () -> Optional.of(bootstrap.waitingFor());
     new FoundingRoutes(bootstrap).addTo(router);
@@ -208,6 +221,7 @@ public final class Node implements AutoCloseable {
     Replication replication = open(replication(cluster, directory.groups(), tls));
     var replicas = new LocalReplicas(replication);
     var cache = new MapCache(settings.self(), transport, directory.mapFile());
+    cache.onChange(() -> transport.setCrowd(crowdIn(cache.known())));
 
     var state = new CatalogState(NodeServices.CATALOG_TABLES, cache::adopt);
     var announcements = new AddressAnnouncements(transport, cache, replicas, settings.seeds());
@@ -227,6 +241,18 @@ public final class Node implements AutoCloseable {
             peers, cache, announcements::endpoint, state, () -> replicas.get(GroupId.CATALOG));
     return new MembershipTasks.Parts(
         transport, peers, cache, replicas, state, catalog, announcements);
+  }
+
+  /// A cluster that is forming is as large as it is about to be.
+  private Crowd crowdIn(Optional<CatalogMap> map) {
+    int expected =
+        map.map(CatalogMap::config).or(settings::config).map(ClusterConfig::nodesToForm).orElse(0);
+    Stream<RpcEndpoint> catalog =
+        map.stream().flatMap(it -> it.replicas(GroupId.CATALOG).stream()).map(Member::endpoint);
+    return Crowd.of(
+        Math.max(expected, map.map(it -> it.nodeRecords().size()).orElse(0)),
+        Stream.concat(settings.seeds().stream(), catalog).toList(),
+        settings.self().endpoint());
   }
 
   private Replication replication(UUID cluster, Path groups, Optional<SSLContext> tls)

@@ -207,7 +207,8 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
   private void watchCatalog(Topology topology) {
     calendar.refreshIfOld();
     try {
-      if (archive.leaderTime(Timing.CLIENT_READ).isPresent()
+      if (topology.watchesCatalogClock()
+          && archive.leaderTime(Timing.CLIENT_READ).isPresent()
           && topology.self().has(NodeRole.PLANNER)) {
         archive.beginLevel3();
       }

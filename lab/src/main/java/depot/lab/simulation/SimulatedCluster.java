@@ -3,6 +3,7 @@ package depot.lab.simulation;
 import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
+import depot.cluster.rpc.Crowd;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.geometry.Space;
 import depot.lab.faults.history.Violation;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
@@ -138,6 +140,7 @@ final class SimulatedCluster {
           NodeSettings settings,
           Optional<SSLContext> tls,
           Router router,
+          Supplier<Crowd> crowd,
           PrometheusRegistry metrics) {
         process.machine().listener = new SimulatedHttpServer(process, router, report);
         return () -> {};

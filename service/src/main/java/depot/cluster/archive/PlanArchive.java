@@ -254,7 +254,7 @@ public final class PlanArchive {
     chain.submit(new PlanChainCommand.Withdraw(request, note), Timing.CLIENT_COMMIT);
   }
 
-  /// Reads the clock of the catalog's leader, without a commit. Every node does so regularly, to be
+  /// Reads the clock of the catalog's leader, without a commit. Planners do so regularly, to be
   /// able to tell the [age][#ageOf] of a reading after that leader is gone.
   public Optional<LeaderTime> leaderTime(Duration timeout) {
     return chain.leaderTime(timeout);

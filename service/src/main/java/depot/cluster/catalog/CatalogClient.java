@@ -22,6 +22,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
@@ -42,6 +43,9 @@ public final class CatalogClient implements Catalog {
   private static final RpcMethod<RpcMethod.Empty, Answer> RELAY_READ_CLOCK =
       RpcMethod.of("catalog.relay-read-clock", Answer.class);
 
+  /// Each takes a connection to the leader, which lets members pass when it turns a crowd away.
+  private static final int MAX_RELAYS = 64;
+
   private static final MapChange NO_CHANGE = new MapChange.Founded(List.of());
 
   /// How a [MapChange] ended.
@@ -55,7 +59,9 @@ public final class CatalogClient implements Catalog {
   }
 
   /// A member's answer: the verdict, or its time, if it leads; else perhaps who does.
-  record Answer(Optional<byte[]> verdict, Optional<String> leader) {}
+  record Answer(Optional<byte[]> verdict, Optional<String> leader) {
+    static final Answer NONE = new Answer(Optional.empty(), Optional.empty());
+  }
 
   /// A member that answered as the leader, and when it was asked.
   private record KnownLeader(String member, long askedAtNanos) {}
@@ -67,6 +73,7 @@ public final class CatalogClient implements Catalog {
   private final Function<Member, RpcEndpoint> endpoints;
   private final Supplier<Optional<Replica>> local;
 
+  private final Semaphore relays = new Semaphore(MAX_RELAYS);
   private volatile String likelyLeader = "";
   private volatile KnownLeader successor = new KnownLeader("", System.nanoTime());
   private final Lock searching = new ReentrantLock();
@@ -86,14 +93,20 @@ public final class CatalogClient implements Catalog {
     this.state = state;
     this.endpoints = endpoints;
     this.local = local;
+    Supplier<String> identity = () -> cache.map().identity();
+    var appended =
+        new FenceMerger(
+            identity, (command, deadline) -> answer(local.get(), command, deadline.timeLeft()));
+    var relayed =
+        new FenceMerger(identity, (command, deadline) -> relay(SUBMIT, command, deadline));
     peers.serve(
         SUBMIT,
         (command, deadline) -> {
           state.validate(command, cache.map().formatLevel());
-          return answer(local.get(), command, deadline.timeLeft());
+          return appended.submit(command, deadline);
         });
     peers.serve(READ_CLOCK, (_, _) -> readClock(local.get().map(Replica::status)));
-    peers.serve(RELAY_SUBMIT, (command, deadline) -> relay(SUBMIT, command, deadline));
+    peers.serve(RELAY_SUBMIT, relayed::submit);
     peers.serve(RELAY_READ_CLOCK, (empty, deadline) -> relay(READ_CLOCK, empty, deadline));
     cache.confirmBy(
         () -> confirmAndRefresh(NO_CHANGE, Timing.CLIENT_READ),
@@ -111,11 +124,18 @@ public final class CatalogClient implements Catalog {
                 .map(RaftMember::id)
                 .filter(leader -> !peers.detector().isSuspected(leader));
     Optional<String> leader = liveLeader.get();
-    return leader
-        .flatMap(it ->
-            peers.tryCallUnless(
-                it, method, request, deadline.timeLeft(), () -> !liveLeader.get().equals(leader)))
-        .orElse(new Answer(Optional.empty(), Optional.empty()));
+    if (!relays.tryAcquire()) {
+      return Answer.NONE;
+    }
+    try {
+      return leader
+          .flatMap(it ->
+              peers.tryCallUnless(
+                  it, method, request, deadline.timeLeft(), () -> !liveLeader.get().equals(leader)))
+          .orElse(Answer.NONE);
+    } finally {
+      relays.release();
+    }
   }
 
   private Answer readClock(Optional<ReplicaStatus> local) {
@@ -135,8 +155,7 @@ public final class CatalogClient implements Catalog {
       case RaftReply.Done done -> new Answer(Optional.of(done.value()), Optional.empty());
       case RaftReply.NotLeader other ->
           new Answer(Optional.empty(), other.leader().map(RaftMember::id));
-      case RaftReply.Overloaded _, RaftReply.Unavailable _ ->
-          new Answer(Optional.empty(), Optional.empty());
+      case RaftReply.Overloaded _, RaftReply.Unavailable _ -> Answer.NONE;
     };
   }
 

@@ -1,5 +1,6 @@
 package depot.cluster.catalog;
 
+import depot.cluster.rpc.Crowd;
 import depot.cluster.rpc.GroupId;
 import java.util.Comparator;
 import java.util.List;
@@ -21,6 +22,9 @@ public final class GossipPartners {
   /// missed an update.
   private static final int ROUNDS_BETWEEN_IDLE_EXCHANGES = 4;
 
+  /// The catalog's members together get about twice as many from nodes that all keep doubting.
+  private static final int DOUBTS_PER_ROUND = 100;
+
   private final MapCache cache;
   private final RandomGenerator random;
   private List<Member> partners = List.of();
@@ -29,6 +33,9 @@ public final class GossipPartners {
   private int turn;
   private int idleRounds;
 
+  private int doubtsInVain;
+  private int roundsToSpareCatalog;
+
   public GossipPartners(MapCache cache, RandomGenerator random) {
     this.cache = cache;
     this.random = random;
@@ -36,8 +43,11 @@ public final class GossipPartners {
 
   /// Call it about once a second, from one thread.
   public void round() {
-    if (cache.takeRefreshRequest() && !exchangeWithOneOf(cache.map().replicas(GroupId.CATALOG))) {
-      exchangeWithOneOf(cache.map().members());
+    roundsToSpareCatalog = Math.max(0, roundsToSpareCatalog - 1);
+    if (cache.takeRefreshRequest()) {
+      refresh();
+    } else {
+      doubtsInVain = roundsToSpareCatalog > 0 ? doubtsInVain : 0;
     }
     CatalogMap map = cache.map();
     if (map.epoch() > newestEpoch) {
@@ -51,6 +61,24 @@ public final class GossipPartners {
       turn = (turn + 1) % partners.size();
       exchangeWith(partners.get(turn));
     }
+  }
+
+  /// While a leader is missing, every node may doubt its map in every round. So in a [Crowd], a
+  /// node that has learnt nothing from the catalog asks its partners instead, for longer each time.
+  private void refresh() {
+    CatalogMap before = cache.map();
+    int nodes = before.nodeRecords().size();
+    // In its first round, a node has just heard from the seeds.
+    if (Crowd.isCrowd(nodes) && (roundsToSpareCatalog > 0 || newestEpoch == 0)) {
+      partnersToUpdate = Math.max(1, partnersToUpdate);
+      return;
+    }
+    if (!exchangeWithOneOf(before.replicas(GroupId.CATALOG))) {
+      exchangeWithOneOf(before.members());
+    }
+    doubtsInVain = cache.map().epoch() > before.epoch() ? 0 : Math.min(doubtsInVain + 1, 16);
+    roundsToSpareCatalog =
+        random.nextInt(1 + Math.min(1 << doubtsInVain, nodes / DOUBTS_PER_ROUND));
   }
 
   /// Falls back to a random member if the partner does not answer, so that no set of failures

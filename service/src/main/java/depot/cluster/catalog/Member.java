@@ -88,7 +88,7 @@ public record Member(
   }
 
   /// A hash of the name. Each salt puts the nodes in another order, unrelated to their names.
-  long saltedHash(int salt) {
+  public long saltedHash(int salt) {
     long mixed = (((long) salt << 32) + id.hashCode()) * 0x9E3779B97F4A7C15L;
     return (mixed ^ (mixed >>> 32)) * 0xBF58476D1CE4E5B9L;
   }

@@ -1,5 +1,6 @@
 package depot.cluster.catalog;
 
+import depot.cluster.rpc.Crowd;
 import depot.runtime.PeriodicTask;
 import java.util.Comparator;
 import java.util.List;
@@ -8,6 +9,8 @@ import java.util.Optional;
 /// This node, and its cached map of the cluster. Only confirming the number of partitions needs the
 /// network.
 public interface Topology {
+  int MAX_CLOCK_WATCHERS = 32;
+
   Member self();
 
   /// The newest map that this node has seen. Cheap: call it for each request.
@@ -82,6 +85,15 @@ public interface Topology {
   /// Whether a node is in this node's zone.
   default boolean isNear(String node) {
     return zoneOf(node).equals(self().zone());
+  }
+
+  /// Whether this node reads the clock of the catalog's leader with no request for it. In a [Crowd]
+  /// only the first planners do, and other nodes ask them about a leader that has died.
+  default boolean watchesCatalogClock() {
+    return !Crowd.isCrowd(map().members().size())
+        || map().membersWith(NodeRole.PLANNER).stream()
+            .limit(MAX_CLOCK_WATCHERS)
+            .anyMatch(planner -> planner.id().equals(self().id()));
   }
 
   /// Whether this node is the first choice for every question while it is idle. The first planner

@@ -3,6 +3,7 @@ package depot.cluster.jobs;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
+import depot.cluster.rpc.Crowd;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.search.Deadline;
@@ -187,7 +188,7 @@ public final class ClusterCalendar implements InstantSource {
   private List<String> otherMachines(Predicate<String> usable) {
     var machines = new HashSet<>(List.of(topology.self().machine()));
     var nodes = new ArrayList<String>();
-    for (Member member : topology.map().members()) {
+    for (Member member : inOwnOrder(topology.map().members())) {
       if (nodes.size() < MAX_OTHER_MACHINES
           && !member.id().equals(topology.self().id())
           && usable.test(member.id())
@@ -196,6 +197,14 @@ public final class ClusterCalendar implements InstantSource {
       }
     }
     return nodes;
+  }
+
+  /// In a [Crowd] each node has its own order, so that no machine is asked by all.
+  private List<Member> inOwnOrder(List<Member> members) {
+    int salt = topology.self().id().hashCode();
+    return Crowd.isCrowd(members.size())
+        ? members.stream().sorted(Comparator.comparingLong(it -> it.saltedHash(salt))).toList()
+        : members;
   }
 
   private Optional<Reading> read(String node) {

@@ -20,6 +20,7 @@ import depot.cluster.rpc.Timeouts;
 import depot.raft.Replica;
 import depot.raft.ReplicaStatus.Phase;
 import depot.runtime.Timing;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -364,7 +365,7 @@ public final class Bootstrap {
         Optional<Member> source =
             poll.others().stream()
                 .filter(node -> node.belongsTo(cluster) && node.map().isPresent())
-                .max(Comparator.comparingLong(BootstrapMessage::epoch))
+                .max(newestThenAny())
                 .map(BootstrapMessage::member);
         source.ifPresent(node -> cache.exchange(node.endpoint()));
         String reason =
@@ -397,8 +398,14 @@ public final class Bootstrap {
         .flatMap(stored ->
             lastAnswers.stream()
                 .filter(node -> node.belongsTo(cluster) && node.epoch() > stored.epoch())
-                .max(Comparator.comparingLong(BootstrapMessage::epoch)))
+                .max(newestThenAny()))
         .ifPresent(newest -> cache.exchange(newest.member().endpoint()));
+  }
+
+  /// So that not every node fetches its map from the first seed.
+  private Comparator<BootstrapMessage> newestThenAny() {
+    return Comparator.comparingLong(BootstrapMessage::epoch)
+        .thenComparingLong(node -> node.member().saltedHash(self.id().hashCode()));
   }
 
   /// A node may move to a new address, but two that run under one name would share a vote.
@@ -480,6 +487,7 @@ public final class Bootstrap {
   private void pause(int round) throws InterruptedException {
     long longestMillis = catalogMembers.isEmpty() ? 5000 : 1000;
     Thread.sleep(isSeed ? 100 : Math.min(100 + 50L * round, longestMillis));
+    Thread.sleep(transport.crowd().pauseAfter(Duration.ofSeconds(Math.min(round, 3))));
   }
 
   /// Takes a step towards founding the catalog, and returns what is still lacking.

@@ -5,6 +5,7 @@ import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.PlacementPolicy;
+import depot.cluster.rpc.Crowd;
 import depot.cluster.rpc.GroupId;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -64,6 +65,13 @@ record CatalogSubstitution(
         : Optional.of(catalog.replicas());
   }
 
+  /// A crowd would overwhelm a data node. That gets the seat only once the member is marked away.
+  private boolean isTooSmallToReplace(String dropped, String candidate) {
+    return Crowd.isCrowd(map.nodeRecords().size())
+        && map.requireNode(dropped).member().reservedForCatalog()
+        && !map.requireNode(candidate).member().reservedForCatalog();
+  }
+
   private Optional<List<String>> substitute(
       GroupAssignment catalog, String dropped, Set<String> stuck) {
     var avoided = new HashSet<>(stuck);
@@ -73,6 +81,7 @@ record CatalogSubstitution(
       PlacementPolicy.catalogSubstitute(map, dropped, avoided).ifPresent(candidates::add);
       avoided.addAll(candidates);
     }
+    candidates.removeIf(node -> isTooSmallToReplace(dropped, node));
     silentAmong.apply(map.requireMembers(candidates)).forEach(node -> candidates.remove(node.id()));
     return candidates.stream()
         .findFirst()

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /// Limits the calls in flight to one address. Each needs a connection of its own, and a slow peer
 /// would otherwise get ever more calls and handshakes, which slow it further.
@@ -22,11 +23,17 @@ import java.util.function.LongSupplier;
 ///
 /// Each method counts by itself, so a flood of batches or a stuck handler holds up no ping. Since
 /// calls can be lost, one that waits goes all the same after each pause of a [Backoff].
+///
+/// A hub is spared further, since every node of the [Crowd] may be calling it: all methods together
+/// open one connection at a time, and none for a while after one was refused.
 final class CallLimit {
   /// Less than the server's 30 s.
   static final Duration IDLE_CONNECTION_LIFETIME = Duration.ofSeconds(20);
 
   private static final int MAX_OVERDUE = 2;
+
+  /// At most. It doubles with each refusal, up to the node's share.
+  private static final Duration FIRST_REFUSAL_PAUSE = Duration.ofMillis(500);
 
   /// The calls of one method.
   private static final class Lane {
@@ -81,7 +88,9 @@ final class CallLimit {
         lane.awaited.remove(this);
         if (lane.connecting.remove(this)) {
           idleSinceNanos.clear();
+          noteRefusal();
         } else if (answered) {
+          refusals = 0;
           idleSinceNanos.addLast(nanoClock.getAsLong());
           if (late) {
             adaptiveTimeout.noteArrival(dueNanos);
@@ -102,22 +111,43 @@ final class CallLimit {
   /// An estimate of the HTTP client's pool, which it does not show.
   private final Deque<Long> idleSinceNanos = new ArrayDeque<>();
 
+  private final Supplier<Crowd> crowd;
+
+  /// The connections in a row that could not be opened.
+  private int refusals;
+
+  private long mayConnectNanos;
+
   /// @param adaptiveTimeout learns of slow handshakes and late replies
-  CallLimit(AdaptiveTimeout adaptiveTimeout, LongSupplier nanoClock) {
+  /// @param crowd the one that surrounds this peer, or [Crowd#NONE]
+  CallLimit(AdaptiveTimeout adaptiveTimeout, Supplier<Crowd> crowd, LongSupplier nanoClock) {
+    this.crowd = crowd;
+    this.mayConnectNanos = nanoClock.getAsLong();
     this.adaptiveTimeout = adaptiveTimeout;
     this.nanoClock = nanoClock;
   }
 
-  /// Waits until a call may be sent. Empty if the deadline passes first.
+  /// Whether a hub has lately refused a connection, and no call has one to wait for.
+  synchronized boolean isTurnedAway() {
+    return mayConnectNanos - nanoClock.getAsLong() > 0
+        && !hasIdleConnection()
+        && lanes.values().stream().allMatch(it -> it.awaited.isEmpty() && it.overdue.isEmpty());
+  }
+
+  private void noteRefusal() {
+    Duration outage = FIRST_REFUSAL_PAUSE.multipliedBy(1L << Math.min(refusals++, 16));
+    mayConnectNanos = nanoClock.getAsLong() + crowd.get().pauseAfter(outage).toNanos();
+  }
+
+  /// Waits until a call may be sent. Empty if the deadline passes first, or the caller [is turned
+  /// away][#isTurnedAway].
   synchronized Optional<Call> begin(String method, Deadline deadline) throws InterruptedException {
     Lane lane = lanes.computeIfAbsent(method, _ -> new Lane());
-    while (isFull(lane) && lane.nextTrialNanos - nanoClock.getAsLong() > 0) {
-      if (deadline.passed()) {
+    for (long nanos = nanosToWait(lane); nanos > 0; nanos = nanosToWait(lane)) {
+      if (deadline.passed() || isTurnedAway()) {
         return Optional.empty();
       }
-      TimeUnit.NANOSECONDS.timedWait(
-          this,
-          Math.min(lane.nextTrialNanos - nanoClock.getAsLong(), deadline.timeLeft().toNanos()));
+      TimeUnit.NANOSECONDS.timedWait(this, Math.min(nanos, deadline.timeLeft().toNanos()));
     }
     if (lane.backoff.isEmpty()) {
       lane.backoff = Optional.of(new Backoff(Starvation.OF_PROCESS::stretch, nanoClock));
@@ -129,13 +159,28 @@ final class CallLimit {
     return Optional.of(call);
   }
 
+  /// Unless something changes first.
+  private long nanosToWait(Lane lane) {
+    long now = nanoClock.getAsLong();
+    long nanos = isFull(lane) ? lane.nextTrialNanos - now : 0;
+    if (!crowd.get().isOneOfMany() || hasIdleConnection()) {
+      return nanos;
+    }
+    boolean connecting = lanes.values().stream().anyMatch(it -> !it.connecting.isEmpty());
+    return connecting ? Long.MAX_VALUE : Math.max(nanos, mayConnectNanos - now);
+  }
+
   private boolean isFull(Lane lane) {
+    return lane.overdue.size() >= MAX_OVERDUE
+        || (!hasIdleConnection() && lane.connecting.size() > lane.awaited.size());
+  }
+
+  private boolean hasIdleConnection() {
     long oldestNanos = nanoClock.getAsLong() - IDLE_CONNECTION_LIFETIME.toNanos();
     while (!idleSinceNanos.isEmpty() && idleSinceNanos.getFirst() - oldestNanos < 0) {
       idleSinceNanos.removeFirst();
     }
-    return lane.overdue.size() >= MAX_OVERDUE
-        || (idleSinceNanos.isEmpty() && lane.connecting.size() > lane.awaited.size());
+    return !idleSinceNanos.isEmpty();
   }
 
   private synchronized void update(Runnable change) {

@@ -118,6 +118,7 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
   private final AdaptiveTimeout adaptiveTimeout = new AdaptiveTimeout(System::nanoTime);
   private final Map<String, CallLimit> limitByAddress = new ConcurrentHashMap<>();
   private volatile String identity = "";
+  private volatile Crowd crowd = Crowd.NONE;
 
   /// Present if there is a secret, and no TLS to protect it.
   private final Optional<SecretProof> proofs;
@@ -157,6 +158,15 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
   /// From now on every call, in either direction, must carry this identity, except [#HELLO].
   public void setIdentity(UUID clusterIdentity) {
     identity = clusterIdentity.toString();
+  }
+
+  public void setCrowd(Crowd latest) {
+    crowd = latest;
+  }
+
+  @Override
+  public Crowd crowd() {
+    return crowd;
   }
 
   /// @param digest the call's [#DIGEST_HEADER]
@@ -256,11 +266,12 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
   private byte[] sendRemotely(
       String call, RpcEndpoint node, String method, byte[] request, Deadline deadline)
       throws RpcException, InterruptedException, ExecutionException, TimeoutException {
-    CallLimit.Call inFlight =
-        limitByAddress
-            .computeIfAbsent(node.address(), _ -> new CallLimit(adaptiveTimeout, System::nanoTime))
-            .begin(method, deadline)
-            .orElseThrow(TimeoutException::new);
+    CallLimit limit = limitByAddress.computeIfAbsent(node.address(), _ -> newLimit(node));
+    Optional<CallLimit.Call> begun = limit.begin(method, deadline);
+    if (begun.isEmpty() && limit.isTurnedAway()) {
+      throw new RpcException(Kind.UNREACHABLE, call + ": it has just refused a connection");
+    }
+    CallLimit.Call inFlight = begun.orElseThrow(TimeoutException::new);
     var body = new WatchedBody(request, inFlight);
     Duration timeout = deadline.timeLeft();
     // The request's own timeout would not cover a reply that stalls half way.
@@ -272,11 +283,16 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
           }
         };
     threads.execute(sent);
-    HttpResponse<byte[]> response = await(sent, inFlight, timeout);
+    HttpResponse<byte[]> response = await(sent, inFlight, timeout, crowd.surrounds(node));
     if (knowsNoProofs(response)) {
       throw new RpcException.NoProofs(call);
     }
     return bodyOf(call, response);
+  }
+
+  private CallLimit newLimit(RpcEndpoint node) {
+    return new CallLimit(
+        adaptiveTimeout, () -> crowd.surrounds(node) ? crowd : Crowd.NONE, System::nanoTime);
   }
 
   private HttpResponse<byte[]> post(
@@ -379,7 +395,10 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
   /// To cancel a request closes its connection. So one that times out is left for a while, the
   /// longer the slower live peers have been: otherwise a handshake may outlast every call, and each
   /// would begin another. See journal/bugs/handshakes-after-a-failure.md.
-  private <T> T await(Future<T> reply, CallLimit.Call call, Duration timeout)
+  ///
+  /// @param toHub a short call to one is left to end even if it is cancelled, since the hub has
+  ///   paid for its connection, and the next call would need another
+  private <T> T await(Future<T> reply, CallLimit.Call call, Duration timeout, boolean toHub)
       throws InterruptedException, ExecutionException, TimeoutException {
     Deadline deadline = Timeouts.after(timeout);
     Duration slow = adaptiveTimeout.stretch(Timeouts.SLOW_CALL);
@@ -400,6 +419,10 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
         }
       }
     } finally {
+      if (toHub && !reply.isDone() && timeout.compareTo(Timing.Http.HEADER_TIMEOUT) <= 0) {
+        call.noteGivenUp();
+        grace = Timing.Http.HEADER_TIMEOUT;
+      }
       if (grace.isPositive()) {
         CompletableFuture.delayedExecutor(grace.toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
             .execute(() -> reply.cancel(true));

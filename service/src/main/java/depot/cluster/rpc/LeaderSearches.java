@@ -2,7 +2,9 @@ package depot.cluster.rpc;
 
 import depot.search.Deadline;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -45,6 +47,7 @@ public final class LeaderSearches {
 
   private final Supplier<Backoff> backoffs;
   private final BooleanSupplier starved;
+  private final Supplier<Crowd> crowd;
   private final Runnable refreshMap;
   private final LongSupplier nanoClock;
   private final Map<GroupId, Outage> byGroup = new HashMap<>();
@@ -54,10 +57,12 @@ public final class LeaderSearches {
   LeaderSearches(
       Supplier<Backoff> backoffs,
       BooleanSupplier starved,
+      Supplier<Crowd> crowd,
       Runnable refreshMap,
       LongSupplier nanoClock) {
     this.backoffs = backoffs;
     this.starved = starved;
+    this.crowd = crowd;
     this.refreshMap = refreshMap;
     this.nanoClock = nanoClock;
   }
@@ -76,13 +81,22 @@ public final class LeaderSearches {
       Outage turn = group.isCatalog() || knowsLeader ? own : sharedOutage().orElse(own);
       long waitNanos = turn.nextRoundNanos - nanoClock.getAsLong();
       if (waitNanos <= 0) {
-        turn.nextRoundNanos = nanoClock.getAsLong() + turn.backoff.pause().toNanos();
+        turn.nextRoundNanos = nanoClock.getAsLong() + pause(group, turn).toNanos();
         return true;
       }
       Duration wait = Duration.ofNanos(Math.min(waitNanos, own.nanosUntilForgotten()));
       TimeUnit.NANOSECONDS.timedWait(this, Timeouts.within(deadline, wait).toNanos());
     }
     return false;
+  }
+
+  private Duration pause(GroupId group, Outage outage) {
+    Duration usual = outage.backoff.pause();
+    // Half, so that a failover of a second or two is not made much longer.
+    Duration lasted = Duration.ofNanos((nanoClock.getAsLong() - outage.firstFailureNanos) / 2);
+    return group.isCatalog()
+        ? Collections.max(List.of(usual, crowd.get().pauseAfter(lasted)))
+        : usual;
   }
 
   /// Notes that the group's leader has answered.

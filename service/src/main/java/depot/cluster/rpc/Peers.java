@@ -49,7 +49,11 @@ public final class Peers {
     this.detector = new FailureDetector(self, this::ping, nanoClock);
     this.leaderSearches =
         new LeaderSearches(
-            detector::backoff, Starvation.OF_PROCESS::isStarved, refreshMap, nanoClock);
+            detector::backoff,
+            Starvation.OF_PROCESS::isStarved,
+            transport::crowd,
+            refreshMap,
+            nanoClock);
     transport.serve(PING, (request, _) -> request);
   }
 
@@ -99,7 +103,8 @@ public final class Peers {
       Backoff backoff = detector.backoff();
       Deadline leftAlone = Timeouts.after(backoff.pause().multipliedBy(PAUSES_WHILE_UNSUSPECTED));
       // A look for a better node is less work than another attempt, so it comes twice as often.
-      for (Duration wait = backoff.pause(); ; wait = backoff.pause().dividedBy(2)) {
+      Duration first = isSurrounded(node) ? Timeouts.PING_HUB_AFTER : backoff.pause();
+      for (Duration wait = first; ; wait = backoff.pause().dividedBy(2)) {
         try {
           return call.get(wait.toNanos(), TimeUnit.NANOSECONDS);
         } catch (TimeoutException slow) {
@@ -159,6 +164,11 @@ public final class Peers {
   /// @param candidates the nodes that may be able to answer, the best first; read for each round
   public ReplicaSelector select(Supplier<List<String>> candidates) {
     return new ReplicaSelector(candidates, detector, refreshMap);
+  }
+
+  private boolean isSurrounded(String node) {
+    Crowd crowd = transport.crowd();
+    return crowd.isOneOfMany() && addresses.apply(node).filter(crowd::surrounds).isPresent();
   }
 
   private void ping(String node, Duration timeout) throws RpcException {

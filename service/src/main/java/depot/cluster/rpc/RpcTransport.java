@@ -64,6 +64,11 @@ public interface RpcTransport {
 
   void handle(String method, Handler<byte[], byte[]> handler);
 
+  /// As this node last knew it.
+  default Crowd crowd() {
+    return Crowd.NONE;
+  }
+
   /// The base of a node's API, without a final slash. Every node has TLS, or none has.
   default String url(RpcEndpoint node) {
     return "http://" + node.address();

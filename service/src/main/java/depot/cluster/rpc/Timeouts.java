@@ -27,6 +27,10 @@ public final class Timeouts {
   /// A node is pinged once a call to it has taken this long, if another could take the call.
   public static final Duration PING_AFTER = Duration.ofMillis(100);
 
+  /// The same for a hub of a [Crowd]. It outlasts a handshake and a commit across zones, or every
+  /// node would add a ping, and a second connection, to each of its calls.
+  public static final Duration PING_HUB_AFTER = Duration.ofMillis(400);
+
   /// Between a slow pin's checks whether its leader is suspected. They cost no call.
   public static final Duration ABANDON_CHECK = Duration.ofMillis(50);
 

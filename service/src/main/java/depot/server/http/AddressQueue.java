@@ -21,6 +21,10 @@ final class AddressQueue {
         address, (_, steps) -> steps.remove(step) && steps.isEmpty() ? null : steps);
   }
 
+  int addresses() {
+    return waiting.size();
+  }
+
   Optional<Runnable> poll() {
     Map.Entry<String, SequencedSet<Runnable>> first = waiting.pollFirstEntry();
     if (first == null) {

@@ -15,8 +15,9 @@ import org.eclipse.jetty.io.EndPoint;
 /// a new connection can always be accepted.
 ///
 /// A connection belongs to the token of its last authorized request. Until then it is anonymous,
-/// however often it calls the probes. Connections from other nodes are never closed, and count only
-/// towards [HttpServer#MAX_CONNECTIONS], since a small node may be part of a large cluster.
+/// however often it calls the probes. Connections from other nodes count only towards the total,
+/// since a small node may be part of a large cluster. Idle ones are closed once that is reached, or
+/// a crowd would keep the catalog's members from one another.
 final class ConnectionTable {
   /// Choosing takes a pass over the table, so each pass frees up to this fraction of it.
   private static final int EVICTED_FRACTION = 64;
@@ -37,11 +38,15 @@ final class ConnectionTable {
   /// For clients.
   private final int capacity;
 
+  private final int total;
+  private int peers;
+
   /// The least recently used first. An anonymous connection keeps the position that it got when it
   /// was opened.
   private final SequencedMap<EndPoint, Entry> entries = new LinkedHashMap<>();
 
-  ConnectionTable(int capacity) {
+  ConnectionTable(int capacity, int total) {
+    this.total = total;
     this.capacity = capacity;
   }
 
@@ -55,7 +60,8 @@ final class ConnectionTable {
   }
 
   synchronized void closed(EndPoint socket) {
-    entries.remove(socket);
+    Entry entry = entries.remove(socket);
+    peers -= entry != null && entry.peer ? 1 : 0;
   }
 
   /// Records that an authorized request has begun on this connection.
@@ -63,6 +69,7 @@ final class ConnectionTable {
     Entry entry = entries.get(socketOf(connection));
     if (entry != null) {
       entry.owner = caller;
+      peers += (betweenNodes ? 1 : 0) - (entry.peer ? 1 : 0);
       entry.peer = betweenNodes;
       entry.busy = true;
       entries.putLast(entry.socket, entry);
@@ -76,24 +83,30 @@ final class ConnectionTable {
     }
   }
 
-  /// Returns the connections to close: of the owner with the most, from its address with the most,
-  /// and idle ones first.
+  /// Returns the connections to close.
   private synchronized List<Entry> add(Entry added) {
     entries.put(added.socket, added);
-    if (entries.size() <= capacity) {
+    boolean clientsFit = entries.size() - peers <= capacity;
+    if (clientsFit && entries.size() <= total) {
       return List.of();
     }
-    List<Entry> clients = entries.values().stream().filter(entry -> !entry.peer).toList();
-    if (clients.size() <= capacity && entries.size() <= HttpServer.MAX_CONNECTIONS) {
-      return List.of();
-    }
+    List<Entry> idlePeers =
+        entries.values().stream().filter(entry -> entry.peer && !entry.busy).toList();
+    List<Entry> candidates =
+        clientsFit && 2 * idlePeers.size() > total ? idlePeers : clientsToClose();
     List<Entry> evicted =
-        largestGroup(largestGroup(clients, entry -> entry.owner), entry -> entry.address).stream()
-            .sorted(Comparator.comparing(entry -> entry.busy))
-            .limit(Math.ceilDiv(capacity, EVICTED_FRACTION))
-            .toList();
-    evicted.forEach(entry -> entries.remove(entry.socket));
+        candidates.stream().limit(Math.ceilDiv(capacity, EVICTED_FRACTION)).toList();
+    evicted.forEach(entry -> closed(entry.socket));
     return evicted;
+  }
+
+  /// Of the owner with the most, from its address with the most, and idle ones first.
+  private List<Entry> clientsToClose() {
+    List<Entry> clients = entries.values().stream().filter(entry -> !entry.peer).toList();
+    return largestGroup(largestGroup(clients, entry -> entry.owner), entry -> entry.address)
+        .stream()
+        .sorted(Comparator.comparing(entry -> entry.busy))
+        .toList();
   }
 
   /// Among groups of equal size, returns the one with the oldest entry.

@@ -9,6 +9,7 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.io.ByteBufferPool;
@@ -28,8 +29,14 @@ import org.slf4j.LoggerFactory;
 
 /// A [Router] on a port, with a virtual thread for each request.
 public final class HttpServer implements AutoCloseable {
-  /// With those of other nodes.
+  /// Of clients. With those of other nodes too, unless the heap has room for more.
   static final int MAX_CONNECTIONS = 4096;
+
+  /// Every node of a large cluster may hold a few to the catalog's leader.
+  private static final int MAX_CONNECTIONS_WITH_PEERS = 32_768;
+
+  /// An eighth of the heap, at the 32 KiB that an idle connection of a node holds at most.
+  private static final int HEAP_BYTES_PER_PEER = 8 * (32 << 10);
 
   /// About the most that a caller can make one connection hold: buffers, headers and a TLS session.
   private static final int CONNECTION_BYTES = 128 << 10;
@@ -40,11 +47,28 @@ public final class HttpServer implements AutoCloseable {
   private static final int MAX_OPENING_CONNECTIONS = 256;
 
   private final AccessLog accessLog = new AccessLog(LoggerFactory.getLogger(AccessLog.class)::info);
-  private final FairHandshakes handshakes =
-      new FairHandshakes(Runtime.getRuntime().availableProcessors());
+  private final FairHandshakes handshakes;
   private final RefusalPacer strangers = new RefusalPacer(Integer.MAX_VALUE);
   private final Server server;
   private final ServerConnector connector;
+
+  /// Whose connections a port keeps, and whose it serves first.
+  ///
+  /// @param clients the most connections of clients
+  /// @param total the same with those of other nodes
+  /// @param isHub tells by a caller's IP address whether it is a seed or a member of the catalog
+  public record Capacity(int clients, int total, Predicate<String> isHub) {
+    static Capacity ofClients(int clients) {
+      return new Capacity(clients, MAX_CONNECTIONS, _ -> false);
+    }
+
+    public static Capacity of(long heapBytes, boolean planner, Predicate<String> isHub) {
+      return new Capacity(
+          clientConnectionsFor(heapBytes, planner),
+          Math.clamp(heapBytes / HEAP_BYTES_PER_PEER, MAX_CONNECTIONS, MAX_CONNECTIONS_WITH_PEERS),
+          isHub);
+    }
+  }
 
   /// The connections of clients that fit a heap. Plans and their nets may fill all but an eighth of
   /// a planner's.
@@ -61,7 +85,14 @@ public final class HttpServer implements AutoCloseable {
       Router router,
       PrometheusRegistry metrics)
       throws IOException {
-    this(address, credentials, AllowedHosts.LOCAL, MAX_CONNECTIONS, tls, router, metrics);
+    this(
+        address,
+        credentials,
+        AllowedHosts.LOCAL,
+        Capacity.ofClients(MAX_CONNECTIONS),
+        tls,
+        router,
+        metrics);
   }
 
   /// Starts the server.
@@ -71,13 +102,14 @@ public final class HttpServer implements AutoCloseable {
       InetSocketAddress address,
       Credentials credentials,
       AllowedHosts hosts,
-      int maxClientConnections,
+      Capacity capacity,
       Optional<SSLContext> tls,
       Router router,
       PrometheusRegistry metrics)
       throws IOException {
     if (address.isUnresolved()) {
-      throw new IllegalArgumentException("cannot resolve " + address.getHostString());
+      // Not a bad setting: after a power cut the resolver may start later than this machine.
+      throw new IOException("cannot resolve " + address.getHostString());
     }
     if (credentials.secret().isEmpty() && !address.getAddress().isLoopbackAddress()) {
       throw new IllegalArgumentException(
@@ -90,11 +122,19 @@ public final class HttpServer implements AutoCloseable {
     // After a malformed request, Jetty may read into a buffer that it has released. From a pool,
     // those bytes would begin another connection's request: see journal/bugs/shared-buffers.md.
     server = new Server(threads, null, ByteBufferPool.NON_POOLING);
-    var connections = new ConnectionTable(maxClientConnections);
+    var connections = new ConnectionTable(capacity.clients(), capacity.total());
+    handshakes = new FairHandshakes(Runtime.getRuntime().availableProcessors(), capacity.isHub());
     Optional<StrangerTurns> turns = credentials.secret().map(_ -> new StrangerTurns());
     connector = connector(server, address, tls, connections, turns);
+    if (tls.isPresent()) {
+      connector.addEventListener(
+          new HandshakeAdmission(
+              handshakes,
+              () -> turns.map(StrangerTurns::addressesWaiting).orElse(0),
+              capacity.isHub()));
+    }
     server.addConnector(connector);
-    server.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS + MAX_OPENING_CONNECTIONS, server));
+    server.addBean(new NetworkConnectionLimit(capacity.total() + MAX_OPENING_CONNECTIONS, server));
     server.setHandler(
         new Dispatcher(
             router,

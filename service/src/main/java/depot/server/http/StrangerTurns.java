@@ -44,6 +44,10 @@ final class StrangerTurns {
     waiting.remove(address, step);
   }
 
+  synchronized int addressesWaiting() {
+    return waiting.addresses();
+  }
+
   /// Lets the next step begin while this thread goes on. It does nothing on a thread with no turn.
   static void endCurrent() {
     if (CURRENT.isBound()) {

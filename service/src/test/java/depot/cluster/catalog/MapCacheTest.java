@@ -2,6 +2,7 @@ package depot.cluster.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcTransport;
@@ -53,6 +54,29 @@ class MapCacheTest {
     IntStream.range(0, 100).forEach(_ -> gossips.forEach(GossipPartners::round));
     assertThat(links).hasSizeLessThan(4 * nodes.size());
     assertThat(caches.getLast().map().since(0)).isEqualTo(changed.since(0));
+  }
+
+  @Test
+  void aCrowdThatKeepsDoubtingItsMapSparesTheCatalogsMembers() {
+    List<Member> nodes = TestClusterMaps.nodes(2_000);
+    CatalogMap map = TestClusterMaps.formed(nodes, 30);
+    List<MapCache> caches = nodes.stream().map(this::cache).toList();
+    caches.forEach(cache -> cache.adopt(map));
+    var random = new Random(1);
+    List<GossipPartners> gossips =
+        caches.stream().map(cache -> new GossipPartners(cache, random)).toList();
+    List<MapCache> members =
+        caches.stream().filter(it -> map.replicas(GroupId.CATALOG).contains(it.self())).toList();
+
+    gossips.forEach(GossipPartners::round);
+    assertThat(members).allMatch(it -> it.exchangesAnswered() < 10, "as all start");
+    for (int round = 0; round < 60; round++) {
+      caches.forEach(MapCache::doubt);
+      gossips.forEach(GossipPartners::round);
+    }
+
+    assertThat(members.stream().mapToLong(MapCache::exchangesAnswered).sum())
+        .isBetween(2_000L, 60 * 2_000L / 4);
   }
 
   @Test

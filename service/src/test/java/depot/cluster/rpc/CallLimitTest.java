@@ -6,13 +6,15 @@ import depot.raft.AdaptiveTimeout;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class CallLimitTest {
   private final AtomicLong nanos = new AtomicLong();
   private final AdaptiveTimeout timeouts = new AdaptiveTimeout(nanos::get);
-  private final CallLimit limit = new CallLimit(timeouts, nanos::get);
+  private Crowd crowd = Crowd.NONE;
+  private final CallLimit limit = new CallLimit(timeouts, () -> crowd, nanos::get);
 
   @Test
   void aBurstOpensOneConnectionAndDoublesThemAsTheyAreMade() throws InterruptedException {
@@ -63,6 +65,33 @@ class CallLimitTest {
       }
       assertThat(timeouts.stretch(Duration.ofSeconds(1))).hasSeconds(connects ? 8 : 1);
     }
+  }
+
+  @Test
+  void aNodeOfACrowdHasOneHandshakeWithAHubHoweverLongItTakes() throws InterruptedException {
+    crowd = new Crowd(3_000, Set.of(), false);
+    CallLimit.Call first = burst("save").getFirst();
+    pass(Duration.ofSeconds(5));
+
+    assertThat(burst("save")).isEmpty();
+    assertThat(burst("ping")).isEmpty();
+    first.noteConnected();
+    assertThat(burst("ping")).hasSize(1);
+  }
+
+  @Test
+  void aNodeThatAHubKeepsRefusingKeepsToItsShare() throws InterruptedException {
+    crowd = new Crowd(3_000, Set.of(), false);
+    int attempts = 0;
+    for (int tenth = 0; tenth < 10_000; tenth++) {
+      for (CallLimit.Call refused : burst("method-" + tenth % 3)) {
+        refused.end(false);
+        attempts++;
+      }
+      pass(Duration.ofMillis(100));
+    }
+
+    assertThat(attempts).as("in 1,000 s").isBetween(120, 320);
   }
 
   private List<CallLimit.Call> connected(int bursts) throws InterruptedException {

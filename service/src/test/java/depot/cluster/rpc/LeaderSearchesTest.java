@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import depot.search.Deadline;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -15,8 +16,9 @@ import org.junit.jupiter.api.Timeout;
 class LeaderSearchesTest {
   private final AtomicLong nanos = new AtomicLong();
   private int starvation = 1;
+  private Crowd crowd = Crowd.NONE;
   private final LeaderSearches searches =
-      new LeaderSearches(this::backoff, () -> starvation > 1, () -> {}, nanos::get);
+      new LeaderSearches(this::backoff, () -> starvation > 1, () -> crowd, () -> {}, nanos::get);
 
   @Test
   void pausesGrowWithTheOutageAndWithStarvationUpToALimit() {
@@ -32,6 +34,21 @@ class LeaderSearchesTest {
     assertThat(starved.pause()).hasMillis(100);
     pass(700);
     assertThat(starved.pause()).hasMillis(700);
+  }
+
+  @Test
+  void aCrowdTogetherLooksForTheCatalogsLeaderAtAFixedRate() throws InterruptedException {
+    crowd = new Crowd(3_000, Set.of(), false);
+    int rounds = 0;
+    for (int tenth = 0; tenth < 10_000; tenth++) {
+      if (hasTurn(GroupId.CATALOG.number())) {
+        searches.noteFailure(GroupId.CATALOG);
+        rounds++;
+      }
+      pass(100);
+    }
+
+    assertThat(rounds).as("in 1,000 s").isBetween(120, 400);
   }
 
   @Test

@@ -14,9 +14,10 @@ import org.junit.jupiter.api.Test;
 /// More new connections than a small node keeps.
 class ConnectionTableTest {
   private static final int CAPACITY = 8;
+  private static final int TOTAL = 64;
 
   private final List<EndPoint> sockets = new ArrayList<>();
-  private final ConnectionTable table = new ConnectionTable(CAPACITY);
+  private final ConnectionTable table = new ConnectionTable(CAPACITY, TOTAL);
 
   @Test
   void noneOfAWaveOfOtherNodesIsClosed() {
@@ -51,6 +52,21 @@ class ConnectionTableTest {
     open("local");
 
     assertThat(sockets).filteredOn(socket -> !socket.isOpen()).containsExactly(idle);
+  }
+
+  @Test
+  void aCrowdOfIdleNodesMakesRoomForANewConnection() {
+    while (sockets.size() < TOTAL) {
+      EndPoint peer = open("node-" + sockets.size());
+      table.requestBegan(peer, Caller.WITH_SECRET, true);
+      if (sockets.size() > 1) {
+        table.requestEnded(peer);
+      }
+    }
+
+    open("member");
+
+    assertThat(sockets).filteredOn(socket -> !socket.isOpen()).containsExactly(sockets.get(1));
   }
 
   private EndPoint open(String address) {

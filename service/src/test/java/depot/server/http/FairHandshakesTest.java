@@ -10,9 +10,12 @@ import depot.client.tls.TlsContexts;
 import depot.cluster.tls.CertificateAuthority;
 import depot.cluster.tls.HostNames;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.security.Principal;
 import java.security.PrivateKey;
@@ -27,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLSocket;
@@ -45,7 +49,7 @@ class FairHandshakesTest {
   @Test
   void aFloodFromOneAddressDelaysAnotherByOneStep() {
     var order = new CopyOnWriteArrayList<String>();
-    try (var handshakes = new FairHandshakes(1)) {
+    try (var handshakes = new FairHandshakes(1, _ -> false)) {
       handshakes.add("stranger", mayEnd::join);
       for (int step = 0; step < 200; step++) {
         String name = "stranger " + step;
@@ -60,6 +64,57 @@ class FairHandshakesTest {
       await().atMost(TIMEOUT).until(() -> order.contains("stranger 199"));
       assertThat(order).hasSize(201).doesNotContain("closed");
       assertThat(order.indexOf("peer")).isLessThan(2);
+    }
+  }
+
+  @Test
+  void aCrowdDelaysAHubByOneStep() {
+    var order = new CopyOnWriteArrayList<String>();
+    try (var handshakes = new FairHandshakes(1, "hub"::equals)) {
+      handshakes.add("first", mayEnd::join);
+      for (int node = 0; node < 200; node++) {
+        handshakes.add("node " + node, () -> order.add("node"));
+      }
+      handshakes.add("hub", () -> order.add("hub"));
+      mayEnd.complete(null);
+
+      await().atMost(TIMEOUT).until(() -> order.size() == 201);
+      assertThat(order.indexOf("hub")).isLessThan(2);
+    }
+  }
+
+  @Test
+  void aConnectionThatWouldWaitTooLongIsClosedAtOnceUnlessItIsAHubs() throws IOException {
+    var hub = new AtomicBoolean();
+    try (var handshakes = new FairHandshakes(1, _ -> false);
+        var listener = ServerSocketChannel.open().bind(new InetSocketAddress(HOST, 0))) {
+      var admission = new HandshakeAdmission(handshakes, () -> 0, _ -> hub.get());
+      handshakes.add("first", mayEnd::join);
+      for (int step = 0; step < 1_000; step++) {
+        handshakes.add("one stranger", () -> {});
+      }
+      assertThat(admits(admission, listener)).as("beside a flood from one address").isTrue();
+
+      for (int node = 0; node < 1_000; node++) {
+        handshakes.add("node " + node, () -> {});
+      }
+      assertThat(admits(admission, listener)).isFalse();
+      hub.set(true);
+      assertThat(admits(admission, listener)).isTrue();
+
+      hub.set(false);
+      mayEnd.complete(null);
+      await().atMost(TIMEOUT).until(() -> admits(admission, listener));
+    }
+  }
+
+  private static boolean admits(HandshakeAdmission admission, ServerSocketChannel listener)
+      throws IOException {
+    try (var _ = SocketChannel.open(listener.getLocalAddress());
+        SocketChannel accepted = listener.accept()) {
+      admission.onAccepting(accepted);
+      admission.onAccepted(accepted);
+      return accepted.isOpen();
     }
   }
 

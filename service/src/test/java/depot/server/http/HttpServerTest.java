@@ -77,7 +77,7 @@ class HttpServerTest {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             credentials,
             new AllowedHosts(Set.of("depot.example"), true),
-            MAX_CONNECTIONS,
+            HttpServer.Capacity.ofClients(MAX_CONNECTIONS),
             Optional.empty(),
             router,
             new PrometheusRegistry());

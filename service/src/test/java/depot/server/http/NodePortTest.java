@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
+import depot.cluster.rpc.Crowd;
 import depot.server.DataPolicy;
 import depot.server.Node;
 import depot.server.NodeSettings;
@@ -126,7 +127,8 @@ class NodePortTest {
         };
     Router router = new Router().get("/healthz", _ -> HttpReply.json(200, "alive"));
     return (HttpServer)
-        smallHeap.listen(settings, Optional.empty(), router, new PrometheusRegistry());
+        smallHeap.listen(
+            settings, Optional.empty(), router, () -> Crowd.NONE, new PrometheusRegistry());
   }
 
   private Socket connect(HttpServer server) throws IOException {
