@@ -87,7 +87,9 @@ class FairHandshakesTest {
   void aConnectionThatWouldWaitTooLongIsClosedAtOnceUnlessItIsAHubs() throws IOException {
     var hub = new AtomicBoolean();
     try (var handshakes = new FairHandshakes(1, _ -> false);
-        var listener = ServerSocketChannel.open().bind(new InetSocketAddress(HOST, 0))) {
+        var listener =
+            ServerSocketChannel.open()
+                .bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0))) {
       var admission = new HandshakeAdmission(handshakes, () -> 0, _ -> hub.get());
       handshakes.add("first", mayEnd::join);
       for (int step = 0; step < 1_000; step++) {
