@@ -25,6 +25,11 @@ public interface DraftHandover {
     return Optional.empty();
   }
 
+  /// Empty where no other planner could search too.
+  default Optional<HelpingPlanners> helpers() {
+    return Optional.empty();
+  }
+
   /// The same handover, with a [#prepared] draft.
   default DraftHandover withPrepared(Optional<SearchDraft> prepared) {
     return new PreparedHandover(this, prepared);

@@ -2,6 +2,8 @@ package depot.planner;
 
 import depot.cut.Cut;
 import depot.search.schedule.Scheduler;
+import java.util.List;
+import java.util.OptionalDouble;
 
 /// The searches for one kind of [Model], as steps that a [SearchLoop] calls in turn. An engine puts
 /// all that it finds into the context's [BestSoFar], and keeps only its summary of the drops.
@@ -25,6 +27,19 @@ interface Engine {
   /// Searches for better sites and a higher bound. It ends with both, even if the time is over at
   /// once.
   default void improve(Scheduler scheduler) {}
+
+  /// For an engine that can [#adopt]: the seconds that it expects to need after a search on a cut.
+  default OptionalDouble reserveWhenHelped(Cut cut, double pinSeconds) {
+    return OptionalDouble.empty();
+  }
+
+  /// Takes the best sites and the best certificate of other planners' searches, where they beat its
+  /// own. It need not have been started.
+  ///
+  /// @param results at least one, all for this cut
+  default void adopt(List<HelperResults.Result> results, Cut cut) {
+    throw new UnsupportedOperationException("this engine asks for no help");
+  }
 
   /// How much of a search's seconds [#polish] should get.
   default double polishSeconds(double searchSeconds) {

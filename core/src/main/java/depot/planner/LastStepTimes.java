@@ -1,7 +1,10 @@
 package depot.planner;
 
 import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.List;
 
 /// What one planner has measured of the work that follows its searches, so that the next can end in
 /// time for it. These are hints: a wrong one costs time or quality, and never truth. Safe for any
@@ -29,11 +32,24 @@ public final class LastStepTimes {
 
   private static final double MAX_OVERRUN_SECONDS = 2;
 
+  /// From this many seconds on, a second less of search costs under 0.001 of the factor. So a plan
+  /// leaves the time that the slowest of the last few needed, and not the median. See
+  /// journal/decisions/several-planners.md.
+  private static final double MIN_LONG_SECONDS = 8;
+
+  private static final int MAX_SIMILAR_LONG_PLANS = 8;
+  private static final double FIRST_LONG_PLAN_SECONDS = 1;
+  private static final double MAX_LONG_OVERRUN_SHARE = 0.15;
+
+  /// A final cut that is begun sooner would keep other plans waiting.
+  private static final double MAX_FINAL_CUT_SECONDS = 1.5;
+
   /// @param neededSeconds from the end of its search's time until it was published
   private record TimedPlan(double askedSeconds, double neededSeconds) {}
 
   private final Deque<Double> commits = new ArrayDeque<>();
   private final Deque<TimedPlan> plans = new ArrayDeque<>();
+  private final Deque<Double> finalCuts = new ArrayDeque<>();
 
   /// Notes how long this planner waited for one commit of the catalog.
   public synchronized void noteCommit(double seconds) {
@@ -44,13 +60,20 @@ public final class LastStepTimes {
     keepLatest(plans, new TimedPlan(askedSeconds, neededSeconds), MAX_PLANS);
   }
 
-  /// How long it should take to read the clock, pin and reserve.
+  synchronized void noteFinalCut(double seconds) {
+    keepLatest(finalCuts, seconds, MAX_SIMILAR_PLANS);
+  }
+
+  /// How long it should take to read the clock, pin, reserve and ask for the cut's ancestry.
   ///
   /// @param pinSeconds the time of the plan's first pin
   synchronized double finalCutSeconds(double pinSeconds) {
-    return commits.isEmpty()
-        ? 0
-        : Math.min(pinSeconds, MAX_TYPICAL_SECONDS) + COMMITS_BESIDE_PIN * commitSeconds();
+    if (commits.isEmpty()) {
+      return 0;
+    }
+    return Math.max(
+        Math.min(pinSeconds, MAX_TYPICAL_SECONDS) + COMMITS_BESIDE_PIN * commitSeconds(),
+        finalCuts.isEmpty() ? 0 : Math.min(lowerMedian(finalCuts), MAX_FINAL_CUT_SECONDS));
   }
 
   /// How long before a question's end its search should have finished the final audit.
@@ -59,26 +82,29 @@ public final class LastStepTimes {
       return 0;
     }
     double trips = COMMITS_TO_PUBLISH * commitSeconds();
-    double[] needed =
+    boolean isLong = askedSeconds >= MIN_LONG_SECONDS;
+    List<Double> needed =
         plans.stream()
             .filter(plan ->
                 plan.askedSeconds() <= 2 * askedSeconds && askedSeconds <= 2 * plan.askedSeconds())
-            .limit(MAX_SIMILAR_PLANS)
-            .mapToDouble(TimedPlan::neededSeconds)
-            .sorted()
-            .toArray();
-    // The lower median: cold plans, and those that met a failure, come several in a row.
+            .limit(isLong ? MAX_SIMILAR_LONG_PLANS : MAX_SIMILAR_PLANS)
+            .map(TimedPlan::neededSeconds)
+            .toList();
     double overrun =
-        needed.length == 0
-            ? FIRST_PLAN_SHARE * askedSeconds
-            : needed[(needed.length - 1) / 2] - trips;
-    return trips
-        + Math.clamp(overrun, 0, Math.min(MAX_OVERRUN_SECONDS, MAX_OVERRUN_SHARE * askedSeconds));
+        needed.isEmpty()
+            ? Math.max(FIRST_PLAN_SHARE * askedSeconds, isLong ? FIRST_LONG_PLAN_SECONDS : 0)
+            : (isLong ? Collections.max(needed) : lowerMedian(needed)) - trips;
+    double share = isLong ? MAX_LONG_OVERRUN_SHARE : MAX_OVERRUN_SHARE;
+    return trips + Math.clamp(overrun, 0, Math.min(MAX_OVERRUN_SECONDS, share * askedSeconds));
   }
 
   private double commitSeconds() {
-    return Math.min(
-        commits.stream().sorted().toList().get((commits.size() - 1) / 2), MAX_TYPICAL_SECONDS);
+    return Math.min(lowerMedian(commits), MAX_TYPICAL_SECONDS);
+  }
+
+  /// The lower one, since cold steps, and those that met a failure, come several in a row.
+  private static double lowerMedian(Collection<Double> seconds) {
+    return seconds.stream().sorted().toList().get((seconds.size() - 1) / 2);
   }
 
   private static <T> void keepLatest(Deque<T> latestFirst, T value, int limit) {

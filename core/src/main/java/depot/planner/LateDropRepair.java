@@ -249,6 +249,7 @@ final class LateDropRepair {
   ///
   /// @param radius the audited one of the sites that it found
   Absorbed searched(Absorbed before, DraftPlan found, double radius, Cut cut) {
+    context.timer().note("repair", radius);
     AuditResult tally = before.audited.tally();
     var best = new AuditedDraft(found, tally);
     if (radius < tally.radius()) {
@@ -285,11 +286,13 @@ final class LateDropRepair {
   /// Absorbs the drops that arrived during the search, by local changes to its sites.
   private Absorbed withLateDrops(DraftPlan searched, Cut cut) {
     Points late = lateDrops(searched, cut);
+    context.timer().note("late drops");
     DraftPlan last = absorbing(late, searched, cut);
     Deadline repairWindow =
         context.deadline().fromNow(MAX_REPAIR_SECONDS / context.valuesOfK() / 2);
     var best = AuditedDraft.of(last, cut);
     context.planner().cache().rememberTally(last.allSites().size(), repairWindow.secondsElapsed());
+    context.timer().note("tally", best.radius());
     // After a slow tally no audit would end in time, and the next tally would queue behind it.
     boolean quickAudits = !repairWindow.passed();
     for (int round = 0; round < MAX_ABSORBING_ROUNDS && hasGrown(best); round++) {
@@ -299,6 +302,7 @@ final class LateDropRepair {
         break;
       }
       var latest = AuditedDraft.of(last, cut);
+      context.timer().note("tally", latest.radius());
       if (latest.radius() >= best.radius()) {
         break;
       }

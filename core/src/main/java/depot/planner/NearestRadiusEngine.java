@@ -18,10 +18,16 @@ import depot.search.Solution;
 import depot.search.schedule.HullSchedule;
 import depot.search.schedule.Scheduler;
 import depot.search.workingset.NetSizes;
+import depot.solver.MovePenalty;
 import depot.solver.RadiusSearch;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -101,8 +107,18 @@ final class NearestRadiusEngine implements Engine {
 
   private @Nullable Run run;
 
-  /// The searches of that run, once they have ended.
-  private @Nullable Searches ended;
+  /// Whether the search is for another planner, so that nothing follows it here.
+  private boolean isHelping;
+
+  /// The end of that run, or of other planners' searches.
+  ///
+  /// @param draft with none of the sites that are kept for late drops
+  /// @param places where those may stand
+  /// @param forAnyCentre see [Searches#forAnyCentre]
+  private record Searched(
+      DraftPlan draft, double radius, Points places, Certificate forAnyCentre) {}
+
+  private @Nullable Searched searched;
 
   /// How many sites it places, with none of those that are kept for late drops.
   private int siteCount;
@@ -129,12 +145,13 @@ final class NearestRadiusEngine implements Engine {
   @Override
   public SearchTerms start(SearchStart start) {
     run = null;
-    ended = null;
+    searched = null;
     repair = null;
     context.best().forgetSites(start.cut().coverage());
     context.best().forgetBound();
+    isHelping = start.reason() == SearchStart.Reason.HELP;
     return switch (start.reason()) {
-      case SEARCH -> begin(start.cut(), start.pinSeconds());
+      case SEARCH, HELP -> begin(start.cut(), start.pinSeconds());
       case TAKEOVER ->
           resume(context.origin().inherited().orElseThrow(), start.cut(), start.pinSeconds());
       case RESTART -> {
@@ -219,7 +236,7 @@ final class NearestRadiusEngine implements Engine {
       return prepare(
           start, cut, nets, pinSeconds, Optional.of(new AuditFindings(taken.radius(), far)));
     }
-    lateDrops.endSearch(start, taken.radius(), taken.spareSites(), cut);
+    endSearch(new Searched(start, taken.radius(), taken.spareSites(), noCertificate()), cut);
     return SearchTerms.NO_SEARCH;
   }
 
@@ -240,13 +257,15 @@ final class NearestRadiusEngine implements Engine {
     double tallySeconds =
         Math.max(auditSeconds, timed.orElse(estimate.isPresent() ? pinSeconds : 0));
     double reserve =
-        tallySeconds + secondsBesideAudit(pinSeconds, start) + lateDrops.slackSeconds(cut);
+        isHelping
+            ? 0
+            : reserveSeconds(tallySeconds, pinSeconds, start.certificate().rows().size(), cut);
     double leastSeconds =
         Math.min(MIN_HURRIED_SECONDS, MIN_HURRIED_SHARE * question.seconds()) / context.valuesOfK();
     SearchTerms terms =
         SearchTerms.reserving(reserve).punctual(hurried ? leastSeconds : 0).handingOver(0);
     if (terms.searchSeconds(deadline) <= 0) {
-      lateDrops.endSearch(start, audit.radius(), audit.violators(), cut);
+      endSearch(new Searched(start, audit.radius(), audit.violators(), noCertificate()), cut);
       return SearchTerms.NO_SEARCH;
     }
     run = new Run(start, cut, nets, audit, hurried, auditSeconds, tallySeconds, reserve);
@@ -282,14 +301,88 @@ final class NearestRadiusEngine implements Engine {
     siteCount = problem.k() - lateDrops.spareSites();
     try {
       searches.run(siteCount, scheduler);
-      ended = searches;
     } finally {
-      lateDrops.endSearch(searches.best(), searches.radius(), run.audit.violators(), cut);
-      drafts.keepForAnyCentre(searches.forAnyCentre(), cut.coverage());
+      endSearch(
+          new Searched(
+              searches.best(), searches.radius(), run.audit.violators(), searches.forAnyCentre()),
+          cut);
+      timer.note("radius", searches.radius());
+      timer.note("bound", searches.best().certificate().lowerBound());
       timer.charge("search");
       searches.siteMethod().ifPresent(timer::name);
       searches.boundMethod().ifPresent(method -> timer.name(method.stepName()));
     }
+  }
+
+  private void endSearch(Searched end, Cut cut) {
+    searched = end;
+    lateDrops.endSearch(end.draft, end.radius, end.places, cut);
+    drafts.keepForAnyCentre(end.forAnyCentre, cut.coverage());
+  }
+
+  private Certificate noCertificate() {
+    return Certificate.none(problem.space());
+  }
+
+  /// Shorter trips take half of the time, and are this planner's work alone.
+  @Override
+  public OptionalDouble reserveWhenHelped(Cut cut, double pinSeconds) {
+    double tallySeconds =
+        context
+            .planner()
+            .cache()
+            .tallySeconds(problem.k() + problem.fixed().size())
+            .orElse(pinSeconds);
+    return trips.wasAskedFor()
+        ? OptionalDouble.empty()
+        : OptionalDouble.of(reserveSeconds(tallySeconds, pinSeconds, 0, cut));
+  }
+
+  /// A warm plan's sites compete with the same penalty for their moves as within one search.
+  @Override
+  public void adopt(List<HelperResults.Result> results, Cut cut) {
+    Searched own = searched;
+    ToDoubleFunction<Solution> cost =
+        sites ->
+            limit.origin().isEmpty() ? sites.radius() : MovePenalty.cost(limit.origin(), sites);
+    Function<SearchDraft, Solution> sitesOf = draft -> new Solution(draft.sites(), draft.radius());
+    HelperResults.Result first =
+        Collections.min(
+            results,
+            Comparator.comparingDouble(it -> cost.applyAsDouble(sitesOf.apply(it.draft()))));
+    SearchDraft theirs = first.draft();
+    boolean keepsOwn =
+        own != null
+            && cost.applyAsDouble(new Solution(own.draft.sites(), own.radius))
+                <= cost.applyAsDouble(sitesOf.apply(theirs));
+    boolean isAudited = keepsOwn ? context.best().isRadiusAudited() : first.isAudited();
+    DraftPlan draft =
+        own != null && keepsOwn
+            ? own.draft
+            : new DraftPlan(
+                problem,
+                theirs.sites(),
+                own == null ? noCertificate() : own.draft.certificate(),
+                cut.coverage(),
+                true);
+    for (HelperResults.Result result : results) {
+      draft = draft.with(result.draft().certificate());
+    }
+    double radius = own != null && keepsOwn ? own.radius : theirs.radius();
+    endSearch(
+        own == null
+            ? new Searched(draft, radius, theirs.spareSites(), noCertificate())
+            : new Searched(draft, radius, own.places, own.forAnyCentre),
+        cut);
+    BestSoFar best = context.best();
+    best.replace(
+        new Solution(draft.sites(), radius),
+        new PlainBound(draft.certificate(), problem.k() + 1),
+        cut.coverage());
+    if (!isAudited) {
+      best.markEstimate();
+    }
+    best.report();
   }
 
   @Override
@@ -300,39 +393,37 @@ final class NearestRadiusEngine implements Engine {
   /// Shortens the trips.
   @Override
   public void polish() {
-    Searches searches = ended;
-    Run searched = run;
-    ended = null;
+    Searched end = searched;
+    Run ran = run;
     run = null;
-    if (searches == null || searched == null || !context.best().isRadiusAudited()) {
+    if (end == null || ran == null || !context.best().isRadiusAudited()) {
       return;
     }
-    Cut cut = searched.cut;
-    Points farthest = searched.audit.violators();
     // Unused sites go to the farthest drops first, in case they lower the radius there.
-    DraftPlan found = searches.best();
-    found =
-        found.withSites(
+    DraftPlan found =
+        end.draft.withSites(
             DraftPlan.firstOf(
-                lateDrops.filled(found, farthest).sites(),
-                Math.max(siteCount, found.sites().size())));
+                lateDrops.filled(end.draft, end.places).sites(),
+                Math.max(siteCount, end.draft.sites().size())));
     Optional<Solution> shorter =
         trips.shorten(
             found,
-            searches.radius(),
+            end.radius,
             siteCount,
             lateDrops.unchangedSites(),
-            cut,
-            searched.nets,
-            searched.tallySeconds,
-            deadline.secondsLeft() - searched.reserveSeconds);
+            ran.cut,
+            ran.nets,
+            ran.tallySeconds,
+            deadline.secondsLeft() - ran.reserveSeconds);
     if (shorter.isPresent()) {
-      lateDrops.endSearch(found.with(shorter.get()), shorter.get().radius(), farthest, cut);
-      drafts.keepForAnyCentre(searches.forAnyCentre(), cut.coverage());
+      endSearch(
+          new Searched(
+              found.with(shorter.get()), shorter.get().radius(), end.places, end.forAnyCentre),
+          ran.cut);
       if (trips.wasAskedFor()) {
         lateDrops.forgetUnchangedSites();
       } else {
-        lateDrops.setUnshortenedSites(lateDrops.filled(found, farthest).sites());
+        lateDrops.setUnshortenedSites(lateDrops.filled(found, end.places).sites());
       }
     }
     timer.charge("search");
@@ -363,12 +454,17 @@ final class NearestRadiusEngine implements Engine {
             .toArray());
   }
 
+  /// The time to leave after a search, for the late drops, the final audit and publication.
+  ///
   /// Publishing takes the time of the certificate's bytes: those of the earlier plan's, or of one
   /// that grows with the time given. [LastStepTimes] allows for its round trips.
-  private double secondsBesideAudit(double pinSeconds, DraftPlan start) {
-    double earlier = start.certificate().rows().size() / PUBLISHED_ROWS_PER_SECOND;
+  private double reserveSeconds(double tallySeconds, double pinSeconds, int earlierRows, Cut cut) {
+    double earlier = earlierRows / PUBLISHED_ROWS_PER_SECOND;
     double grown = Math.min(CERTIFICATE_SHARE * question.seconds(), MAX_CERTIFICATE_SECONDS);
-    return Math.min(pinSeconds, LATE_DROPS_QUERY_SECONDS) + Math.max(earlier, grown);
+    return tallySeconds
+        + Math.min(pinSeconds, LATE_DROPS_QUERY_SECONDS)
+        + Math.max(earlier, grown)
+        + lateDrops.slackSeconds(cut);
   }
 
   @Override

@@ -34,6 +34,10 @@ record Origin(
         handover.prepared());
   }
 
+  long earlierId() {
+    return earlier == null ? 0 : earlier.id();
+  }
+
   /// The sites that users have seen, from which moves are counted.
   Points seen() {
     return earlier == null ? given : earlier.newSites();

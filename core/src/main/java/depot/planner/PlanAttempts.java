@@ -9,4 +9,9 @@ public interface PlanAttempts {
   /// Makes an attempt. Empty if a partition failed or the plan was not published, and there is time
   /// for another.
   Optional<PlanOutcome> next();
+
+  /// For the log: when each step so far has ended, and when each planner's results came.
+  default String timeline() {
+    return "";
+  }
 }

@@ -1,7 +1,6 @@
 package depot.planner;
 
 import depot.cut.Cut;
-import depot.geometry.Space;
 import depot.plan.Plan;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
@@ -23,24 +22,24 @@ sealed interface PlanSearch permits SearchLoop, CurveSearch {
       StepTimer timer,
       Consumer<PlanProgress> progress,
       DraftHandover handover) {
-    Space space = planner.drops().space();
     int valuesOfK = question.smallerKs().size() + 1;
     BiFunction<Question, Deadline, SearchLoop> loop =
         (one, share) -> {
           DraftHandover own = valuesOfK == 1 ? handover : handover.forK(one.k());
-          Model model = Model.of(one, space);
+          Model model = Model.of(one, planner.drops().space());
           var reports = new SearchReports(model, deadline, progress, own);
           return new SearchLoop(
               new SearchContext(
                   planner,
                   one,
                   model,
-                  Origin.of(one, space, earlier, own),
+                  Origin.of(one, model.space(), earlier, own),
                   new BestSoFar(model, reports),
                   reports,
                   share,
                   timer,
-                  valuesOfK));
+                  valuesOfK),
+              own.helpers());
         };
     return valuesOfK == 1
         ? loop.apply(question, deadline)

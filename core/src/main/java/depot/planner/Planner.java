@@ -1,6 +1,8 @@
 package depot.planner;
 
+import depot.cut.Cut;
 import depot.cut.NetCache;
+import depot.cut.RefusalDeadline;
 import depot.cut.ScopedDrops;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
@@ -35,6 +37,9 @@ public record Planner(
   private static final long BYTES_PER_CELL_PER_AXIS = 256;
 
   private static final int MIN_CELLS = 1 << 16;
+
+  /// Longer than a change of leader takes.
+  private static final double HELPERS_QUERY_TIMEOUT_SECONDS = 5;
 
   /// A planner that caches nothing from other plans.
   public Planner(DropSource drops, PlanPublisher publisher, InstantSource wallClock, long seed) {
@@ -87,6 +92,34 @@ public record Planner(
     }
     return new PlanExecution(
         within(question.scope()), question, deadline, start, progress, handover);
+  }
+
+  /// Runs the search of another planner's question, and gives the handover each better draft.
+  ///
+  /// @param deadline the end of the search
+  /// @param earlier the plan that the task names
+  /// @param timeline is given that of the search, for the log
+  public HelpingPlanners.Ending help(
+      SearchTask task,
+      Deadline deadline,
+      @Nullable Plan earlier,
+      DraftHandover handover,
+      Consumer<String> timeline) {
+    Question question = task.question();
+    Planner scoped = within(question.scope());
+    var timer = new StepTimer(scoped.drops, deadline);
+    Plan start = earlier == null ? null : usablePart(earlier, question);
+    if ((start == null ? 0 : start.id()) != task.earlierId()
+        || !(PlanSearch.of(scoped, question, start, deadline, timer, _ -> {}, handover)
+            instanceof SearchLoop loop)) {
+      return HelpingPlanners.Ending.GIVEN_UP;
+    }
+    Deadline limit = deadline.extendedBy(RefusalDeadline.PROMISED_GRACE_SECONDS);
+    try {
+      return loop.help(new Cut(scoped.drops, task.cut(), limit, HELPERS_QUERY_TIMEOUT_SECONDS));
+    } finally {
+      timeline.accept(timer.timeline());
+    }
   }
 
   /// What carries over from an earlier plan: all of it, its sites and their ids, or nothing.

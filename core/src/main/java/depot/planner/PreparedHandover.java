@@ -11,6 +11,11 @@ record PreparedHandover(DraftHandover drafts, Optional<SearchDraft> prepared)
   }
 
   @Override
+  public Optional<HelpingPlanners> helpers() {
+    return drafts.helpers();
+  }
+
+  @Override
   public void offer(SearchDraft draft) {
     drafts.offer(draft);
   }

@@ -16,8 +16,9 @@ import depot.plan.Coverage;
 /// @param spareSites where the sites that the search does without can stand until they are needed
 public record SearchDraft(
     Coverage cut, Points sites, double radius, Points spareSites, Certificate certificate) {
-  /// Whether a search can go on from it: no batch was lost since, and the same partitions answer.
-  boolean canResumeOn(Cut newest) {
+  /// Whether a search can go on with its cut: no batch was lost since, and the same partitions
+  /// answer.
+  static boolean canResume(Coverage cut, Cut newest) {
     return cut.partitions().equals(newest.coverage().partitions()) && newest.descendsFrom(cut);
   }
 }

@@ -5,6 +5,9 @@ import depot.cut.Cut;
 import depot.geometry.Points;
 import depot.plan.Coverage;
 import depot.plan.Goal;
+import depot.search.schedule.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /// Searches for one value of k, or for one radius, whatever the rules. It decides what the [Engine]
@@ -21,10 +24,12 @@ final class SearchLoop implements PlanSearch {
   private final BestSoFar best;
   private final Engine engine;
 
+  private final Optional<HelpingPlanners> helpers;
   private boolean mayTakeOver = true;
   private int repairs;
 
-  SearchLoop(SearchContext context) {
+  SearchLoop(SearchContext context, Optional<HelpingPlanners> helpers) {
+    this.helpers = helpers;
     this.context = context;
     this.best = context.best();
     this.engine = Engines.of(context);
@@ -32,28 +37,117 @@ final class SearchLoop implements PlanSearch {
 
   @Override
   public void search(Cut newest, double pinSeconds, SearchListener listener) {
-    SearchStart start = firstStart(newest, pinSeconds);
-    SearchTerms terms = engine.start(start);
-    if (terms.equals(SearchTerms.NO_SEARCH)) {
+    if (mayTakeOver && finishesOwnHelp(newest, listener)) {
       return;
     }
+    SearchStart start = firstStart(newest, pinSeconds);
+    Optional<HelperResults> help = askForHelp(start);
+    SearchTerms terms = engine.start(start);
     double seconds = terms.searchSeconds(context.deadline());
-    boolean isPunctual = terms.isPunctual() && seconds > 0;
+    double helpedSeconds = help.map(HelperResults::secondsLeft).orElse(0.0);
+    boolean isPunctual = (terms.isPunctual() && seconds > 0) || helpedSeconds > 0;
+    if (isPunctual) {
+      listener.endsIn(Math.max(seconds, helpedSeconds));
+    }
+    boolean searches = !terms.equals(SearchTerms.NO_SEARCH);
+    if (searches) {
+      run(start.cut(), terms, seconds > 0 ? seconds - engine.polishSeconds(seconds) : 0, help);
+    }
+    boolean adopted = help.isPresent() && adopt(help.get().await(), start.cut());
+    if (isPunctual && (searches || adopted)) {
+      listener.proved(best.bound().certificate());
+    }
+    if (searches) {
+      engine.polish();
+    }
+  }
+
+  /// Searches for another planner, until the deadline.
+  HelpingPlanners.Ending help(Cut cut) {
+    SearchTerms terms = engine.start(start(cut, SearchStart.Reason.HELP, best.radius(), 0));
+    if (terms.equals(SearchTerms.NO_SEARCH)) {
+      return HelpingPlanners.Ending.GIVEN_UP;
+    }
+    run(cut, terms, context.deadline().secondsLeft(), Optional.empty());
+    if (cut.isCancelled()) {
+      return HelpingPlanners.Ending.GIVEN_UP;
+    }
+    return best.isRadiusAudited()
+        ? HelpingPlanners.Ending.AUDITED
+        : HelpingPlanners.Ending.ESTIMATED;
+  }
+
+  /// Once a helper has finished, this planner's own search gets no overtime.
+  private void run(Cut cut, SearchTerms terms, double seconds, Optional<HelperResults> help) {
     try {
-      terms.handedOver().ifPresent(uncovered -> beginDrafts(start.cut(), uncovered));
+      terms.handedOver().ifPresent(uncovered -> beginDrafts(cut, uncovered));
       best.report();
-      if (isPunctual) {
-        listener.endsIn(seconds);
-      }
-      improve(seconds > 0 ? seconds - engine.polishSeconds(seconds) : 0);
+      Scheduler span = context.scheduler(seconds);
+      HelperResults results = help.orElse(null);
+      engine.improve(
+          span.until(() ->
+              best.isGoodEnough()
+                  || (results != null
+                      && (results.areGoodEnough() || (results.isAnyFinished() && span.isOver())))));
     } finally {
       context.reports().endDrafts();
       context.timer().charge("search");
     }
-    if (isPunctual) {
-      listener.proved(best.bound().certificate());
+  }
+
+  private Optional<HelperResults> askForHelp(SearchStart start) {
+    return helpers.flatMap(others ->
+        engine.reserveWhenHelped(start.cut(), start.pinSeconds()).stream()
+            .mapToObj(
+                reserve -> ask(others, start.cut(), context.deadline().secondsLeft() - reserve))
+            .findAny());
+  }
+
+  private HelperResults ask(HelpingPlanners others, Cut cut, double seconds) {
+    var task = new SearchTask(context.question(), context.origin().earlierId(), cut.coverage());
+    return HelperResults.ask(others, task, seconds, context);
+  }
+
+  private boolean adopt(List<HelperResults.Result> results, Cut cut) {
+    if (!results.isEmpty()) {
+      engine.adopt(results, cut);
+      context.timer().charge("search");
     }
-    engine.polish();
+    return !results.isEmpty();
+  }
+
+  /// A planner that was helping the one that it replaces begins no search. It lets those that are
+  /// under way end, and takes their best. False if none ran to its end and there is time for one.
+  private boolean finishesOwnHelp(Cut newest, SearchListener listener) {
+    HelpingPlanners others = helpers.orElse(null);
+    HelpingPlanners.OwnSearch own =
+        others == null
+            ? null
+            : others.ownSearch(context.question(), context.origin().earlierId()).orElse(null);
+    if (others == null || own == null) {
+      return false;
+    }
+    double seconds = own.secondsLeft() + HelperResults.DELIVERY_SECONDS;
+    Cut cut = newest.at(own.cut());
+    HelperResults results = ask(others, cut, seconds);
+    if (!SearchDraft.canResume(own.cut(), newest)) {
+      return false;
+    }
+    context.timer().charge("take over");
+    listener.endsIn(seconds);
+    var found = new ArrayList<>(results.await());
+    if (found.isEmpty() || results.haveAllGivenUp()) {
+      return false;
+    }
+    mayTakeOver = false;
+    context
+        .origin()
+        .inherited()
+        .filter(lost -> lost.cut().entries().equals(own.cut().entries()))
+        .ifPresent(lost -> found.add(new HelperResults.Result("the lost planner", lost, false)));
+    var _ = adopt(found, cut);
+    listener.proved(best.bound().certificate());
+    return true;
   }
 
   @Override
@@ -79,7 +173,7 @@ final class SearchLoop implements PlanSearch {
   private SearchStart firstStart(Cut newest, double pinSeconds) {
     Optional<SearchDraft> lost = mayTakeOver ? context.origin().inherited() : Optional.empty();
     mayTakeOver = false;
-    if (lost.isEmpty() || !lost.get().canResumeOn(newest)) {
+    if (lost.isEmpty() || !SearchDraft.canResume(lost.get().cut(), newest)) {
       return start(newest, SearchStart.Reason.SEARCH, best.radius(), pinSeconds);
     }
     context.timer().charge("take over");

@@ -5,14 +5,20 @@ import depot.query.DropSource;
 import depot.search.Deadline;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /// Charges the time and bytes of a plan to its steps. The bytes of nets all go to "summarise",
 /// whichever step asked for them, so the other steps show audits and pins alone.
 final class StepTimer {
+  private static final int MAX_EVENTS = 120;
+
   private final DropSource drops;
   private final Deadline clock;
   private final Map<String, Plan.Step> steps = new LinkedHashMap<>();
+  private final Queue<String> events = new ConcurrentLinkedQueue<>();
   private double chargedSeconds;
   private long chargedBytes;
   private long chargedSummaryBytes;
@@ -23,6 +29,7 @@ final class StepTimer {
     this.chargedSeconds = clock.secondsElapsed();
     this.chargedSummaryBytes = drops.summaryBytesMoved();
     this.chargedBytes = drops.bytesMoved();
+    note("begun");
   }
 
   /// Charges everything since the last call to a step, and returns those seconds.
@@ -37,7 +44,29 @@ final class StepTimer {
       add(new Plan.Step("summarise", 0, summaryBytes));
     }
     add(new Plan.Step(step, seconds, bytes - summaryBytes, drops.takeSlowestNode()));
+    record(chargedSeconds, step);
     return seconds;
+  }
+
+  /// Adds the end of something to the [#timeline]. Any thread may call it.
+  void note(String event) {
+    record(clock.secondsElapsed(), event);
+  }
+
+  void note(String event, double length) {
+    note(String.format(Locale.ROOT, "%s %.6g", event, length));
+  }
+
+  private void record(double seconds, String event) {
+    if (events.size() >= MAX_EVENTS) {
+      events.poll();
+    }
+    events.add(String.format(Locale.ROOT, "%.2f %s", seconds, event));
+  }
+
+  /// For the log: the latest steps and events, each after the second at which it ended.
+  String timeline() {
+    return String.join(", ", events);
   }
 
   /// From the request to the last charge, or to this timer's start.

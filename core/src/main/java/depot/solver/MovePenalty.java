@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 /// A solution costs its radius, plus a penalty in proportion to the share of its sites that have
 /// moved. The search itself may move any site, since only that shows whether the earlier plan was
 /// poor.
-final class MovePenalty implements Consumer<Solution> {
+public final class MovePenalty implements Consumer<Solution> {
   /// A site has moved if it is this share of the radius away from every earlier one.
   static final double MOVE_THRESHOLD_RADII = 0.1;
 
@@ -35,13 +35,18 @@ final class MovePenalty implements Consumer<Solution> {
   /// Calls must not overlap.
   @Override
   public void accept(Solution solution) {
-    double share =
-        (double) Math.max(0, countMoved(earlier, solution) - FREE_MOVES) / solution.sites().size();
-    double cost = solution.radius() * (1 + PENALTY_FOR_MOVING_ALL * share);
+    double cost = cost(earlier, solution);
     if (cost < bestCost) {
       bestCost = cost;
       better.accept(solution);
     }
+  }
+
+  /// A solution's radius, with the penalty for its moves from some earlier sites.
+  public static double cost(Points earlier, Solution solution) {
+    double share =
+        (double) Math.max(0, countMoved(earlier, solution) - FREE_MOVES) / solution.sites().size();
+    return solution.radius() * (1 + PENALTY_FOR_MOVING_ALL * share);
   }
 
   static int countMoved(Points earlier, Solution solution) {

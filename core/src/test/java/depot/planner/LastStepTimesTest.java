@@ -18,7 +18,8 @@ class LastStepTimesTest {
   @Test
   void aFirstPlanGoesByTheTypicalCommitAndAllowsForColdCode() {
     DoubleStream.of(0.05, 6, 0.05).forEach(times::noteCommit);
-    assertThat(times.marginSeconds(10)).isCloseTo(0.1 + 0.4, within(1e-9));
+    assertThat(times.marginSeconds(5)).isCloseTo(0.1 + 0.2, within(1e-9));
+    assertThat(times.marginSeconds(10)).isCloseTo(0.1 + 1, within(1e-9));
     assertThat(times.finalCutSeconds(0.1)).isCloseTo(0.175, within(1e-9));
     assertThat(times.finalCutSeconds(7)).isCloseTo(0.475, within(1e-9));
   }
@@ -27,9 +28,26 @@ class LastStepTimesTest {
   void laterPlansGoBySimilarOnesButNotByASingleSlowOne() {
     times.noteCommit(0.05);
     times.notePlan(100, 0.9);
-    DoubleStream.of(0.2, 5, 0.3).forEach(needed -> times.notePlan(10, needed));
-    assertThat(times.marginSeconds(10)).isCloseTo(0.3, within(1e-9));
+    DoubleStream.of(0.2, 5, 0.3).forEach(needed -> times.notePlan(5, needed));
+    assertThat(times.marginSeconds(5)).isCloseTo(0.3, within(1e-9));
     assertThat(times.marginSeconds(120)).isCloseTo(0.9, within(1e-9));
+  }
+
+  @Test
+  void aLongPlanGoesByTheSlowestOfTheLastEight() {
+    times.noteCommit(0.05);
+    DoubleStream.of(1.4, 0.9, 0.2, 0.2, 0.2, 0.2, 0.2, 0.2, 0.2)
+        .forEach(needed -> times.notePlan(10, needed));
+    assertThat(times.marginSeconds(10)).isCloseTo(0.9, within(1e-9));
+    times.notePlan(10, 7);
+    assertThat(times.marginSeconds(10)).isCloseTo(0.1 + 1.5, within(1e-9));
+  }
+
+  @Test
+  void theFinalCutBeginsAsEarlyAsTheLastOnesNeeded() {
+    times.noteCommit(0.05);
+    DoubleStream.of(0.9, 0.8, 4).forEach(times::noteFinalCut);
+    assertThat(times.finalCutSeconds(0.1)).isCloseTo(0.9, within(1e-9));
   }
 
   @Test

@@ -80,6 +80,11 @@ public final class RegionsBenchmark implements Callable<Integer> {
           "Keeps a copy of the filled cluster in --dir, for runs with the same sizes and --seed.")
   private boolean keep;
 
+  // Gains figures for planners that help each other. Off, because it needs three times --threads
+  // cores. Turn it on if there are that many. See journal/decisions/several-planners.md.
+  @Option(names = "--own-cores", description = "Each planner has cores of its own, and helps.")
+  private boolean ownCores;
+
   @Parameters(
       paramLabel = "PLAN",
       description = {
@@ -107,7 +112,7 @@ public final class RegionsBenchmark implements Callable<Integer> {
       FileTrees.copy(copy, directory);
     }
     print("%s, %d machines, seed %d; logs in %s", options, machines, options.seed, directory);
-    try (var rig = new RegionsRig(layout, roundTripMillis, javaOptions);
+    try (var rig = new RegionsRig(layout, roundTripMillis, javaOptions, ownCores);
         var bench = new BenchmarkCluster(options, options.seed, directory, rig::start)) {
       if (!Files.exists(copy)) {
         print("backfill: %.1f million drops a second", bench.ingest() / 1e6);

@@ -5,6 +5,7 @@ import static depot.cli.local.FleetLayout.ZONES;
 import depot.cli.local.ClusterFile;
 import depot.cli.local.FleetLayout;
 import depot.cli.local.NodeProcesses;
+import depot.cluster.jobs.PlanJobServer;
 import depot.geometry.Space;
 import depot.lab.DepotProcess;
 import depot.lab.faults.rig.FaultyCluster;
@@ -35,10 +36,16 @@ final class RegionsRig implements AutoCloseable {
   private final FleetLayout layout;
   private final List<Integer> roundTripMillis;
   private final List<String> javaOptions;
+  private final boolean ownCores;
   private Optional<FaultyCluster> cluster = Optional.empty();
 
   /// @param roundTripMillis between zones 0 and 1, 0 and 2, and 1 and 2
-  RegionsRig(FleetLayout layout, List<Integer> roundTripMillis, List<String> javaOptions) {
+  RegionsRig(
+      FleetLayout layout,
+      List<Integer> roundTripMillis,
+      List<String> javaOptions,
+      boolean ownCores) {
+    this.ownCores = ownCores;
     this.layout = layout;
     this.roundTripMillis = roundTripMillis;
     this.javaOptions = javaOptions;
@@ -61,10 +68,10 @@ final class RegionsRig implements AutoCloseable {
     DepotProcess.run("up", "--dir", directory);
   }
 
-  /// Holds each process to its cores. The planners share theirs, since one of them searches.
+  /// Holds each process to its cores. The planners share theirs, unless all of them search.
   void confine(ClusterFile file) throws IOException, InterruptedException {
     List<Integer> cores = allowedCores();
-    int planners = Math.min(layout.plannerCores(), cores.size());
+    int planners = Math.min((ownCores ? ZONES : 1) * layout.plannerCores(), cores.size());
     List<Integer> dataCores =
         cores.size() - planners - RELAY_CORES >= MIN_DATA_CORES
             ? cores.subList(planners + RELAY_CORES, cores.size())
@@ -76,7 +83,9 @@ final class RegionsRig implements AutoCloseable {
         confine(
             process,
             i < ZONES
-                ? cores.subList(0, planners)
+                ? ownCores
+                    ? cores.subList(i * planners / ZONES, (i + 1) * planners / ZONES)
+                    : cores.subList(0, planners)
                 : List.of(dataCores.get(layout.machineOf(i) % dataCores.size())));
       }
     }
@@ -109,6 +118,8 @@ final class RegionsRig implements AutoCloseable {
   private List<String> withJavaOptions(List<String> command) {
     var changed = new ArrayList<>(command);
     changed.addAll(command.indexOf("-jar"), javaOptions);
+    changed.add(
+        command.indexOf("-jar"), "-D%s=%s".formatted(PlanJobServer.OWN_CORES_PROPERTY, ownCores));
     return changed;
   }
 

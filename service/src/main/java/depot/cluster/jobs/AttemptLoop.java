@@ -44,6 +44,8 @@ final class AttemptLoop {
   record Context(
       PlannerClient planners,
       Standby standby,
+      HelpServer help,
+      boolean plannersHaveOwnCores,
       PlannerCapacity capacity,
       PlanJobServer.Work work,
       BooleanSupplier closed) {}
@@ -162,6 +164,7 @@ final class AttemptLoop {
     private final PlannerCapacity.Slot slot;
     private final Deadline deadline;
     private final DraftSender drafts;
+    private final Optional<HelpClient> helpers;
     private PlanJobServer.@Nullable Attempts attempts;
     private volatile boolean cutOff;
 
@@ -173,11 +176,25 @@ final class AttemptLoop {
       Optional<Standby.Inheritance> inherited =
           taken.values().stream().min(Comparator.comparingDouble(Standby.Inheritance::secondsLeft));
       inherited.ifPresent(_ -> log.info("Request {} goes on from an earlier draft", job.request));
-      deadline = searchDeadline(job.deadline, question, inherited);
+      deadline =
+          context.help().has(job.request)
+              ? job.deadline
+              : searchDeadline(job.deadline, question, inherited);
+      helpers =
+          question.seconds() > PlannerCapacity.LONG_SECONDS && job.largeBytes == 0
+              ? Optional.of(
+                  new HelpClient(
+                      context.planners(),
+                      context.help(),
+                      context.plannersHaveOwnCores(),
+                      job.request,
+                      question.threads()))
+              : Optional.empty();
       // A successor must not be told that no time is left, only because the work stops here.
       var uncancelled =
           new Deadline(deadline.clock(), deadline.startNanos(), deadline.endNanos(), () -> false);
-      drafts = DraftSender.start(context.planners(), key, uncancelled, taken);
+      drafts =
+          DraftSender.start(context.planners(), key, uncancelled, taken, helpers.map(it -> it));
     }
 
     Optional<RequestState> attempt() {
@@ -209,8 +226,10 @@ final class AttemptLoop {
       try (slot;
           var _ = attempts) {
         keptDrafts = cutOff ? drafts.latest() : Map.of();
-        drafts.stop(
-            cutOff || context.work().reach().isImpaired() || context.closed().getAsBoolean());
+        boolean needsSuccessor =
+            cutOff || context.work().reach().isImpaired() || context.closed().getAsBoolean();
+        drafts.stop(needsSuccessor);
+        helpers.ifPresent(it -> it.stop(needsSuccessor));
       }
     }
   }

@@ -37,6 +37,9 @@ import org.slf4j.LoggerFactory;
 public final class BackgroundPlanner {
   private static final Logger log = LoggerFactory.getLogger(BackgroundPlanner.class);
 
+  /// With fewer, a plan fetches its summaries in a moment.
+  static final long MIN_DROPS = 5_000_000;
+
   /// Drops that grow by this share each second are a backfill, which would outdate any summary.
   private static final double BACKFILL_GROWTH_PER_SECOND = 0.002;
 
@@ -74,12 +77,12 @@ public final class BackgroundPlanner {
   private static final double QUERY_TIMEOUT_SECONDS = 5;
   private static final double REFRESH_TIMEOUT_SECONDS = 300;
 
-  /// @param minDrops with fewer, a plan fetches its summaries in a moment, and nothing is prepared
+  /// @param minDrops with fewer, nothing is prepared
   /// @param seconds of one rehearsal
   record Sizes(long minDrops, double seconds, int cores, long heapBytes) {
     static Sizes of(PlannerCapacity capacity) {
       return new Sizes(
-          5_000_000, Question.DEFAULT_SECONDS, capacity.cores(), capacity.longSlotBytes());
+          MIN_DROPS, Question.DEFAULT_SECONDS, capacity.cores(), capacity.longSlotBytes());
     }
   }
 

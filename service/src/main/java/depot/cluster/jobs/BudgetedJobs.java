@@ -10,6 +10,7 @@ import depot.plan.PlanHeap;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.planner.DraftHandover;
+import depot.planner.HelpingPlanners;
 import depot.query.HeapBudget;
 import depot.runtime.Starvation;
 import depot.search.Deadline;
@@ -123,6 +124,31 @@ public final class BudgetedJobs implements PlanJobServer.Work {
         }
       }
     };
+  }
+
+  /// It does not wait for memory, and stops at once if the heap runs out.
+  @Override
+  public HelpingPlanners.Ending help(PlanJobServer.Help help) {
+    Question question = help.task().question();
+    // The rest is for a question that comes while this search stops, or that takes it over.
+    long spare = budget.availableBytes() - help.heapBytes() / MIN_SLOT_SHARE_DIVISOR;
+    long bytes = Math.max(PlanHeap.leastBytes(question), Math.min(spare, help.heapBytes()));
+    HeapBudget.Share<Question> share = budget.tryTake(bytes, question).orElse(null);
+    if (share == null) {
+      return HelpingPlanners.Ending.GIVEN_UP;
+    }
+    try (share;
+        HeapWatchdog.Watch watch = watchdog.watch(Long.MAX_VALUE, help.deadline(), () -> {})) {
+      return inner.help(
+          new PlanJobServer.Help(
+              help.request(),
+              help.task(),
+              help.sharesReplicas(),
+              watch.deadline().orWhen(watch::isHurried),
+              Math.min(bytes, help.heapBytes()),
+              help.seed(),
+              help.drafts()));
+    }
   }
 
   /// The attempts at a question that has its memory.

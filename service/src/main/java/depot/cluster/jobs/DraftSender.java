@@ -2,6 +2,7 @@ package depot.cluster.jobs;
 
 import depot.cluster.rpc.Timeouts;
 import depot.planner.DraftHandover;
+import depot.planner.HelpingPlanners;
 import depot.planner.SearchDraft;
 import depot.runtime.Timing;
 import depot.search.Deadline;
@@ -29,6 +30,7 @@ final class DraftSender implements DraftHandover {
   private final PlannerClient planners;
   private final Standby.Key key;
   private final Deadline deadline;
+  private final Optional<HelpingPlanners> helpers;
   private final Map<Standby.Key, Standby.Inheritance> inherited;
 
   /// Of a question with several values of k.
@@ -42,7 +44,9 @@ final class DraftSender implements DraftHandover {
       PlannerClient planners,
       Standby.Key key,
       Deadline deadline,
-      Map<Standby.Key, Standby.Inheritance> inherited) {
+      Map<Standby.Key, Standby.Inheritance> inherited,
+      Optional<HelpingPlanners> helpers) {
+    this.helpers = helpers;
     this.planners = planners;
     this.key = key;
     this.deadline = deadline;
@@ -54,8 +58,9 @@ final class DraftSender implements DraftHandover {
       PlannerClient planners,
       Standby.Key key,
       Deadline deadline,
-      Map<Standby.Key, Standby.Inheritance> inherited) {
-    var sender = new DraftSender(planners, key, deadline, inherited);
+      Map<Standby.Key, Standby.Inheritance> inherited,
+      Optional<HelpingPlanners> helpers) {
+    var sender = new DraftSender(planners, key, deadline, inherited, helpers);
     Thread.startVirtualThread(sender::sendUntilClosed);
     return sender;
   }
@@ -67,7 +72,13 @@ final class DraftSender implements DraftHandover {
 
   @Override
   public DraftHandover forK(int k) {
-    return byK.computeIfAbsent(k, _ -> start(planners, key.forK(k), deadline, inherited));
+    return byK.computeIfAbsent(
+        k, _ -> start(planners, key.forK(k), deadline, inherited, Optional.empty()));
+  }
+
+  @Override
+  public Optional<HelpingPlanners> helpers() {
+    return helpers;
   }
 
   @Override

@@ -68,26 +68,35 @@ record DraftUpdate(
   }
 
   private HeaderAndPayload<Header> pack() {
+    return HeaderAndPayload.of(header(), payload());
+  }
+
+  ByteBuffer payload() {
     var payload = ByteBuffer.allocate(sizeBytes());
+    sites.ifPresent(it -> CertificateCodec.writePoints(it.placed().concat(it.spare()), payload));
+    proof.ifPresent(it -> CertificateCodec.write(it.certificate(), payload));
+    return payload.flip();
+  }
+
+  Header header() {
     SitesHeader sitesHeader = null;
     if (sites.orElse(null) instanceof Sites(Points placed, double radius, Points spare)) {
       sitesHeader = new SitesHeader(placed.space(), placed.size(), radius, spare.size());
-      CertificateCodec.writePoints(placed.concat(spare), payload);
     }
     ProofHeader proofHeader = null;
     if (proof.orElse(null) instanceof Proof(Coverage cut, Certificate it)) {
       proofHeader =
           new ProofHeader(
               cut, it.rows().space(), it.lowerBound(), it.centres(), it.discs().count());
-      CertificateCodec.write(it, payload);
     }
-    var header = new Header(key, proofId, secondsLeft, sitesHeader, proofHeader);
-    return HeaderAndPayload.of(header, payload.flip());
+    return new Header(key, proofId, secondsLeft, sitesHeader, proofHeader);
   }
 
   private static DraftUpdate unpack(HeaderAndPayload<Header> message) {
-    Header header = message.header();
-    ByteBuffer in = message.payload();
+    return read(message.header(), message.payload());
+  }
+
+  static DraftUpdate read(Header header, ByteBuffer in) {
     Optional<Sites> sites =
         Optional.ofNullable(header.sites())
             .map(it ->

@@ -22,16 +22,20 @@ import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
+import depot.plan.Scope;
 import depot.planner.DraftHandover;
+import depot.planner.HelpingPlanners;
 import depot.planner.PlanAttempts;
 import depot.planner.PlanOutcome;
 import depot.planner.PlanPublisher;
 import depot.planner.Planner;
+import depot.planner.SearchTask;
 import depot.query.DropSource;
 import depot.runtime.PeriodicTask;
 import depot.runtime.Threads;
 import depot.runtime.Timing;
 import depot.search.Deadline;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Collections;
@@ -126,6 +130,45 @@ public final class PlanJobRunner implements PlanJobServer.Work {
     return outcome;
   }
 
+  /// Without summaries of many drops it would have to fetch them, which would slow any other
+  /// planner that asks the same replicas.
+  @Override
+  public HelpingPlanners.Ending help(PlanJobServer.Help help) {
+    SearchTask task = help.task();
+    Question question = task.question();
+    NetCache summaries = memory.summaries();
+    NetCache ofScope =
+        question.scope().equals(Scope.EVERYTHING) ? summaries : summaries.within(question.scope());
+    if (help.sharesReplicas()
+        && ofScope.kinds() == 0
+        && task.cut().drops() >= BackgroundPlanner.MIN_DROPS) {
+      return HelpingPlanners.Ending.GIVEN_UP;
+    }
+    planning.incrementAndGet();
+    try {
+      Plan earlier = task.earlierId() == 0 ? null : archive.earlier(question).orElse(null);
+      return new Planner(
+              tree.drops(AggregationTree.Priority.NORMAL, help.request()),
+              PlanPublisher.ALONE,
+              summaries,
+              help.heapBytes(),
+              calendar,
+              help.seed())
+          .help(
+              task,
+              help.deadline(),
+              earlier,
+              help.drafts().withPrepared(memory.preparedFor(question, earlier)),
+              timeline ->
+                  log.info("Timeline of help for request {}: {}", help.request(), timeline));
+    } catch (IOException e) {
+      log.info("No help for request {}: {}", help.request(), e.getMessage());
+      return HelpingPlanners.Ending.GIVEN_UP;
+    } finally {
+      planning.decrementAndGet();
+    }
+  }
+
   @Override
   public Reach reach() {
     return tree.reach();
@@ -215,6 +258,9 @@ public final class PlanJobRunner implements PlanJobServer.Work {
       @Override
       public void close() {
         closureCheck.close();
+        if (search != null) {
+          log.info("Timeline of request {}: {}", request, search.timeline());
+        }
         planning.decrementAndGet();
       }
     };

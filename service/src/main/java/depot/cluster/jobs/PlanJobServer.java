@@ -16,6 +16,8 @@ import depot.formats.QuestionJson;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.planner.DraftHandover;
+import depot.planner.HelpingPlanners;
+import depot.planner.SearchTask;
 import depot.runtime.Threads;
 import depot.search.Deadline;
 import java.util.LinkedHashMap;
@@ -56,6 +58,12 @@ public final class PlanJobServer {
       RpcMethod.of("plans.list-requests", OpenRequest[].class);
 
   private static final Logger log = LoggerFactory.getLogger(PlanJobServer.class);
+
+  /// Lets planners on one host help each other. It gains what helpers do, if each has cores of its
+  /// own. Off, because they would otherwise halve each other's speed. Turn it on for a rig or a
+  /// test on one machine. See journal/decisions/several-planners.md.
+  public static final String OWN_CORES_PROPERTY = "depot.plannersHaveOwnCores";
+
   private static final int MAX_OPEN_REQUESTS = 32;
   private static final int MAX_REMEMBERED_REQUESTS = 1_000;
 
@@ -74,6 +82,11 @@ public final class PlanJobServer {
         Consumer<PlanProgress> progress,
         DraftHandover handover);
 
+    /// Searches for another planner's question, and returns when that search has ended.
+    default HelpingPlanners.Ending help(Help help) {
+      return HelpingPlanners.Ending.GIVEN_UP;
+    }
+
     /// How much of the data the work can reach now.
     default Reach reach() {
       return Reach.FULL;
@@ -83,6 +96,17 @@ public final class PlanJobServer {
     ///   block
     default void onFullHeap(Consumer<String> listener) {}
   }
+
+  /// @param sharesReplicas see [HelpCalls.Start]
+  /// @param drafts is given each better one
+  public record Help(
+      String request,
+      SearchTask task,
+      boolean sharesReplicas,
+      Deadline deadline,
+      long heapBytes,
+      long seed,
+      DraftHandover drafts) {}
 
   /// The attempts at one question, which share its search. The [AttemptLoop] makes them.
   @FunctionalInterface
@@ -255,6 +279,8 @@ public final class PlanJobServer {
   private final String node;
   private final PlannerClient planners;
   private final Standby standby;
+  private final HelpServer help;
+  private final boolean plannersHaveOwnCores;
   private final Takeovers takeovers;
   private final Takeovers heapWarnings;
   private final PlannerCapacity capacity;
@@ -275,6 +301,18 @@ public final class PlanJobServer {
 
   public PlanJobServer(
       Topology topology, Peers peers, PlannerCapacity capacity, Work work, LongSupplier nanoClock) {
+    this(topology, peers, capacity, work, nanoClock, Boolean.getBoolean(OWN_CORES_PROPERTY));
+  }
+
+  PlanJobServer(
+      Topology topology,
+      Peers peers,
+      PlannerCapacity capacity,
+      Work work,
+      LongSupplier nanoClock,
+      boolean plannersHaveOwnCores) {
+    this.plannersHaveOwnCores = plannersHaveOwnCores;
+    this.help = new HelpServer(work, capacity, this::mayHelp, nanoClock);
     this.node = topology.self().id();
     this.planners = new PlannerClient(topology, peers);
     this.standby = new Standby(nanoClock);
@@ -289,6 +327,7 @@ public final class PlanJobServer {
   public void serve() {
     Peers peers = planners.peers();
     standby.serve(peers);
+    help.serve(peers);
     peers.serve(
         POLL,
         (poll, deadline) -> {
@@ -312,6 +351,10 @@ public final class PlanJobServer {
     work.onFullHeap(this::warnOfHeap);
   }
 
+  private boolean mayHelp() {
+    return !closed && !work.reach().isImpaired() && openRequests().length == 0;
+  }
+
   /// Should this process end now, the others can tell that from a kill.
   private void warnOfHeap(String request) {
     planners.announce(Takeovers.WARN_OF_HEAP, new Takeovers.Takeover(request, List.of(node)));
@@ -321,6 +364,7 @@ public final class PlanJobServer {
   /// so they are taken over as they would be if it had died.
   public void close() {
     closed = true;
+    help.clear();
   }
 
   /// Encodes and decodes a request and its answer, so that the first real one finds that code
@@ -340,6 +384,7 @@ public final class PlanJobServer {
   /// For a purge: forgets the drafts of other planners, and the spare questions whose time is over.
   public void discardDrafts() {
     standby.clear();
+    help.clear();
     synchronized (jobs) {
       trimSpares();
     }
@@ -421,6 +466,7 @@ public final class PlanJobServer {
   private PollReply withdraw(Poll poll, @Nullable Job known) {
     Job job = known == null ? remember(new Job(poll)) : known;
     job.status.post(new RequestState.Withdrawn());
+    help.withdraw(job.request);
     return PollReply.of(job.status.read(), known != null);
   }
 
@@ -462,6 +508,7 @@ public final class PlanJobServer {
       return new PollReply(Optional.of(new RequestState.Busy(reason)), false, null, null, threads);
     }
     Job job = remember(new Job(poll));
+    help.giveWayTo(job.request);
     unpublished.began(job.id, job::describe);
     largeBytes += job.largeBytes;
     spares.remove(job.request);
@@ -499,7 +546,9 @@ public final class PlanJobServer {
       job.name = question.name();
       job.k = question.k();
       job.awaitConfirmation();
-      var context = new AttemptLoop.Context(planners, standby, capacity, work, () -> closed);
+      var context =
+          new AttemptLoop.Context(
+              planners, standby, help, plannersHaveOwnCores, capacity, work, () -> closed);
       Optional<RequestState> refusal = refusalAsLastPlanner(job.request);
       end =
           refusal.isPresent()

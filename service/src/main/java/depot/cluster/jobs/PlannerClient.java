@@ -63,7 +63,7 @@ record PlannerClient(Topology topology, Peers peers) {
   }
 
   /// All the planners, first those that are least likely to fail together with one.
-  private List<String> successorsOf(String planner) {
+  List<String> successorsOf(String planner) {
     Comparator<String> sharedFate =
         Comparator.<String, Boolean>comparing(planner::equals)
             .thenComparing(other -> haveSame(Member::machine, planner, other))
