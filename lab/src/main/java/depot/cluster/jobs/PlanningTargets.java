@@ -23,7 +23,12 @@ import java.util.stream.Stream;
 /// Fuzzing of what a node and a planner tell each other about a request.
 public final class PlanningTargets {
   private static final List<MessageCodec<?>> CODECS =
-      List.of(PlanJobServer.POLL.request(), PlanJobServer.POLL.reply(), DraftUpdate.CODEC);
+      List.of(
+          PlanJobServer.POLL.request(),
+          PlanJobServer.POLL.reply(),
+          DraftUpdate.CODEC,
+          HelpCalls.START.request(),
+          HelpCalls.FETCH.reply());
 
   private PlanningTargets() {}
 
@@ -51,6 +56,9 @@ public final class PlanningTargets {
             "f",
             false,
             "j");
+    var cut = Coverage.of(new Coverage.Entry(0, 1, 2));
+    var help = new HelpCalls.Start("a", "n0", poll.question().json(), 3, cut, 0, 1.5, false);
+    var news = new HelpCalls.News(HelpCalls.State.AUDITED, 2, update());
     Stream<byte[]> replies =
         Stream.<RequestState>of(
                 new RequestState.Working("n0", new PlanProgress(1, 3.5, 2)),
@@ -67,7 +75,9 @@ public final class PlanningTargets {
     return Stream.concat(
             Stream.of(
                 FuzzSeeds.choosing(0, PlanJobServer.POLL.request().encode(poll)),
-                FuzzSeeds.choosing(2, DraftUpdate.CODEC.encode(update()))),
+                FuzzSeeds.choosing(2, DraftUpdate.CODEC.encode(update())),
+                FuzzSeeds.choosing(3, HelpCalls.START.request().encode(help)),
+                FuzzSeeds.choosing(4, HelpCalls.FETCH.reply().encode(news))),
             replies)
         .toList();
   }

@@ -13,6 +13,9 @@ class PlanningFormatTest {
     FormatSamples.checkCodec("request to a planner", PlanJobServer.Poll.class);
     FormatSamples.checkCodec("reply of a planner", PlanJobServer.PollReply.class);
     FormatSamples.checkCodec("update of a draft", DraftUpdate.Header.class);
+    FormatSamples.checkCodec("start of help", HelpCalls.Start.class);
+    FormatSamples.checkCodec("fetch from a helper", HelpCalls.Fetch.class);
+    FormatSamples.checkCodec("news of a helper", HelpCalls.NewsHeader.class);
     FormatSamples.checkCodec("open request", OpenRequest.class);
     FormatSamples.checkJson("requesters", Requester[].class);
     FormatSamples.checkJson("planner actions", PlanJobServer.Action[].class);

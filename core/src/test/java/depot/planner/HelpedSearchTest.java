@@ -1,0 +1,216 @@
+package depot.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.cut.ChangingDrops;
+import depot.geometry.Points;
+import depot.plan.Plan;
+import depot.plan.Question;
+import depot.plan.Scope;
+import depot.search.Deadline;
+import depot.search.schedule.WorkClock;
+import depot.spatial.NearestNeighbourIndex;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/// A planner with next to no time, whose helpers have plenty. Every plan is verified.
+class HelpedSearchTest {
+  private static final Question QUESTION = Question.of(30, 0.01).withThreads(1);
+
+  private final ChangingDrops drops = new ChangingDrops(1_500);
+  private final Helpers helpers = new Helpers();
+
+  /// Each searches when it is asked, on a clock of its own.
+  private final class Helpers implements DraftHandover, HelpingPlanners {
+    final List<SearchDraft> last = new ArrayList<>();
+    Optional<OwnSearch> own = Optional.empty();
+    Runnable afterSearching = () -> {};
+    @Nullable Plan earlier;
+    boolean giveUp;
+
+    @Override
+    public Optional<SearchDraft> inherited() {
+      return Optional.empty();
+    }
+
+    @Override
+    public void offer(SearchDraft draft) {}
+
+    @Override
+    public Optional<HelpingPlanners> helpers() {
+      return Optional.of(this);
+    }
+
+    @Override
+    public Optional<OwnSearch> ownSearch(Question question, long earlierId) {
+      return own;
+    }
+
+    @Override
+    public void ask(SearchTask task, double seconds, DoubleSupplier known, Listener listener) {
+      for (int seed = 2; seed < 5; seed++) {
+        String name = "n" + seed;
+        var drafts = new ArrayList<SearchDraft>();
+        listener.asked(name);
+        Ending ending =
+            giveUp
+                ? Ending.GIVEN_UP
+                : planner(seed)
+                    .help(
+                        task, Deadline.after(0.2, new WorkClock()), earlier, into(drafts), _ -> {});
+        if (!drafts.isEmpty()) {
+          last.add(drafts.getLast());
+          listener.found(name, drafts.getLast());
+        }
+        listener.ended(name, ending);
+      }
+      afterSearching.run();
+    }
+
+    double leastRadius() {
+      return last.stream().mapToDouble(SearchDraft::radius).min().orElseThrow();
+    }
+
+    double greatestBound() {
+      return last.stream().mapToDouble(it -> it.certificate().lowerBound()).max().orElseThrow();
+    }
+  }
+
+  @Test
+  void theBestSitesAreIssuedWithTheBestCertificate() {
+    Plan plan = plan(QUESTION, null, helpers);
+
+    assertThat(helpers.last).extracting(SearchDraft::radius).doesNotHaveDuplicates();
+    assertThat(plan.radius()).isLessThan(1.00001 * helpers.leastRadius());
+    assertThat(plan.lowerBound()).isEqualTo(helpers.greatestBound());
+    assertThat(plan.factor()).isLessThan(plan(QUESTION, null, DraftHandover.NONE).factor());
+  }
+
+  @Test
+  void aPlannerKeepsItsOwnResultsIfTheyAreBetter() {
+    Question patient = QUESTION.withSeconds(2);
+    Plan alone = plan(patient, null, DraftHandover.NONE);
+
+    Plan plan = plan(patient, null, helpers);
+
+    assertThat(alone.lowerBound()).isGreaterThan(helpers.greatestBound());
+    assertThat(plan.lowerBound()).isEqualTo(alone.lowerBound());
+    assertThat(plan.radius()).isLessThanOrEqualTo(alone.radius());
+  }
+
+  @Test
+  void aHelpersCertificateDoesNotOutliveARemovalDuringTheSearch() {
+    helpers.afterSearching =
+        () -> {
+          drops.partitions().forEach(partition -> drops.remove(partition, drop -> drop[1] > 0.4));
+          drops.purge();
+          helpers.afterSearching = () -> {};
+          helpers.giveUp = true;
+        };
+
+    assertThat(plan(QUESTION, null, helpers).lowerBound())
+        .isLessThan(0.8 * helpers.greatestBound());
+  }
+
+  @Test
+  void norOneAfterAllSearchesHaveEnded() {
+    helpers.own = Optional.of(new HelpingPlanners.OwnSearch(drops.cut().coverage(), 0));
+    helpers.afterSearching =
+        () -> drops.partitions().forEach(it -> drops.remove(it, drop -> drop[1] > 0.4));
+
+    assertThat(plan(QUESTION, null, helpers).lowerBound())
+        .isLessThan(0.8 * helpers.greatestBound());
+  }
+
+  @Test
+  void helpersSeeOnlyTheQuestionsScope() {
+    Question half = QUESTION.withScope(new Scope(List.of(0, 1), List.of(), List.of()));
+
+    Plan plan = Plans.issued(answer(half, null, helpers));
+
+    Points inScope = drops.dropsOf(0).concat(drops.dropsOf(1));
+    assertThat(plan.lowerBound()).isEqualTo(helpers.greatestBound());
+    assertThat(new NearestNeighbourIndex(inScope))
+        .satisfies(index -> {
+          Points rows = plan.certificate().rows();
+          for (int row = 0; row < rows.size(); row++) {
+            assertThat(index.distance(rows, row)).isZero();
+          }
+        });
+  }
+
+  @Test
+  void helpersKeepToALimitOnMoves() {
+    Plan published = plan(QUESTION.withSeconds(0), null, DraftHandover.NONE);
+    helpers.earlier = published;
+
+    Plan plan = plan(QUESTION.withMaxMoved(2), published, helpers);
+
+    assertThat(plan.lowerBound()).isEqualTo(helpers.greatestBound());
+    assertThat(plan.movement()).isNotNull().matches(movement -> movement.moved() <= 2);
+  }
+
+  @Test
+  void aHelperThatKnowsAnotherEarlierPlanDoesNotSearch() {
+    Plan published = plan(QUESTION.withSeconds(0), null, DraftHandover.NONE);
+    helpers.earlier = published.published(published.id() + 1, published.issuedAt());
+
+    var _ = plan(QUESTION, published, helpers);
+
+    assertThat(helpers.last).isEmpty();
+  }
+
+  @Test
+  void aHelperThatTakesOverBeginsNoSearchAndAbsorbsNewerDrops() {
+    helpers.own = Optional.of(new HelpingPlanners.OwnSearch(drops.cut().coverage(), 0));
+    drops.save(0, Points.of(ChangingDrops.PLANE, 0.1, 0.1));
+    long before = drops.clock.getAsLong();
+
+    Plan plan = plan(QUESTION.withSeconds(5), null, helpers);
+
+    assertThat(plan.lowerBound()).isEqualTo(helpers.greatestBound());
+    assertThat(plan.coverage().drops()).isEqualTo(6_001);
+    assertThat(plan.steps()).extracting(Plan.Step::name).contains("take over");
+    assertThat((drops.clock.getAsLong() - before) / 1e9).isLessThan(2.5);
+  }
+
+  @Test
+  void itSearchesAfterAllIfEveryHelperHasGivenUp() {
+    helpers.own = Optional.of(new HelpingPlanners.OwnSearch(drops.cut().coverage(), 0));
+    helpers.giveUp = true;
+
+    assertThat(plan(QUESTION.withSeconds(0.3), null, helpers).factor()).isLessThan(1.25);
+  }
+
+  private Plan plan(Question question, @Nullable Plan earlier, DraftHandover handover) {
+    return drops.verified(Plans.issued(answer(question, earlier, handover)));
+  }
+
+  private PlanOutcome answer(Question question, @Nullable Plan earlier, DraftHandover handover) {
+    Deadline deadline = Deadline.after(question.seconds(), drops.clock);
+    return planner(1).answer(question, deadline, earlier, _ -> {}, handover);
+  }
+
+  private Planner planner(long seed) {
+    return new Planner(drops, PlanPublisher.ALONE, InstantSource.system(), seed);
+  }
+
+  private static DraftHandover into(List<SearchDraft> drafts) {
+    return new DraftHandover() {
+      @Override
+      public Optional<SearchDraft> inherited() {
+        return Optional.empty();
+      }
+
+      @Override
+      public void offer(SearchDraft draft) {
+        drafts.add(draft);
+      }
+    };
+  }
+}
