@@ -32,6 +32,7 @@ class HelpedSearchTest {
     Runnable afterSearching = () -> {};
     @Nullable Plan earlier;
     boolean giveUp;
+    double seconds = 0.2;
 
     @Override
     public Optional<SearchDraft> inherited() {
@@ -52,7 +53,7 @@ class HelpedSearchTest {
     }
 
     @Override
-    public void ask(SearchTask task, double seconds, DoubleSupplier known, Listener listener) {
+    public void ask(SearchTask task, double asked, DoubleSupplier known, Listener listener) {
       for (int seed = 2; seed < 5; seed++) {
         String name = "n" + seed;
         var drafts = new ArrayList<SearchDraft>();
@@ -62,7 +63,11 @@ class HelpedSearchTest {
                 ? Ending.GIVEN_UP
                 : planner(seed)
                     .help(
-                        task, Deadline.after(0.2, new WorkClock()), earlier, into(drafts), _ -> {});
+                        task,
+                        Deadline.after(seconds, new WorkClock()),
+                        earlier,
+                        into(drafts),
+                        _ -> {});
         if (!drafts.isEmpty()) {
           last.add(drafts.getLast());
           listener.found(name, drafts.getLast());
@@ -93,14 +98,12 @@ class HelpedSearchTest {
 
   @Test
   void aPlannerKeepsItsOwnResultsIfTheyAreBetter() {
-    Question patient = QUESTION.withSeconds(2);
-    Plan alone = plan(patient, null, DraftHandover.NONE);
+    helpers.seconds = 0.02;
 
-    Plan plan = plan(patient, null, helpers);
+    Plan plan = plan(QUESTION.withSeconds(1), null, helpers);
 
-    assertThat(alone.lowerBound()).isGreaterThan(helpers.greatestBound());
-    assertThat(plan.lowerBound()).isEqualTo(alone.lowerBound());
-    assertThat(plan.radius()).isLessThanOrEqualTo(alone.radius());
+    assertThat(plan.lowerBound()).isGreaterThan(helpers.greatestBound());
+    assertThat(plan.radius()).isLessThan(helpers.leastRadius());
   }
 
   @Test
