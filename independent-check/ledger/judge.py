@@ -806,4 +806,6 @@ def report(events):
 
 
 if __name__ == "__main__":
-    sys.exit(report([json.loads(line) for line in open(sys.argv[1])]))
+    import split_judge
+    RECORD = [json.loads(line) for line in open(sys.argv[1])]
+    sys.exit((split_judge.report if any(event.get("split_at") for event in RECORD) else report)(RECORD))

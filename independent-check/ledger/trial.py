@@ -28,6 +28,8 @@ import judge
 import manners
 import nights
 import rounds
+import split_judge
+import splits
 from attacks import forge_receipt, intrude_on_restore, slipper
 from exchanges import COMMANDS, EVENTS, LOADS, OPS, OVER, PLANS, STOP, command, expect, insist, note, now, require
 from hard_rounds import until
@@ -38,7 +40,7 @@ from rounds import copy_disk, cure, healthy, lose, nft, revive, serves, status
 from writers import (MAX_TICKERS, backer, batch, commander, eraser, in_lanes, loader, marks_on_disk, patcher, purge, purger, roamer, send, spec,
     strip, take_backup, ticker)
 
-ROUNDS = {name[6:]: function for module in (rounds, hard_rounds, hardware, attacks, manners, nights, clients, guards) for name, function in vars(module).items() if name.startswith("round_")}
+ROUNDS = {name[6:]: function for module in (rounds, hard_rounds, hardware, attacks, manners, nights, clients, guards, splits) for name, function in vars(module).items() if name.startswith("round_")}
 USUAL_ROUNDS = [name[6:] for name in vars(rounds) if name.startswith("round_")]
 
 
@@ -189,6 +191,7 @@ def record():
     names = ARGS.rounds.split(",")
     build_shim()
     SETUP.node_options = manners.node_options() if "manners" in names else nights.node_options() if "nights" in names else []
+    SETUP.node_options += ["--split-at", ARGS.split_at] * bool(ARGS.split_at)
     if ARGS.tokens:
         guards.use_tokens()
     if "foreign" in names:
@@ -215,6 +218,11 @@ def record():
     for node in NODES:
         spawn(probe, node, until=OVER)
     spawn(clock, until=OVER)
+    if ARGS.split_at:
+        callers = [spawn(*caller) for caller in splits.callers()]
+        recovered = faults(rng, names, now() + ARGS.seconds)
+        STOP.set(), [caller.join(200) for caller in callers]
+        return splits.settle(refound) if recovered else resend_acknowledged()
     callers = [spawn(ticker, p) for p in range(ARGS.partitions)] if ARGS.partitions <= MAX_TICKERS else [spawn(roamer) for _ in range(ARGS.roamers)]
     callers += [spawn(reader, node) for node in NODES]
     callers += map(spawn, [asker] * ARGS.askers + [patcher, eraser, loader, commander, backer, exporter, archivist, watcher] + [purger] * ARGS.purge)
@@ -245,6 +253,7 @@ def main():
         ("roamers", MAX_TICKERS, f"clients that save small batches, if there are over {MAX_TICKERS} partitions"),
         ("lanes", 1, "requests that the recorder sends at once, to try every partition"), ("start-seconds", 90, "for the cluster to start, before any traffic"),
         ("once", 0, "1 to play each round once, in order, however long that takes"), ("restore-by", 0, "seconds into the run after which the final restore is left out; 0 for never"),
+        ("split-at", "", "a size such as 32kB, for the clients and the judge of splits.py"),
         ("rounds", ",".join(USUAL_ROUNDS), "of " + ", ".join(ROUNDS)), ("dir", "", "for the record and the logs"),
     ]:
         parser.add_argument("--" + name, type=type(default), default=default, help=f"{meaning} (default: {default!r})")
@@ -276,7 +285,7 @@ def main():
             Path(ARGS.dir, "record.jsonl").write_text("".join(json.dumps(event) + "\n" for event in events))
         shutil.rmtree(SETUP.work, ignore_errors=True)
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
-    sys.exit(judge.report(events))
+    sys.exit((split_judge if ARGS.split_at else judge).report(events))
 
 
 if __name__ == "__main__":
