@@ -29,6 +29,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Constraint generation: from the net's radius to the true one](decisions/constraint-generation.md) | Audit and repair periodically, and keep the target radius until time runs short |
 | [What the fixes of 0.3.0 cost the main job](decisions/cost-of-the-fixes.md) |  |
 | [Counting real copies](decisions/counting-copies.md) | `healthy`, `ready` and removal ask the disks, of plans too |
+| [Cuts over shards](decisions/cuts-over-shards.md) | A cut follows seals down the tree, and the read of the records beside it says whether its map was old; no trip is added |
 | [Dated drops, windows and expiry](decisions/dates.md) |  |
 | [A declared loss covers only replicas that have not run since](decisions/declared-losses.md) | It covers only replicas that have not run since, and never comes from a disk |
 | [The matrix of disk faults, and power loss at every point](decisions/disk-fault-matrix.md) | Why random faults missed the loss of data; every fault on every file, and power loss at every point |

@@ -16,7 +16,7 @@ A refusal does not list a partition that has just answered a probe. One that lis
 **Cost.** A partition whose leader answers, but whose disks never finish a sync, is no longer listed in a refusal's `missing`; `detail` names it. Each partial plan waits its five seconds for it, and not only the first.
 
 **Undone in part.** That cost broke the promise that a refusal lists what is missing. A partition that was waited for and not pinned is listed again, and the probes only choose the wording.
-One whose pin the deadline cut short is still not listed: the last attempt of any late question would otherwise name every partition.
+One whose pin the deadline cut short was at first left out, lest the last attempt of any late question name every partition. It is listed now: every pin gets at least a second, however late it begins, and `detail` still says where the time went.
 
 **Not built.** Pins that wait for one sync could share an entry. At 1.2 s the commits of a plan would still outlast its cut's five seconds.
 

@@ -20,7 +20,7 @@ protocol was written first, as a pure state machine (`depot.shard`, in the lab u
 7. A load's fence walks down from shard 0. A batch carries the highest fence that it passes, and only the leaf refuses it.
 8. A backup is a cut. A restore opens the children of every shard that has any, finishes shard 0's unfinished erasure, recounts the loads, and serves
    nothing until it has ended. A removal replaces a stored partition whole.
-9. To accept an ancestor's loss, a shard gives up the ids that its ancestors now have too, and takes the new lineage, in one entry that names the version that was compared. Cuts from before then begin again.
+9. To accept an ancestor's loss, a shard gives up the ids that its ancestors now have too, and takes the new lineage, in one entry that names the version that was compared. Cuts from before then begin again. [Nodes refuse where the model gives up ids](cuts-over-shards.md#accepting-a-loss).
 
 ## A start after a lost seal
 

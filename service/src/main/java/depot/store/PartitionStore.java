@@ -745,8 +745,7 @@ public final class PartitionStore implements AutoCloseable {
   /// The current version and the loads that are open at it. It pins nothing.
   public synchronized Coverage current() {
     return Coverage.of(
-            new Coverage.Entry(
-                shard, contents.version(), contents.drops(), contents.digest()))
+            new Coverage.Entry(shard, contents.version(), contents.drops(), contents.digest()))
         .withOpenLoads(openLoads().stream().map(Load::asOpenLoad).toList());
   }
 

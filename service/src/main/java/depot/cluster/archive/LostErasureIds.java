@@ -67,7 +67,7 @@ public final class LostErasureIds {
     var _ =
         done(
             partition,
-            partitions.images().note(ShardId.only(partition), List.of(gap), Timing.CLIENT_COMMIT));
+            partitions.images().note(ShardId.root(partition), List.of(gap), Timing.CLIENT_COMMIT));
   }
 
   private static PartitionReply done(int partition, PartitionReply reply)
