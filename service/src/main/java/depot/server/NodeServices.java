@@ -271,7 +271,9 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
 
   @Override
   public List<MissingPartitions> missing(Predicate<ShardId> hasLeader) throws IOException {
-    return planning.records().missing(partition -> hasLeader.test(ShardId.only(partition)));
+    return planning
+        .records()
+        .missing(partition -> topology.map().shards(partition).stream().allMatch(hasLeader));
   }
 
   @Override

@@ -66,8 +66,8 @@ final class ForgottenMaps {
     int open = accountedFor.partitions();
     List<ShardId> lost =
         map.groupsForgottenSince(accountedFor).stream()
+            .filter(accountedFor::isOpen)
             .flatMap(group -> accountedFor.shardOf(group).stream())
-            .filter(shard -> shard.partition() < open)
             .toList();
     WitnessRecord occasion = WitnessRecord.marking(map.generation(), 0);
     return lost.isEmpty()

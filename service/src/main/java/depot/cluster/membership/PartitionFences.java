@@ -124,7 +124,10 @@ record PartitionFences(
     GroupAssignment group = map.assignment(id).orElseThrow();
     Optional<List<String>> target = answeringTarget(map, group, silent);
     if (target.isPresent() && !target.get().equals(group.target())) {
-      log.warn("only this node still holds partition {}: rebuilding it on {}", id, target.get());
+      log.warn(
+          "only this node still holds partition {}: rebuilding it on {}",
+          map.shardOf(id).orElseThrow(),
+          target.get());
       var step = new MapChange.PlaceGroups.Step(id, group.epoch(), target.get());
       change(new MapChange.PlaceGroups(List.of(step)));
       return Optional.empty();

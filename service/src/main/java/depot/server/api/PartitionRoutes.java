@@ -128,10 +128,11 @@ public final class PartitionRoutes {
     return id;
   }
 
+  /// A batch that an earlier release read otherwise was saved before any split, and so in shard 0.
   private boolean hasReceipt(int partition, Digest id) {
     byte[] page =
         exporter
-            .receipts(ShardId.only(partition), pin(partition), Optional.of(id.previous()))
+            .receipts(ShardId.root(partition), pin(partition), Optional.of(id.previous()))
             .orElseThrow(() ->
                 new ProblemException(
                     503, "no replica of partition %s answers".formatted(partition)));
@@ -329,10 +330,10 @@ public final class PartitionRoutes {
             .formatted(partition, outcome.text()));
   }
 
-  /// Returns its current version.
-  long pin(int partition) {
+  /// Returns the current version of its shard 0.
+  private long pin(int partition) {
     return leaders
-        .pin(ShardId.only(partition), Timing.CLIENT_READ)
+        .pin(ShardId.root(partition), Timing.CLIENT_READ)
         .orElseThrow(() -> unavailable(partition))
         .versionOf(partition);
   }
