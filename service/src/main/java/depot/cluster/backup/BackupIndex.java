@@ -14,11 +14,13 @@ import java.util.Optional;
 /// @param backups the oldest first
 /// @param finishedJobs the latest, the oldest first. Kept from format level 6
 /// @param restoredPlanId from which the last cluster to take the store over went on. Likewise
+/// @param damagedFiles the keys of those that failed when they were last read. From format level 7
 record BackupIndex(
     String owner,
     List<Entry> backups,
     @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<List<FinishedJob>> finishedJobs,
-    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> restoredPlanId) {
+    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> restoredPlanId,
+    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<List<String>> damagedFiles) {
   static final BackupIndex EMPTY = new BackupIndex("", List.of());
 
   private static final int MAX_FINISHED_JOBS = 1_000;
@@ -28,7 +30,7 @@ record BackupIndex(
   record FinishedJob(String key, BackupSummary backup) {}
 
   BackupIndex(String owner, List<Entry> backups) {
-    this(owner, backups, Optional.empty(), Optional.empty());
+    this(owner, backups, Optional.empty(), Optional.empty(), Optional.empty());
   }
 
   /// @param contents its [BackupContents]
@@ -69,7 +71,7 @@ record BackupIndex(
     var jobs = new ArrayList<>(finishedJobs.orElse(List.of()));
     jobs.add(job);
     jobs.subList(0, Math.max(0, jobs.size() - MAX_FINISHED_JOBS)).clear();
-    return new BackupIndex(owner, backups, Optional.of(jobs), restoredPlanId);
+    return new BackupIndex(owner, backups, Optional.of(jobs), restoredPlanId, damagedFiles);
   }
 
   boolean isWritableBy(String cluster) {

@@ -24,6 +24,7 @@ record BackupSources(
     ObjectStore store,
     PartitionHost partitions,
     PartitionTransfers transfers,
+    FileCheck.Senders senders,
     ArchiveBackup archive,
     RecordCheck records,
     ClusterRoads roads,
@@ -85,7 +86,7 @@ record BackupSources(
       throw new IOException("the catalog does not answer; see 'depot status'");
     }
     long seen = seenClaim().orElse(0L);
-    var backups = new StoredBackups(store, owner, this::formatLevel);
+    var backups = new StoredBackups(store, owner, this::formatLevel, senders);
     var _ = requireReached(seen, backups.index());
     return backups;
   }

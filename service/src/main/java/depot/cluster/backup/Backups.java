@@ -105,6 +105,7 @@ public final class Backups implements AutoCloseable {
     this.peers = peers;
     store = settings.map(BackupSettings::store);
     var transfers = new PartitionTransfers(identity, topology, peers, partitions.images(), store);
+    var senders = new RemoteFileCheck(topology, peers, store);
     Callable<Marks> uncompared;
     if (settings.isPresent()) {
       BackupSettings given = settings.get();
@@ -116,6 +117,7 @@ public final class Backups implements AutoCloseable {
               given.store(),
               partitions,
               transfers,
+              senders,
               archive,
               records,
               roads,

@@ -2,15 +2,19 @@ package depot.cluster.backup;
 
 import depot.cluster.objectstore.ObjectStore;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Reads files against their checksums, each at most once under one [Claim].
+/// Reads files against their checksums, each at most once under one [Claim]. A partition's files
+/// are read by the node that sent them, so no one node carries the whole store.
 final class FileCheck {
   private static final Logger log = LoggerFactory.getLogger(FileCheck.class);
 
@@ -18,22 +22,51 @@ final class FileCheck {
     T from(ObjectStore store) throws IOException;
   }
 
-  private final ObjectStore store;
-  private final Claim claim;
-  private final Map<StoredFile, Boolean> soundByFile = new ConcurrentHashMap<>();
+  interface Senders {
+    Senders NONE = (_, _, _) -> List.of();
 
-  FileCheck(ObjectStore store, Claim claim) {
-    this.store = store;
-    this.claim = claim;
+    /// Has another node read some files, and returns those that passed. None if it cannot.
+    List<StoredFile> findSound(String node, Claim claim, List<StoredFile> files);
   }
 
-  /// Reads those that have not been read, and returns any that is missing or damaged.
+  private final ObjectStore store;
+  private final Claim claim;
+  private final Senders senders;
+  private final Map<StoredFile, String> senderByFile = new ConcurrentHashMap<>();
+  private final Map<StoredFile, Boolean> soundByFile = new ConcurrentHashMap<>();
+
+  FileCheck(ObjectStore store, Claim claim, Senders senders) {
+    this.store = store;
+    this.claim = claim;
+    this.senders = senders;
+  }
+
+  void noteSenders(Collection<StoredPartition> images) {
+    images.forEach(image -> image.files().forEach(file -> senderByFile.put(file, image.node())));
+  }
+
+  /// Reads those that have not been read, and returns any that is missing or damaged. Only this
+  /// node's own reading fails a file.
   Optional<StoredFile> findDamaged(Stream<StoredFile> files) throws IOException {
     List<StoredFile> all = files.distinct().toList();
+    Map<String, List<StoredFile>> bySender =
+        unread(all)
+            .filter(senderByFile::containsKey)
+            .collect(Collectors.groupingBy(senderByFile::get, TreeMap::new, Collectors.toList()));
+    InParallel.forEach(
+        List.copyOf(bySender.entrySet()),
+        sent ->
+            senders
+                .findSound(sent.getKey(), claim, sent.getValue())
+                .forEach(file -> soundByFile.put(file, true)));
     InParallel.readEach(
-        all.stream().filter(file -> !soundByFile.containsKey(file)).toList(),
+        unread(all).toList(),
         file -> soundByFile.put(file, tryRead(_ -> readWhole(file)).isPresent()));
     return all.stream().filter(this::hasFailed).findFirst();
+  }
+
+  private Stream<StoredFile> unread(List<StoredFile> files) {
+    return files.stream().filter(file -> !soundByFile.containsKey(file));
   }
 
   private StoredFile readWhole(StoredFile file) throws IOException {
@@ -41,10 +74,6 @@ final class FileCheck {
       var _ = file.readBlock(store, block);
     }
     return file;
-  }
-
-  boolean hasPassed(StoredFile file) {
-    return soundByFile.getOrDefault(file, false);
   }
 
   boolean hasFailed(StoredFile file) {

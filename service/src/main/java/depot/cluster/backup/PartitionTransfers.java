@@ -1,6 +1,7 @@
 package depot.cluster.backup;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.objectstore.ObjectStore;
@@ -223,6 +224,7 @@ final class PartitionTransfers {
             image ->
                 StoredPartition.of(
                     image, identity, topology.self().id(), request.earlier(), store, uploader))
+        .map(it -> topology.map().formatLevel() >= FormatLevels.RELEASE_0_4 ? it : it.belowLevel7())
         .map(TaskState::done)
         .orElseThrow(() -> new IOException(BEHIND));
   }

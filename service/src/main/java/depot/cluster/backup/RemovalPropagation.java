@@ -52,7 +52,14 @@ final class RemovalPropagation {
       throws IOException {
     var past = new StoredHistory(store, stored);
     boolean hasLoads = hasRetractedLoads(stored);
-    if (!present.agreesWith(past, stored.version())) {
+    if (!renew
+        && hasLoads
+        && manifest.lastTakingRemoval() <= stored.version()
+        && image.removalsDigest().isPresent()
+        && image.removalsDigest().equals(stored.removalsDigest())) {
+      // The usual case, which reads no run.
+      return new Outcome.Stays();
+    } else if (!present.agreesWith(past, stored.version())) {
       boolean hasRemovals = hasLoads && files.tryRead(_ -> partedAfterRemovals(past)).orElse(false);
       if ((renew || !hasRemovals)
           && files.tryRead(_ -> present.hasEveryChangeOf(past, stored.version())).orElse(false)) {
@@ -114,6 +121,6 @@ final class RemovalPropagation {
             stored.laterReceipts());
     return receipts
         .filter(all -> all.size() <= EmptyRemovals.MAX_RECEIPTS)
-        .map(all -> all.isEmpty() ? stored : stored.with(EmptyRemovals.upTo(image, all)));
+        .map(all -> all.isEmpty() ? stored : stored.withRemovalsOf(image, all));
   }
 }

@@ -47,7 +47,7 @@ final class StoreUpdate {
   /// Adds a backup. The caller commits it.
   BackupSummary take(boolean full, int kept, Instant takenAt) throws IOException {
     try {
-      BackupContents contents = storeCut(full, takenAt);
+      BackupContents contents = storeCut(full, kept, takenAt);
       task.report("reading the new files back");
       return backups.add(contents, takenAt, cluster.topology().map().space().toString(), kept);
     } catch (IOException failure) {
@@ -62,7 +62,7 @@ final class StoreUpdate {
     return today.minusDays(2).datesUntil(today.plusDays(2)).toList();
   }
 
-  private BackupContents storeCut(boolean full, Instant takenAt) throws IOException {
+  private BackupContents storeCut(boolean full, int kept, Instant takenAt) throws IOException {
     // The plans come first, so that none of them is ahead of the drops.
     ArchiveBackup.Listed archive = cluster.archive().list(nightsAround(takenAt));
     int count = cluster.partitionCount();
@@ -72,7 +72,7 @@ final class StoreUpdate {
     cluster.records().requireNoneBeyond(count);
 
     task.report("checking the stored files");
-    Optional<BackupContents> earlier = full ? Optional.empty() : backups.shareable();
+    Optional<BackupContents> earlier = full ? Optional.empty() : backups.shareable(kept);
     List<BackupContents.StoredPlan> plans = storePlans(archive.plans(), earlier);
     var images = new ConcurrentSkipListMap<Integer, StoredPartition>();
     Runnable counter = task.counter(count, "partitions");

@@ -2,6 +2,7 @@ package depot.cluster.backup;
 
 import depot.cluster.backup.RemovalPropagation.OnEmptyRemovals;
 import depot.cluster.backup.RemovalPropagation.Outcome;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.objectstore.ObjectStore;
 import depot.cluster.rpc.JsonCodec;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -24,9 +26,14 @@ import java.util.stream.Stream;
 /// The store's backups under one [Claim], and the rules by which they change. No change counts
 /// before [#commit].
 ///
-/// A backup goes only when a newer one has been read back whole. A damaged one stays until then,
-/// and so does a partition with batches that the cluster lacks: either may be their only copy.
+/// A backup, or one of its partitions, gives way to a newer one only once this job has read every
+/// file of the newer that it does not have itself. So if it could be restored, the newer one can. A
+/// damaged one stays until then, and so does a partition with batches that the cluster lacks:
+/// either may be their only copy.
 final class StoredBackups {
+  /// Each backup scrubs one slice of the old files. It takes a week at the default interval.
+  private static final int MAX_SCRUB_SLICES = 28;
+
   /// @param contents empty if they cannot be read
   private record Backup(BackupIndex.Entry entry, Optional<BackupContents> contents) {
     BackupDefects defects() {
@@ -49,6 +56,7 @@ final class StoredBackups {
   private final FileCheck files;
   private final BackupIndex index;
   private final IntSupplier formatLevel;
+  private final Set<String> damagedKeys;
 
   /// The oldest first.
   private final List<Backup> backups = new ArrayList<>();
@@ -57,17 +65,20 @@ final class StoredBackups {
 
   /// @param owner the cluster whose store it must be
   /// @param formatLevel the cluster's, which may rise at any time
-  StoredBackups(ObjectStore store, String owner, IntSupplier formatLevel) throws IOException {
+  StoredBackups(ObjectStore store, String owner, IntSupplier formatLevel, FileCheck.Senders senders)
+      throws IOException {
     this.store = store;
     this.formatLevel = formatLevel;
     // A stranger's claim would stop the owner's backup.
     var _ = Claim.readIndex(store).requireWritableBy(owner);
     claim = Claim.take(store);
-    files = new FileCheck(store, claim);
+    files = new FileCheck(store, claim, senders);
     index = Claim.readIndex(store).requireWritableBy(owner);
     for (BackupIndex.Entry entry : index.backups()) {
       backups.add(new Backup(entry, files.tryRead(entry::read)));
+      backups.getLast().contents().map(BackupContents::partitions).ifPresent(files::noteSenders);
     }
+    damagedKeys = Set.copyOf(index.damagedFiles().orElse(List.of()));
   }
 
   Claim claim() {
@@ -79,46 +90,83 @@ final class StoredBackups {
     return index;
   }
 
-  /// The newest backup, less the files that are damaged, which it reads them all to find.
-  Optional<BackupContents> shareable() throws IOException {
+  /// The newest backup, less the files that prove damaged. It reads those that are suspect, those
+  /// that a backup which is about to go lacks, and a slice of the rest. So each file is read at
+  /// least once in the life of a backup.
+  Optional<BackupContents> shareable(int kept) throws IOException {
     if (newest().isEmpty()) {
       return Optional.empty();
     }
     BackupContents all = newest().get();
-    var _ = files.findDamaged(all.files());
+    boolean small = all.files().mapToLong(StoredFile::bytes).sum() <= StoredFile.BLOCK_BYTES;
+    int slices = small ? 1 : Math.min(kept, MAX_SCRUB_SLICES);
+    List<Backup> leaving = backups.subList(0, Math.max(0, backups.size() + 1 - kept));
+    Predicate<StoredFile> doubted =
+        doubtedInPlaceOf(
+                Stream.concat(
+                        leaving.stream(),
+                        backups.stream().filter(it -> !it.defects().lacksRemovalsIn().isEmpty()))
+                    .toList())
+            .or(file -> Math.floorMod(file.key().hashCode() - index.lastId(), slices) == 0);
+    var _ = files.findDamaged(all.files().filter(doubted));
+    Predicate<StoredFile> sound = Predicate.not(files::hasFailed);
     return Optional.of(
         new BackupContents(
             all.formatLevel(),
-            all.partitions().stream().map(it -> it.withRunsWhile(files::hasPassed)).toList(),
-            all.plans().stream().filter(it -> files.hasPassed(it.body())).toList(),
+            all.partitions().stream().map(it -> it.withRunsWhile(sound)).toList(),
+            all.plans().stream().filter(it -> sound.test(it.body())).toList(),
             all.ids(),
-            all.roadMaps().stream().filter(it -> files.hasPassed(it.file())).toList(),
+            all.roadMaps().stream().filter(it -> sound.test(it.file())).toList(),
             all.partitionCounts()));
   }
 
-  /// The same for some of its partitions.
+  /// The same for some of its partitions, which may replace those of any backup. It scrubs nothing.
   Map<Integer, StoredPartition> shareable(List<Integer> partitions) throws IOException {
     var stored = new TreeMap<Integer, StoredPartition>();
     for (int partition : partitions) {
       newest().flatMap(it -> it.partition(partition)).ifPresent(it -> stored.put(partition, it));
     }
-    var _ = files.findDamaged(filesOf(stored));
-    stored.replaceAll((_, image) -> image.withRunsWhile(files::hasPassed));
+    var _ = files.findDamaged(filesOf(stored).filter(doubtedInPlaceOf(backups)));
+    stored.replaceAll((_, image) -> image.withRunsWhile(Predicate.not(files::hasFailed)));
     return stored;
+  }
+
+  /// The files that must be read before they are shared, if they may replace those of some backups.
+  private Predicate<StoredFile> doubtedInPlaceOf(List<Backup> replaced) throws IOException {
+    Map<String, Long> sizes = store.list(Claim.DATA);
+    List<Set<StoredFile>> held =
+        replaced.stream().map(it -> it.knownFiles().collect(Collectors.toSet())).toList();
+    Set<StoredFile> suspect =
+        backups.stream().flatMap(it -> suspectsIn(it, sizes)).collect(Collectors.toSet());
+    return file -> suspect.contains(file) || held.stream().anyMatch(it -> !it.contains(file));
+  }
+
+  /// The files that show a sign of damage. All, if a backup was found damaged below format level 7,
+  /// which did not note where.
+  private Stream<StoredFile> suspectsIn(Backup backup, Map<String, Long> sizes) {
+    boolean unlocated = backup.defects().damaged() && index.damagedFiles().isEmpty();
+    return backup
+        .knownFiles()
+        .filter(file ->
+            unlocated
+                || damagedKeys.contains(file.key())
+                || !file.isIn(sizes)
+                || files.hasFailed(file));
   }
 
   private Optional<BackupContents> newest() {
     return backups.reversed().stream().flatMap(it -> it.contents().stream()).findFirst();
   }
 
-  /// Adds a backup once all of it has been read back. The oldest then go, and the others get its
-  /// removals.
+  /// Adds a backup once its new files have been read back. The oldest then go, and the others get
+  /// its removals.
   BackupSummary add(BackupContents contents, Instant takenAt, String space, int kept)
       throws IOException {
     long sentBytes =
         contents.files().filter(file -> claim.wrote(file.key())).mapToLong(StoredFile::bytes).sum();
     BackupSummary summary = contents.summary(index.lastId() + 1, takenAt, space, sentBytes);
-    requireSound(contents.files());
+    files.noteSenders(contents.partitions());
+    requireSound(contents.files().filter(file -> claim.wrote(file.key())));
     backups.add(write(summary, contents));
     backups.subList(0, Math.max(0, backups.size() - kept)).clear();
     storeRemovals(
@@ -130,7 +178,8 @@ final class StoredBackups {
 
   /// Gives every backup the removals of these images of the cluster's partitions.
   void storeRemovals(Map<Integer, StoredPartition> images) throws IOException {
-    requireSound(filesOf(images));
+    files.noteSenders(images.values());
+    requireSound(filesOf(images).filter(file -> claim.wrote(file.key())));
     var outcomes = new ConcurrentSkipListMap<Integer, List<Outcome>>();
     InParallel.readEach(
         List.copyOf(images.entrySet()),
@@ -186,6 +235,12 @@ final class StoredBackups {
         lacking.add(partition);
       }
     });
+    Set<StoredFile> held = old.knownFiles().collect(Collectors.toSet());
+    if (files.findDamaged(filesOf(replacements).filter(it -> !held.contains(it))).isPresent()) {
+      // The next job shares no such file, and replaces these.
+      lacking.addAll(replacements.keySet());
+      replacements.clear();
+    }
     Optional<BackupContents> contents =
         old.contents().map(it -> it.with(replacements, formatLevel.getAsInt()));
     Backup next =
@@ -266,22 +321,20 @@ final class StoredBackups {
       throw new IOException(
           "the index of the backup store %s has changed during this job".formatted(store));
     }
+    List<StoredFile> needed = backups.stream().flatMap(Backup::knownFiles).distinct().toList();
     var next =
         new BackupIndex(
-            owner, entries, index.finishedJobs(), restoredPlanId.or(index::restoredPlanId));
-    claim.commit(
-        store,
-        job.map(next::with).orElse(next),
-        backups.stream().flatMap(Backup::knownFiles).toList());
+            owner,
+            entries,
+            index.finishedJobs(),
+            restoredPlanId.or(index::restoredPlanId),
+            Optional.of(needed.stream().filter(files::hasFailed).map(StoredFile::key).toList())
+                .filter(_ -> formatLevel.getAsInt() >= FormatLevels.RELEASE_0_4));
+    claim.commit(store, job.map(next::with).orElse(next), needed);
   }
 
-  /// It reads an old backup only if there is a sign of damage.
   private boolean isDamaged(Backup backup, Map<String, Long> sizes) throws IOException {
-    boolean suspect =
-        backup.defects().damaged()
-            || backup.knownFiles().anyMatch(file -> !file.isIn(sizes) || files.hasFailed(file));
-    return backup.contents().isEmpty()
-        || (suspect && files.findDamaged(backup.knownFiles()).isPresent());
+    return backup.contents().isEmpty() || files.findDamaged(suspectsIn(backup, sizes)).isPresent();
   }
 
   private Backup write(BackupSummary summary, BackupContents contents) throws IOException {

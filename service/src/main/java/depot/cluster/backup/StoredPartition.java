@@ -27,6 +27,8 @@ import java.util.stream.Stream;
 /// @param node whose replica it is. Replicas merge differently, so that one shares most with it
 /// @param lastRemoval see [PartitionImage#lastRemoval]. Release 0.2.0 counted only those that took
 ///   drops
+/// @param removalsDigest stands for the history up to the latest removal that it has, of its own or
+///   among its [EmptyRemovals]. From format level 7
 record StoredPartition(
     String cluster,
     String node,
@@ -35,11 +37,23 @@ record StoredPartition(
     long lastRemoval,
     StoredFile manifest,
     List<Run> runs,
-    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<EmptyRemovals> emptyRemovals) {
+    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<EmptyRemovals> emptyRemovals,
+    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> removalsDigest) {
 
   /// @param to its last version
   /// @param digest of that version
-  record Run(String name, long to, long digest, boolean pendingRemoval, StoredFile file) {}
+  /// @param changes its [RunChanges#hashOf], so that no later backup reads it. From format level 7
+  record Run(
+      String name,
+      long to,
+      long digest,
+      boolean pendingRemoval,
+      StoredFile file,
+      @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> changes) {
+    Run with(Optional<Long> hash) {
+      return new Run(name, to, digest, pendingRemoval, file, hash);
+    }
+  }
 
   record RestoredFile(long bytes, RunChanges.Bytes content) {}
 
@@ -70,7 +84,8 @@ record StoredPartition(
                 run.to(),
                 image.digestAt(run.to()),
                 run.pendingRemoval(),
-                uploader.write(run.bytes())));
+                uploader.write(run.bytes()),
+                Optional.of(changesIn(run))));
       }
     }
     byte[] manifest = image.manifest(runs.stream().map(Run::name).toList());
@@ -82,6 +97,23 @@ record StoredPartition(
         image.lastRemoval(),
         uploader.write(MemorySegment.ofArray(manifest)),
         runs,
+        Optional.empty(),
+        Optional.of(
+            Long.rotateLeft(image.lastRemoval(), Integer.SIZE)
+                + image.digestAt(image.lastRemoval())));
+  }
+
+  /// Without what a node below format level 7 cannot read.
+  StoredPartition belowLevel7() {
+    return new StoredPartition(
+        cluster,
+        node,
+        version,
+        drops,
+        lastRemoval,
+        manifest,
+        runs.stream().map(run -> run.with(Optional.empty())).toList(),
+        emptyRemovals,
         Optional.empty());
   }
 
@@ -92,25 +124,33 @@ record StoredPartition(
         && !image.hasRunEndingAt(shared.getLast().to(), shared.getLast().digest())) {
       shared.removeLast();
     }
-    return shared.isEmpty() || haveSameChanges(shared, image, store) ? shared : List.of();
+    for (int at = 0; at < shared.size(); at++) {
+      Run run = shared.get(at);
+      if (run.changes().isEmpty()) {
+        shared.set(
+            at,
+            run.with(Optional.of(RunChanges.hashOf(run.file().parts(store), run.file().bytes()))));
+      }
+    }
+    return shared.isEmpty() || haveSameChanges(shared, image) ? shared : List.of();
   }
 
   /// Lost changes that are sent again reach the same digest under other ids, or in another order.
-  private static boolean haveSameChanges(List<Run> stored, PartitionImage image, ObjectStore store)
+  private static boolean haveSameChanges(List<Run> stored, PartitionImage image)
       throws IOException {
-    long difference = 0;
-    for (Run run : stored) {
-      difference += RunChanges.hashOf(run.file().parts(store), run.file().bytes());
-    }
+    long difference = stored.stream().mapToLong(run -> run.changes().orElseThrow()).sum();
     for (PartitionImage.Run run : image.runs()) {
       if (run.to() <= stored.getLast().to()) {
-        difference -=
-            RunChanges.hashOf(
-                (at, length) -> run.bytes().asSlice(at, length).toArray(ValueLayout.JAVA_BYTE),
-                run.bytes().byteSize());
+        difference -= changesIn(run);
       }
     }
     return difference == 0;
+  }
+
+  private static long changesIn(PartitionImage.Run run) throws IOException {
+    return RunChanges.hashOf(
+        (at, length) -> run.bytes().asSlice(at, length).toArray(ValueLayout.JAVA_BYTE),
+        run.bytes().byteSize());
   }
 
   Marks.Mark markOf(int partition) {
@@ -121,9 +161,18 @@ record StoredPartition(
     return runs.isEmpty() ? 0 : runs.getLast().digest();
   }
 
-  StoredPartition with(EmptyRemovals later) {
+  /// With the removals of a later image, none of which took a drop.
+  StoredPartition withRemovalsOf(StoredPartition later, List<BackupReceipt> receipts) {
     return new StoredPartition(
-        cluster, node, version, drops, lastRemoval, manifest, runs, Optional.of(later));
+        cluster,
+        node,
+        version,
+        drops,
+        lastRemoval,
+        manifest,
+        runs,
+        Optional.of(EmptyRemovals.upTo(later, receipts)),
+        later.removalsDigest);
   }
 
   List<BackupReceipt> laterReceipts() {
@@ -140,6 +189,7 @@ record StoredPartition(
         lastRemoval,
         manifest,
         runs.stream().takeWhile(run -> isSound.test(run.file())).toList(),
+        Optional.empty(),
         Optional.empty());
   }
 

@@ -2,6 +2,7 @@ package depot.cluster.objectstore;
 
 import depot.runtime.Threads;
 import depot.store.DurableFiles;
+import depot.store.UncachedFile;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.FileSystemException;
@@ -55,7 +56,7 @@ public final class DirectoryStore implements ObjectStore {
   public Optional<byte[]> get(String key) throws IOException {
     return call(() -> {
       try {
-        return Optional.of(Files.readAllBytes(root.resolve(key)));
+        return Optional.of(UncachedFile.readAllBytes(root.resolve(key)));
       } catch (NoSuchFileException _) {
         return Optional.empty();
       }

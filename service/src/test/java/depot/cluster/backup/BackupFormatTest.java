@@ -12,6 +12,7 @@ class BackupFormatTest {
     FormatSamples.checkCodec("backup job", BackupJob.class);
     FormatSamples.checkCodec("backup upload", PartitionTransfers.Upload.class);
     FormatSamples.checkCodec("backup download", PartitionTransfers.Download.class);
+    FormatSamples.checkCodec("backup check", RemoteFileCheck.Request.class);
     FormatSamples.checkCodec("backup task", TaskState.class);
   }
 }

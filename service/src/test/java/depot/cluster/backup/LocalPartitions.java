@@ -27,6 +27,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /// A cluster's partitions in this process, with the steps of its backup jobs.
@@ -37,6 +38,7 @@ final class LocalPartitions implements AutoCloseable {
   final MemoryStore objects = new MemoryStore();
   final List<PartitionStore> partitions = new ArrayList<>();
   int formatLevel = FormatLevels.RELEASE_0_3;
+  FileCheck.Senders senders = FileCheck.Senders.NONE;
   private final Map<StoredPartition, List<Double>> dropsByImage = new HashMap<>();
   private final Path directory;
   private String identity = "first";
@@ -59,10 +61,13 @@ final class LocalPartitions implements AutoCloseable {
 
   BackupSummary take(int kept) throws IOException {
     StoredBackups backups = claim();
+    Optional<BackupContents> earlier = backups.shareable(kept);
     var contents =
         new BackupContents(
             formatLevel,
-            List.copyOf(upload(backups).values()),
+            List.copyOf(
+                upload(backups, partition -> earlier.flatMap(it -> it.partition(partition)))
+                    .values()),
             List.of(),
             new ArchiveBackup.Ids(0, 0, Map.of(), Optional.empty()),
             List.of(),
@@ -75,7 +80,10 @@ final class LocalPartitions implements AutoCloseable {
   /// @throws BackupRefusedException unless every backup has them
   void storeRemovals() throws IOException {
     StoredBackups backups = claim();
-    backups.storeRemovals(upload(backups));
+    Map<Integer, StoredPartition> earlier =
+        backups.shareable(IntStream.range(0, partitions.size()).boxed().toList());
+    backups.storeRemovals(
+        upload(backups, partition -> Optional.ofNullable(earlier.get(partition))));
     backups.lackRemovalFrom(partitions.size());
     backups.commit(identity, Optional.empty());
     backups.requireRemovalsIn(_ -> true);
@@ -141,12 +149,11 @@ final class LocalPartitions implements AutoCloseable {
   }
 
   private StoredBackups claim() throws IOException {
-    return new StoredBackups(objects, identity, () -> formatLevel);
+    return new StoredBackups(objects, identity, () -> formatLevel, senders);
   }
 
-  private SortedMap<Integer, StoredPartition> upload(StoredBackups backups) throws IOException {
-    Map<Integer, StoredPartition> earlier =
-        backups.shareable(IntStream.range(0, partitions.size()).boxed().toList());
+  private SortedMap<Integer, StoredPartition> upload(
+      StoredBackups backups, IntFunction<Optional<StoredPartition>> earlier) throws IOException {
     var images = new TreeMap<Integer, StoredPartition>();
     for (int partition = 0; partition < partitions.size(); partition++) {
       try (PartitionImage image = partitions.get(partition).image()) {
@@ -156,7 +163,7 @@ final class LocalPartitions implements AutoCloseable {
                 image,
                 identity,
                 "node",
-                Optional.ofNullable(earlier.get(partition)),
+                earlier.apply(partition),
                 objects,
                 content -> StoredFile.write(objects, backups.claim(), content, () -> {})));
       }

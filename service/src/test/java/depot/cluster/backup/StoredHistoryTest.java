@@ -34,7 +34,9 @@ class StoredHistoryTest {
               0,
               image.manifest(),
               List.of(
-                  new StoredPartition.Run(run.name(), versions, run.digest(), false, run.file())),
+                  new StoredPartition.Run(
+                      run.name(), versions, run.digest(), false, run.file(), Optional.empty())),
+              Optional.empty(),
               Optional.empty());
       var history = new StoredHistory(cluster.objects, stretched);
 
