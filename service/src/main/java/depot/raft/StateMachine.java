@@ -1,5 +1,7 @@
 package depot.raft;
 
+import java.util.Set;
+import java.util.List;
 import depot.store.UnknownFormatException;
 import depot.store.VersionDigest;
 import java.io.IOException;
@@ -47,6 +49,17 @@ public interface StateMachine {
   ///
   /// @throws IOException if the file is damaged or can't be read
   void verify(Path file) throws IOException;
+
+  /// Those of a checkpoint's files that only old versions need, and that a copy may leave out.
+  default Set<String> dispensableAmong(List<String> names) {
+    return Set.of();
+  }
+
+  /// Makes a whole checkpoint of a copy that lacks such files, and returns the names of the files
+  /// that it has replaced for that. It may be called before [#restore].
+  default Set<String> forgetAbsent(Path copy) throws IOException {
+    return Set.of();
+  }
 
   /// Checks the working files that no checkpoint holds yet, from a background thread.
   ///

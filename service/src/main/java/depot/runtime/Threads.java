@@ -91,7 +91,8 @@ public final class Threads {
     }
   }
 
-  private static <E extends Exception> E causeOf(ExecutionException e, Class<E> failure)
+  /// A task's checked exception. Any other failure is thrown as it is.
+  public static <E extends Exception> E causeOf(ExecutionException e, Class<E> failure)
       throws InterruptedException {
     return switch (Objects.requireNonNull(e.getCause())) {
       case RuntimeException unchecked -> throw unchecked;

@@ -182,6 +182,10 @@ record StoreManifest(
         state);
   }
 
+  StoreManifest withRuns(List<String> others) {
+    return new StoreManifest(shard, version, drops, digest, others, parts, pins, loads, removals, unpurged, forgottenErasure, masks, state);
+  }
+
   byte[] encode() {
     byte[] encodedLoads = LoadFormat.encode(loads);
     byte[] encodedPlaces = unpurged.map(UnpurgedPlaces::encode).orElse(new byte[0]);

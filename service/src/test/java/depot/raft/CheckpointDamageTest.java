@@ -65,6 +65,17 @@ class CheckpointDamageTest {
   }
 
   @Test
+  void soItDoesIfThatPieceOvertakesTheOthers() throws IOException {
+    var reports = new ArrayList<String>();
+    var source = new CatchUpSource(replicaDir, reports::add);
+    source.manifest();
+    var last = new ReplicationMethod.FileRange(TestGroup.GROUP, item.digest(), FILE_BYTES - (1 << 20));
+
+    assertThatThrownBy(() -> source.piece(last)).hasMessageContaining("fails its checksum");
+    assertThat(reports).hasSize(1);
+  }
+
+  @Test
   void damageThatWasFoundIsNotForgottenInARestart() throws IOException {
     var first = new StoredReplica(replicaDir);
     assertThat(first.hasValidCheckpoint()).isTrue();

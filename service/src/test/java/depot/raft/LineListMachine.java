@@ -1,5 +1,6 @@
 package depot.raft;
 
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -18,6 +19,8 @@ import java.util.function.LongUnaryOperator;
 /// A state machine that keeps every command. A checkpoint adds one immutable file and links the
 /// earlier ones, as a partition does. The empty command changes nothing.
 public final class LineListMachine implements StateMachine {
+  private static final String OLD_VERSIONS = "999999999";
+
   private final Path directory;
   private final List<String> lines = new ArrayList<>();
   private int filed;
@@ -45,6 +48,12 @@ public final class LineListMachine implements StateMachine {
   /// May change the digest that a peer is told.
   volatile LongUnaryOperator beforeDigestIsTold = digest -> digest;
 
+  /// Whether its checkpoints have a file that a copy may leave out.
+  volatile boolean keepsOldVersions;
+
+  /// Whether the checkpoint that it last restored had that file.
+  volatile boolean restoredOldVersions;
+
   public LineListMachine(Path directory) {
     this.directory = directory;
   }
@@ -64,6 +73,7 @@ public final class LineListMachine implements StateMachine {
     DurableFiles.deleteTree(directory);
     Files.createDirectories(directory);
     lines.clear();
+    restoredOldVersions = Files.exists(checkpoint.resolve(OLD_VERSIONS));
     for (Path file : DurableFiles.list(checkpoint)) {
       lines.addAll(
           Files.readAllLines(Files.createLink(directory.resolve(DurableFiles.name(file)), file)));
@@ -128,14 +138,22 @@ public final class LineListMachine implements StateMachine {
   @Override
   public synchronized void verify(Path file) throws IOException {
     List<String> found = Files.readAllLines(file);
-    int first = Integer.parseInt(DurableFiles.name(file));
+    int first = Math.min(lines.size(), Integer.parseInt(DurableFiles.name(file)));
     if (!found.equals(lines.subList(first, Math.min(lines.size(), first + found.size())))) {
       throw new IOException(file + " is not what was written");
     }
   }
 
   @Override
+  public Set<String> dispensableAmong(List<String> names) {
+    return Set.of(OLD_VERSIONS);
+  }
+
+  @Override
   public synchronized void checkpoint(Path into) throws IOException {
+    if (keepsOldVersions && !Files.exists(directory.resolve(OLD_VERSIONS))) {
+      Files.createFile(directory.resolve(OLD_VERSIONS));
+    }
     if (filed < lines.size()) {
       Path file = directory.resolve("%09d".formatted(filed));
       Files.write(file, lines.subList(filed, lines.size()));

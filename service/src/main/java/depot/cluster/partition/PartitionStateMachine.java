@@ -1,5 +1,6 @@
 package depot.cluster.partition;
 
+import depot.store.LiveRuns;
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.formats.DropBinary;
 import depot.geometry.Drops;
@@ -190,6 +191,20 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       PartitionStore.verify(file);
     } catch (DamagedSegmentException | InternalError damage) {
       throw new IOException("%s is damaged: %s".formatted(file, damage.getMessage()), damage);
+    }
+  }
+
+  @Override
+  public Set<String> dispensableAmong(List<String> names) {
+    return LiveRuns.mergedAmong(names);
+  }
+
+  @Override
+  public Set<String> forgetAbsent(Path copy) throws IOException {
+    try {
+      return Set.of(LiveRuns.forgetAbsent(copy));
+    } catch (DamagedSegmentException damage) {
+      throw new IOException("%s is damaged: %s".formatted(copy, damage.getMessage()), damage);
     }
   }
 

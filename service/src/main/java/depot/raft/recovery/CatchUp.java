@@ -1,5 +1,6 @@
 package depot.raft.recovery;
 
+import java.util.ArrayList;
 import depot.raft.StateMachine;
 import depot.raft.storage.AppliedVersion;
 import depot.raft.storage.Checkpoint;
@@ -74,10 +75,13 @@ public final class CatchUp {
   private final String group;
   private final Runnable onProgress;
   private final Runnable yieldPoint;
+  private final boolean urgent;
   private volatile long askedAtNanos = System.nanoTime();
 
   /// @param onProgress is run whenever entries or a manifest have arrived
   /// @param yieldPoint is run before each piece of a large file, and may block
+  /// @param urgent whether the group takes no writes until a copy has ended. It then leaves out what
+  ///   only old versions need. Any other copy keeps that, or a series of moves would lose it
   public CatchUp(
       ReplicationClient peerClient,
       TransferLimit transfers,
@@ -85,7 +89,8 @@ public final class CatchUp {
       StateMachine machine,
       String source,
       Runnable onProgress,
-      Runnable yieldPoint) {
+      Runnable yieldPoint, boolean urgent) {
+    this.urgent = urgent;
     this.yieldPoint = yieldPoint;
     this.onProgress = onProgress;
     this.peerClient = peerClient;
@@ -207,7 +212,8 @@ public final class CatchUp {
   }
 
   private void copyCheckpoint() throws IOException, InterruptedException {
-    CheckpointManifest manifest = ask(ReplicationMethod.MANIFEST, group);
+    CheckpointManifest offered = ask(ReplicationMethod.MANIFEST, group);
+    CheckpointManifest manifest = wantedOf(offered);
     if (stored.hasValidCheckpoint() && !stored.checkpointPosition().precedes(manifest.position())) {
       throw new SourceException(source + " has neither the entries nor a newer checkpoint");
     }
@@ -220,11 +226,15 @@ public final class CatchUp {
     stored.items().forEach(i -> local.put(i.digest(), stored.checkpoint().orElseThrow().file(i)));
     downloadSmallFiles(manifest, local.keySet());
     Path files = Checkpoint.begin(stored.replicaDir().directory());
+    var pieces = new PieceStream(transfers, group, source);
     for (CheckpointManifest.Item item : manifest.items()) {
       Path localCopy = local.get(item.digest());
       Files.createLink(
           files.resolve(item.name()),
-          localCopy != null && item.describes(localCopy) ? localCopy : download(item, yieldPoint));
+          localCopy != null && item.describes(localCopy) ? localCopy : download(item, pieces, yieldPoint));
+    }
+    if (manifest.items().size() < offered.items().size()) {
+      manifest = withoutSkipped(files, manifest);
     }
     requireKeepsVersion(files, manifest.position());
     Checkpoint.addHistory(
@@ -236,6 +246,28 @@ public final class CatchUp {
     stored.install(manifest);
   }
 
+  private CheckpointManifest wantedOf(CheckpointManifest offered) {
+    if (!urgent) {
+      return offered;
+    }
+    Set<String> skipped =
+        machine.dispensableAmong(offered.items().stream().map(CheckpointManifest.Item::name).toList());
+    Set<String> held = stored.items().stream().map(CheckpointManifest.Item::digest).collect(Collectors.toSet());
+    return offered.with(
+        offered.items().stream().filter(it -> !skipped.contains(it.name()) || held.contains(it.digest())).toList());
+  }
+
+  /// Has the state machine make a whole checkpoint of the files that were copied.
+  private CheckpointManifest withoutSkipped(Path files, CheckpointManifest copied) throws IOException {
+    Set<String> replaced = machine.forgetAbsent(files);
+    var items = new ArrayList<CheckpointManifest.Item>();
+    for (CheckpointManifest.Item item : copied.items()) {
+      Path file = files.resolve(item.name());
+      items.add(replaced.contains(item.name()) ? Checkpoint.describeNew(file, machine) : item);
+    }
+    return copied.with(items);
+  }
+
   /// A file of one piece costs a round trip and a sync, and little work. So these are fetched side
   /// by side, and do not give way to other work.
   private void downloadSmallFiles(CheckpointManifest manifest, Set<String> heldDigests)
@@ -243,7 +275,7 @@ public final class CatchUp {
     var byDigest = new LinkedHashMap<String, Callable<Path>>();
     for (CheckpointManifest.Item item : manifest.items()) {
       if (item.bytes() <= CatchUpSource.PIECE_BYTES && !heldDigests.contains(item.digest())) {
-        byDigest.put(item.digest(), () -> download(item, () -> {}));
+        byDigest.put(item.digest(), () -> download(item, new PieceStream(transfers, group, source), () -> {}));
       }
     }
     Threads.runAll("copy-" + group, SMALL_FILES_AT_ONCE, IOException.class, byDigest.values());
@@ -287,7 +319,7 @@ public final class CatchUp {
   /// The file is `DIGEST.partial` while it grows, and an interrupted attempt is resumed. It is
   /// `DIGEST.syncing` during its one sync, and never taken up again from there, since a second sync
   /// would hide a failure of the first. Only a synced and verified file is named `DIGEST`.
-  private Path download(CheckpointManifest.Item item, Runnable beforePiece)
+  private Path download(CheckpointManifest.Item item, PieceStream pieces, Runnable beforePiece)
       throws IOException, InterruptedException {
     Path file = stored.replicaDir().incoming().resolve(item.digest());
     if (item.describes(file)) {
@@ -298,29 +330,14 @@ public final class CatchUp {
     Files.deleteIfExists(syncing);
     try (var out =
         FileChannel.open(partial, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
-      while (out.size() < item.bytes()) {
-        beforePiece.run();
-        appendPiece(new ReplicationMethod.FileRange(group, item.digest(), out.size()), out);
-      }
+      pieces.copy(
+          offset -> ask(ReplicationMethod.FILE, new ReplicationMethod.FileRange(group, item.digest(), offset)).getValue(),
+          out.size(), item.bytes(), Channels.newOutputStream(out), beforePiece);
       Files.move(partial, syncing, StandardCopyOption.ATOMIC_MOVE);
       out.force(true);
     }
     item.verify(syncing, _ -> {});
     return Files.move(syncing, file, StandardCopyOption.ATOMIC_MOVE);
-  }
-
-  private void appendPiece(ReplicationMethod.FileRange range, FileChannel out)
-      throws IOException, InterruptedException {
-    TransferLimit.Turn turn = transfers.acquire(group, source);
-    try {
-      ByteString piece = ask(ReplicationMethod.FILE, range).getValue();
-      if (piece.isEmpty()) {
-        throw new SourceException("%s has nothing at %s".formatted(source, range));
-      }
-      piece.newInput().transferTo(Channels.newOutputStream(out));
-    } finally {
-      turn.release();
-    }
   }
 
   private <Q, R> R ask(ReplicationMethod<Q, R> call, Q request) throws SourceException {

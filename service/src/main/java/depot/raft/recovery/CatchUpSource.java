@@ -35,6 +35,9 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 public final class CatchUpSource {
   static final int PIECE_BYTES = 1 << 20;
 
+  /// As far as a piece can overtake others.
+  private static final long MAX_UNHASHED_BYTES = (long) TransferLimit.MAX_READ_AHEAD * PIECE_BYTES;
+
   private record Offer(CheckpointManifest.Item item, Path file) {}
 
   private final ReplicaDirectory replicaDir;
@@ -45,10 +48,37 @@ public final class CatchUpSource {
   /// By digest: the files of the manifests that have been served recently.
   private final Map<String, Offer> offered = new ConcurrentHashMap<>();
 
-  /// The hash of what has been served of a file, keyed by the piece that comes next. A copy that is
-  /// resumed after a pause has none, and is checked by the receiver alone.
-  private final Map<ReplicationMethod.FileRange, MessageDigest> hashedUpTo =
-      new ConcurrentHashMap<>();
+  /// By digest. A copy that is resumed after a pause has none, and is checked by the receiver alone.
+  private final Map<String, RunningHash> hashes = new ConcurrentHashMap<>();
+
+  /// Hashes a file as far as it has been served. Its pieces may be asked for in any order, and by
+  /// several peers.
+  private static final class RunningHash {
+    private final MessageDigest hash = Digest.sha256();
+    private long hashedBytes;
+    private boolean complete;
+    private boolean failed;
+
+    synchronized boolean isComplete() {
+      return complete;
+    }
+
+    /// Says whether the file may still be sound.
+    synchronized boolean passes(Offer offer, long offset, byte[] piece) throws IOException {
+      long end = offset + piece.length;
+      if (end <= hashedBytes || offset - hashedBytes > MAX_UNHASHED_BYTES) {
+        return !failed;
+      }
+      while (hashedBytes < end) {
+        byte[] next = hashedBytes == offset ? piece : read(offer, hashedBytes);
+        hash.update(next);
+        hashedBytes += next.length;
+      }
+      complete = hashedBytes == offer.item.bytes();
+      failed = complete && !HexFormat.of().formatHex(hash.digest()).equals(offer.item.digest());
+      return !failed;
+    }
+  }
 
   public CatchUpSource(ReplicaDirectory replicaDir, Consumer<String> onDamage) {
     this.replicaDir = replicaDir;
@@ -68,8 +98,10 @@ public final class CatchUpSource {
   public CheckpointManifest manifest() throws IOException {
     if (!isServingCopy()) {
       offered.clear();
-      hashedUpTo.clear();
+      hashes.clear();
     }
+    // A file may have been damaged since it was last served whole.
+    hashes.values().removeIf(RunningHash::isComplete);
     servedAtNanos = System.nanoTime();
     Checkpoint checkpoint =
         Checkpoint.latest(replicaDir.directory())
@@ -90,26 +122,28 @@ public final class CatchUpSource {
     if (offer == null || range.offset() < 0 || range.offset() >= offer.item.bytes()) {
       throw new IOException("nothing is offered at " + range);
     }
-    var piece = new byte[(int) Math.min(PIECE_BYTES, offer.item.bytes() - range.offset())];
-    try (var in = new RandomAccessFile(offer.file.toFile(), "r")) {
-      in.seek(range.offset());
-      in.readFully(piece);
+    try {
+      byte[] piece = read(offer, range.offset());
+      RunningHash hash = hashes.computeIfAbsent(range.digest(), _ -> new RunningHash());
+      if (!hash.passes(offer, range.offset(), piece)) {
+        throw new IOException("it fails its checksum");
+      }
+      return UnsafeByteOperations.unsafeWrap(piece);
     } catch (IOException e) {
+      hashes.remove(range.digest());
       throw Files.exists(offer.file)
           ? reportAsDamage(new IOException(offer.file + ": " + e, e))
           : e;
     }
-    MessageDigest hash = range.offset() == 0 ? Digest.sha256() : hashedUpTo.remove(range);
-    if (hash != null) {
-      hash.update(piece);
-      long end = range.offset() + piece.length;
-      if (end < offer.item.bytes()) {
-        hashedUpTo.put(new ReplicationMethod.FileRange(range.group(), range.digest(), end), hash);
-      } else if (!HexFormat.of().formatHex(hash.digest()).equals(range.digest())) {
-        throw reportAsDamage(new IOException(offer.file + " fails its checksum"));
-      }
+  }
+
+  private static byte[] read(Offer offer, long offset) throws IOException {
+    var piece = new byte[(int) Math.min(PIECE_BYTES, offer.item.bytes() - offset)];
+    try (var in = new RandomAccessFile(offer.file.toFile(), "r")) {
+      in.seek(offset);
+      in.readFully(piece);
     }
-    return UnsafeByteOperations.unsafeWrap(piece);
+    return piece;
   }
 
   /// A file that is gone may only have been trimmed.

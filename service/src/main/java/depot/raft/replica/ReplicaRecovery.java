@@ -417,7 +417,7 @@ final class ReplicaRecovery {
                   machine,
                   source,
                   () -> handle.show(copying),
-                  yieldPoint(gate))
+                  yieldPoint(gate), isUrgent(gate))
               .reach(theirs);
         } catch (CatchUp.SourceException e) {
           refusals.add(e.getMessage());
@@ -452,8 +452,11 @@ final class ReplicaRecovery {
 
   /// Only a newcomer gives way to other work, and only while two replicas run.
   private Runnable yieldPoint(RestartGate gate) {
-    long running = gate.holders().stream().filter(it -> it.getValue().running()).count();
-    return running < 2 || gate.members().includes(self) ? () -> {} : ratisServer.yieldPoints.get();
+    return isUrgent(gate) || gate.members().includes(self) ? () -> {} : ratisServer.yieldPoints.get();
+  }
+
+  private static boolean isUrgent(RestartGate gate) {
+    return gate.holders().stream().filter(it -> it.getValue().running()).count() < 2;
   }
 
   private Blocked waitingForSuccessors(RestartGate gate) {

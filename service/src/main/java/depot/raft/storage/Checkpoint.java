@@ -126,13 +126,19 @@ public record Checkpoint(Path directory, long serial, LogPosition position) {
     for (Path file : DurableFiles.list(successorFiles)) {
       CheckpointManifest.Item item = known.get(DurableFiles.name(file));
       if (item == null || !Files.isSameFile(file, file(item))) {
-        item = CheckpointManifest.Item.describe(file, _ -> {});
-        machine.verify(file);
-        DurableFiles.sync(file);
+        item = describeNew(file, machine);
       }
       items.add(item);
     }
     return items;
+  }
+
+  /// The same for one file that the state machine has written.
+  public static CheckpointManifest.Item describeNew(Path file, StateMachine machine) throws IOException {
+    var item = CheckpointManifest.Item.describe(file, _ -> {});
+    machine.verify(file);
+    DurableFiles.sync(file);
+    return item;
   }
 
   public Path files() {

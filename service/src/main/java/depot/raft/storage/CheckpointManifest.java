@@ -96,6 +96,10 @@ public record CheckpointManifest(
     items = List.copyOf(items);
   }
 
+  public CheckpointManifest with(List<Item> others) {
+    return new CheckpointManifest(format, group, position, members, others);
+  }
+
   public byte[] encode() {
     byte[] json = ReplicationJson.encode(this);
     return ByteBuffer.allocate(DIGEST_DIGITS + json.length).put(digestOf(json)).put(json).array();

@@ -65,7 +65,7 @@ public final class ReplicationClient implements AutoCloseable {
               .channelType(NioSocketChannel.class)
               .proxyDetector(_ -> null)
               .disableRetry()
-              .flowControlWindow(ReplicationMethod.WINDOW_BYTES)
+              .flowControlWindow(ReplicationMethod.REPLY_WINDOW_BYTES)
               .disableServiceConfigLookUp()
               .idleTimeout(1, TimeUnit.MINUTES)
               .maxInboundMessageSize(ReplicationMethod.MAX_MESSAGE_BYTES)

@@ -40,6 +40,9 @@ public record ReplicationMethod<Q, R>(MethodDescriptor<Q, R> method) {
   /// Fixed, or gRPC would follow messages with pings to measure the link. It holds two appends.
   static final int WINDOW_BYTES = 4 << 20;
 
+  /// The same for replies. It is renewed by halves, and one half holds the pieces of a copy.
+  static final int REPLY_WINDOW_BYTES = 32 << 20;
+
   static final Metadata.Key<byte[]> CREDENTIAL = key("credential-bin");
   static final Metadata.Key<byte[]> CLUSTER = key("cluster-bin");
   static final Metadata.Key<byte[]> SENDER = key("sender-bin");
