@@ -1,5 +1,6 @@
 package depot.store;
 
+import depot.shard.ShardState;
 import depot.geometry.Space;
 import depot.load.Load;
 import depot.plan.ShardId;
@@ -15,8 +16,9 @@ final class ImageCheck {
   private ImageCheck() {}
 
   /// @param restore the open load that it is to complete
+  /// @return its seal and its lineage
   /// @throws IllegalArgumentException or [DamagedSegmentException] if it is not sound
-  static void requireSound(Path image, ShardId shard, Space space, Load restore, Path scratch)
+  static ShardState requireSound(Path image, ShardId shard, Space space, Load restore, Path scratch)
       throws IOException {
     int partition = restore.partition();
     StoreManifest manifest = StoreManifest.read(shard, image);
@@ -36,9 +38,10 @@ final class ImageCheck {
         new PartitionStore(
             shard, space, image, scratch, StoreSettings.DEFAULT, InstantSource.system())) {
       require(
-          store.openLoads().stream().noneMatch(load -> load.manifest().restore()),
+          store.openLoads().stream().noneMatch(load -> load.manifest().restore() && !load.id().equals(restore.id())),
           "it has an unfinished restore");
     }
+    return manifest.state();
   }
 
   private static void requireSoundRun(Path file) throws IOException {

@@ -568,14 +568,14 @@ public final class PartitionStore implements AutoCloseable {
   }
 
   /// Takes back all that an open restore has brought: staged files, and from before format level 7
-  /// also drops, receipts and loads. It stays open. One that has ended is left as it is.
+  /// also drops, receipts and loads. It stays open. One that has ended, or whose image is installed, is left as it is.
   ///
   /// @param savedDrops how many drops the caller has a copy of
   /// @throws RefusedException if there is no such restore, or it has more drops
   public synchronized void clearRestore(String restoreId, long savedDrops) throws IOException {
     requireOpen();
     Load load = contents.loads.require(restoreId);
-    if (!load.manifest().restore() || !load.isOpen()) {
+    if (!load.manifest().restore() || !load.isOpen() || isSealed()) {
       return;
     } else if (contents.drops() > savedDrops) {
       throw new RefusedException(
@@ -627,41 +627,48 @@ public final class PartitionStore implements AutoCloseable {
     return awaitsImage(restoreId) ? staged.append(chunk) : chunk.fileBytes();
   }
 
-  /// A checkpoint of the staged image, in which the restore is complete. It lasts until this store
-  /// is closed. Empty if the restore has ended.
+  /// A checkpoint of the staged image, in which the restore is complete, or else is still open for
+  /// the children of a sealed root. It lasts until this store is closed. Empty if it awaits none.
   ///
   /// @throws RefusedException if there is no such restore, or some of the image is missing
   public synchronized Optional<Path> assembleImage(String restoreId) throws IOException {
     requireOpen();
-    if (!awaitsImage(restoreId)) {
-      return Optional.empty();
-    }
-    LoadManifest restore = contents.loads.require(restoreId).manifest();
-    return Optional.of(
-        staged.assemble(
-            shard,
-            new Load(
-                partition, restore, Load.State.COMPLETE, restore.rows(), new LinkedHashMap<>())));
+    return awaitsImage(restoreId)
+        ? Optional.of(staged.assemble(shard, contents.loads.require(restoreId).manifest()))
+        : Optional.empty();
   }
 
-  /// Reads the whole staged image, without holding anything up. See [ImageCheck].
+  /// Reads the whole staged image, once, without holding anything up. See [ImageCheck].
   ///
+  /// @return its state, or the shard's own if it awaits none
   /// @throws RefusedException as [#assembleImage] does, and if the image is not sound
-  public void checkImage(String restoreId) throws IOException {
+  public ShardState checkImage(String restoreId) throws IOException {
     try {
-      Optional<Path> image = assembleImage(restoreId);
-      if (image.isPresent()) {
-        Load restore = loads(new LoadQuery("", restoreId, "", "")).getFirst();
-        ImageCheck.requireSound(image.get(), shard, space, restore, directory);
-        DurableFiles.deleteTree(image.get());
+      Optional<Path> image;
+      StagedImage.Check check;
+      Load restore;
+      synchronized (this) {
+        requireOpen();
+        check = staged.check();
+        if (!awaitsImage(restoreId)) {
+          return shardState();
+        } else if (check.passed().isPresent()) {
+          return check.passed().get();
+        }
+        image = assembleImage(restoreId);
+        restore = contents.loads.require(restoreId);
       }
+      ShardState state = ImageCheck.requireSound(image.orElseThrow(), shard, space, restore, directory);
+      DurableFiles.deleteTree(image.get());
+      check.pass(state);
+      return state;
     } catch (RefusedException | UncheckedIOException other) {
       throw other;
     } catch (RuntimeException | InternalError fault) {
       // Whatever these files cause is no damage of this replica.
       throw new RefusedException(
           "what partition %s was sent is not a sound image, so none of it was installed: %s. Run the restore again"
-              .formatted(partition, fault.getMessage()));
+              .formatted(shard, fault.getMessage()));
     }
   }
 
@@ -669,12 +676,29 @@ public final class PartitionStore implements AutoCloseable {
     Load load = contents.loads.require(restoreId);
     if (!load.manifest().restore()) {
       throw new RefusedException("load '%s' is not a restore".formatted(restoreId));
+    } else if (isSealed()) {
+      return false;
     } else if (load.isOpen() && contents.version() > 0) {
       throw new RefusedException(
-          "an earlier release left the restore of partition %s half done, and it cannot go on; restore into a new cluster, or see 'depot admin abandon-restore'"
+          "the restore of partition %s is being abandoned, or an earlier release left it half done, and it cannot go on; restore into a new cluster, or see 'depot admin abandon-restore'"
               .formatted(partition));
     }
     return load.isOpen();
+  }
+
+  /// Ends a restore as it stands, unless it has ended. This makes no new version.
+  ///
+  /// @param sealed whether the caller has found a sealed image installed
+  /// @throws RefusedException if it is no restore, or that is not so
+  public synchronized Load endRestore(String restoreId, boolean sealed) {
+    if (contents.loads.require(restoreId).isOpen() && sealed != isSealed()) {
+      throw new RefusedException("its restore has gone on meanwhile", true);
+    }
+    return finishRestore(restoreId, contents.version());
+  }
+
+  public synchronized boolean isRestoring() {
+    return contents.loads.isRestoring();
   }
 
   public synchronized long version() {

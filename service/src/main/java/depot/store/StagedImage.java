@@ -1,5 +1,9 @@
 package depot.store;
 
+import depot.shard.ShardState;
+import java.util.Optional;
+import java.util.LinkedHashMap;
+import depot.load.LoadManifest;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
@@ -45,6 +49,20 @@ final class StagedImage {
     final CRC32C checksum = new CRC32C();
   }
 
+  /// What has been found of the files as they are now. For any thread.
+  static final class Check {
+    private volatile Optional<ShardState> passed = Optional.empty();
+
+    Optional<ShardState> passed() {
+      return passed;
+    }
+
+    void pass(ShardState state) {
+      passed = Optional.of(state);
+    }
+  }
+
+  private Check check = new Check();
   private final Path directory;
   private final SortedSet<String> whole = new TreeSet<>();
   private final SortedMap<String, GrowingFile> growing = new TreeMap<>();
@@ -150,10 +168,15 @@ final class StagedImage {
     }
   }
 
-  /// Returns a checkpoint of the image, with one more load.
+  Check check() {
+    return check;
+  }
+
+  /// Returns a checkpoint of the image, with one more load. That stays open in a sealed root, whose
+  /// children have yet to be installed.
   ///
   /// @throws RefusedException if a file is not whole
-  Path assemble(ShardId shard, Load restore) throws IOException {
+  Path assemble(ShardId shard, LoadManifest restore) throws IOException {
     requireWhole(List.of(PartitionImage.MANIFEST));
     StoreManifest manifest = StoreManifest.read(shard, directory);
     requireWhole(manifest.runs());
@@ -161,7 +184,9 @@ final class StagedImage {
     for (String run : new TreeSet<>(manifest.runs())) {
       Files.createLink(assembled.resolve(run), directory.resolve(run));
     }
-    List<Load> loads = Stream.concat(manifest.loads().stream(), Stream.of(restore)).toList();
+    Load.State state = shard.isRoot() && manifest.state().isSealed() ? Load.State.OPEN : Load.State.COMPLETE;
+    var own = new Load(shard.partition(), restore, state, restore.rows(), new LinkedHashMap<>());
+    List<Load> loads = Stream.concat(manifest.loads().stream(), Stream.of(own)).toList();
     Files.write(
         assembled.resolve(PartitionImage.MANIFEST),
         manifest.withOnly(manifest.runs(), loads).encode());
@@ -175,6 +200,7 @@ final class StagedImage {
   }
 
   void clear() throws IOException {
+    check = new Check();
     whole.clear();
     growing.clear();
     DurableFiles.deleteTree(directory);

@@ -30,14 +30,7 @@ record RestoreAbandonment(RecordCheck records, PartitionHost partitions, Compari
       if (partition == 0) {
         lostIds.noteInOthers();
       }
-      requireDone(
-          partition,
-          partitions
-              .images()
-              .clear(ShardId.only(partition), load.id(), dropsBeside(load), Timing.CLIENT_COMMIT));
-      requireDone(
-          partition,
-          partitions.leaders().abandonRestore(partition, load.id(), Timing.CLIENT_COMMIT));
+      requireDone(partition, partitions.restores().abandon(partition, load.id(), dropsBeside(load)));
       if (partition == 0) {
         lostIds.mark();
       }

@@ -39,7 +39,7 @@ record BackupContents(
         takenAt,
         space,
         partitions.size(),
-        partitions.stream().mapToLong(StoredPartition::drops).sum(),
+        partitions.stream().mapToLong(StoredPartition::allDrops).sum(),
         plans.size(),
         files().mapToLong(StoredFile::bytes).sum(),
         sentBytes,

@@ -104,7 +104,7 @@ public final class Backups implements AutoCloseable {
     this.topology = topology;
     this.peers = peers;
     store = settings.map(BackupSettings::store);
-    var transfers = new PartitionTransfers(identity, topology, peers, partitions.images(), store);
+    var transfers = new PartitionTransfers(identity, topology, peers, partitions, store);
     var senders = new RemoteFileCheck(topology, peers, store);
     Callable<Marks> uncompared;
     if (settings.isPresent()) {

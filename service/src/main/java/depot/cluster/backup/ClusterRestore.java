@@ -1,5 +1,6 @@
 package depot.cluster.backup;
 
+import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.cluster.archive.RecordAdministration;
@@ -98,6 +99,7 @@ final class ClusterRestore {
                       .leaders()
                       .openLoad(partition, loadOf(partition), Timing.CLIENT_COMMIT));
         });
+    InParallel.forEachBelow(restored, this::openShards);
     // Before the partitions, so that the schedule finds its map.
     for (StoredRoadMap map : contents.roadMaps()) {
       task.report("the road map " + map.hash());
@@ -109,11 +111,7 @@ final class ClusterRestore {
     InParallel.forEachBelow(
         restored,
         partition -> {
-          cluster
-              .transfers()
-              .download(
-                  new PartitionTransfers.Download(
-                      partition, loadOf(partition).id(), contents.partitions().get(partition)));
+          restoreShards(partition);
           PartitionReply expiry =
               PartitionTransfers.requireDone(
                   cluster.partitions().leaders().latestExpiry(partition, Timing.CLIENT_COMMIT));
@@ -129,6 +127,20 @@ final class ClusterRestore {
         IntStream.range(restored, count).boxed().toList(),
         partition -> requireNotAbandoned(records.finishRestore(partition)));
     requireNotAbandoned(records.finishRestore(0));
+  }
+
+  private void openShards(int partition) throws IOException, InterruptedException {
+    var _ =
+        PartitionTransfers.requireDone(
+            cluster.partitions().restores().openShards(partition, loadOf(partition).id(), contents.partitions().get(partition).tree(), cluster.catalog()));
+  }
+
+  private void restoreShards(int partition) throws IOException, InterruptedException {
+    String id = loadOf(partition).id();
+    InParallel.forEach(
+        List.copyOf(contents.partitions().get(partition).shards().entrySet()),
+        shard -> cluster.transfers().download(new PartitionTransfers.Download(new ShardId(partition, shard.getKey()), id, shard.getValue())));
+    var _ = PartitionTransfers.requireDone(cluster.partitions().restores().install(partition, id));
   }
 
   /// A partition that is planned after this takes the expiry from the others when it opens.
@@ -186,13 +198,10 @@ final class ClusterRestore {
   }
 
   private LoadManifest loadOf(int partition, String prefix) {
-    StoredPartition stored = contents.partitions().get(partition);
     String image =
-        prefix
-            + entry.summary().id()
-            + " "
-            + stored.manifest().key()
-            + stored.emptyRemovals().map(it -> it.manifest().key()).orElse("");
+        contents.partitions().get(partition).shards().values().stream()
+            .map(it -> it.manifest().key() + it.emptyRemovals().map(later -> later.manifest().key()).orElse(""))
+            .collect(Collectors.joining(" ", prefix + entry.summary().id() + " ", ""));
     String sha256 = HexFormat.of().formatHex(Digest.sha256().digest(image.getBytes(UTF_8)));
     return new LoadManifest(RestoreId.of(sha256, sha256), 0, 1, sha256, true);
   }
@@ -229,7 +238,7 @@ final class ClusterRestore {
           Coverage pinned =
               cluster
                   .partitions()
-                  .pin(ShardId.only(partition), Timing.CLIENT_COMMIT)
+                  .pin(ShardId.root(partition), Timing.CLIENT_COMMIT)
                   .orElseThrow(() ->
                       new IOException(
                           "partition %s is unavailable; wait until the cluster is healthy"

@@ -42,7 +42,9 @@ final class FileCheck {
   }
 
   void noteSenders(Collection<StoredPartition> images) {
-    images.forEach(image -> image.files().forEach(file -> senderByFile.put(file, image.node())));
+    images.stream()
+        .flatMap(partition -> partition.shards().values().stream())
+        .forEach(shard -> shard.files().forEach(file -> senderByFile.put(file, shard.node())));
   }
 
   /// Reads those that have not been read, and returns any that is missing or damaged. Only this

@@ -1,5 +1,8 @@
 package depot.cluster.backup;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import depot.cluster.partition.PartitionHost;
+import depot.cluster.partition.PartitionRestores;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
@@ -25,7 +28,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 
-/// Moves partitions to and from the store, each on one of its replicas' nodes, and on another if
+/// Moves shards to and from the store, each on one of its replicas' nodes, and on another if
 /// that one fails. From any node.
 final class PartitionTransfers {
   private static final RpcMethod<Upload, TaskState> UPLOAD =
@@ -41,8 +44,8 @@ final class PartitionTransfers {
       RpcMethod.of("backup.retracted-loads", Integer.class, Long.class);
 
   /// The reply is -1 unless the node leads the partition.
-  private static final RpcMethod<Integer, Long> READ_INDEX =
-      RpcMethod.of("backup.read-index", Integer.class, Long.class);
+  private static final RpcMethod<ShardId, Long> READ_INDEX =
+      RpcMethod.of("backup.read-index", ShardId.class, Long.class);
 
   private static final RpcMethod<Claim, Boolean> LACKS_CLAIM =
       RpcMethod.of("backup.lacks-claim", Claim.class, Boolean.class);
@@ -60,34 +63,33 @@ final class PartitionTransfers {
       Optional<StoredPartition> earlier,
       @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> logIndex) {}
 
-  record Download(int partition, String restoreId, StoredPartition image) {
-    ShardId shard() {
-      return ShardId.only(partition);
-    }
-  }
+  /// @param image of that shard alone
+  record Download(@JsonProperty("partition") ShardId shard, String restoreId, StoredPartition image) {}
 
   private final String identity;
   private final Topology topology;
   private final Peers peers;
   private final PartitionImages images;
+  private final PartitionRestores restores;
 
   PartitionTransfers(
       String identity,
       Topology topology,
       Peers peers,
-      PartitionImages images,
+      PartitionHost partitions,
       Optional<ObjectStore> store) {
     this.identity = identity;
     this.topology = topology;
     this.peers = peers;
-    this.images = images;
+    images = partitions.images();
+    restores = partitions.restores();
     peers.serve(LACKS_CLAIM, (claim, _) -> store.isPresent() && !claim.isIn(store.get()));
-    peers.serve(RETRACTED_LOADS, (partition, _) -> images.retractedLoads(ShardId.only(partition)));
+    peers.serve(RETRACTED_LOADS, (partition, _) -> images.retractedLoads(ShardId.root(partition)));
     peers.serve(HAS_PARTED, (mark, _) -> images.hasPartedFrom(mark));
     peers.serve(
         READ_INDEX,
-        (partition, _) ->
-            images.readIndex(ShardId.only(partition), BackupTiming.POLL_TIMEOUT).orElse(-1L));
+        (shard, _) ->
+            images.readIndex(shard, BackupTiming.POLL_TIMEOUT).orElse(-1L));
     var tasks = new PolledTasks("backup-transfer", StoredFile.AT_ONCE);
     peers.serve(
         UPLOAD,
@@ -120,15 +122,14 @@ final class PartitionTransfers {
     }
   }
 
-  /// The version of a partition's latest removal, or 0. Any one replica may be behind.
-  long lastRemoval(int partition) {
-    return greatestAmongReplicas(
-        ShardId.only(partition), LAST_REMOVAL, new Marks.Mark(partition, 0, 0));
+  /// The version of a shard's latest removal, or 0. Any one replica may be behind.
+  long lastRemoval(ShardId shard) {
+    return greatestAmongReplicas(shard, LAST_REMOVAL, new Marks.Mark(shard, 0, 0));
   }
 
   /// How many loads a partition has retracted.
   long retractedLoads(int partition) {
-    return greatestAmongReplicas(ShardId.only(partition), RETRACTED_LOADS, partition);
+    return greatestAmongReplicas(ShardId.root(partition), RETRACTED_LOADS, partition);
   }
 
   private <Q> long greatestAmongReplicas(ShardId shard, RpcMethod<Q, Long> method, Q request) {
@@ -137,7 +138,7 @@ final class PartitionTransfers {
         .reduce(0L, Math::max);
   }
 
-  /// Whether the partition is known to have reached the mark's version by another history.
+  /// Whether the shard is known to have reached the mark's version by another history.
   boolean hasPartedFrom(Marks.Mark mark) {
     return peers
         .select(() -> replicas(mark.shard(), ""))
@@ -159,7 +160,7 @@ final class PartitionTransfers {
               .select(() -> replicas(shard, ""))
               .firstAnswer(node ->
                   peers
-                      .tryCall(node, READ_INDEX, shard.asPartition(), BackupTiming.POLL_TIMEOUT)
+                      .tryCall(node, READ_INDEX, shard, BackupTiming.POLL_TIMEOUT)
                       .filter(it -> it >= 0));
       if (index.isPresent()) {
         return index.get();
@@ -170,7 +171,7 @@ final class PartitionTransfers {
     throw new IOException("partition %s has no leader; see 'depot status'".formatted(shard));
   }
 
-  /// Returns once the partition has ended its restore.
+  /// Returns once the shard has staged and checked its image.
   void download(Download request) throws IOException, InterruptedException {
     var _ = run(request.shard(), "", DOWNLOAD, request);
   }
@@ -242,11 +243,11 @@ final class PartitionTransfers {
           chunk -> {
             task.requireCaller();
             return requireDone(
-                    images.stage(request.shard(), request.restoreId(), chunk, Timing.CLIENT_COMMIT))
+                    restores.stage(request.shard(), request.restoreId(), chunk, Timing.CLIENT_COMMIT))
                 .drops();
           });
     }
-    var _ = requireDone(images.install(request.shard(), request.restoreId()));
+    var _ = requireDone(restores.check(request.shard(), request.restoreId()));
     return TaskState.DONE;
   }
 

@@ -1,5 +1,11 @@
 package depot.cluster.backup;
 
+import depot.plan.ShardId;
+import depot.shard.ShardTree;
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.ArrayList;
 import depot.cluster.catalog.BackupStoreMark;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.partition.Marks;
@@ -118,14 +124,33 @@ final class RollbackCheck implements BackupSchedule.Duty {
   /// @param adopted whether this cluster descends from what others wrote there too. A take-over
   ///   makes the restored backup the newest
   private Marks ownVersionsIn(List<StoredPartition> stored, long afterClaim, boolean adopted) {
-    return new Marks(
-        IntStream.range(0, stored.size())
-            .filter(
-                partition -> adopted || stored.get(partition).cluster().equals(cluster.identity()))
-            .filter(partition -> Claim.numberOf(stored.get(partition).manifest()) > afterClaim)
-            .mapToObj(partition -> stored.get(partition).markOf(partition))
-            .filter(mark -> mark.version() > 0)
-            .toList());
+    var marks = new ArrayList<Marks.Mark>();
+    for (int partition = 0; partition < stored.size(); partition++) {
+      comparableShards(partition, stored.get(partition))
+          .forEach((shard, image) -> {
+            if ((adopted || image.cluster().equals(cluster.identity()))
+                && Claim.numberOf(image.manifest()) > afterClaim
+                && image.version() > 0) {
+              marks.add(image.markOf(shard));
+            }
+          });
+    }
+    return new Marks(marks);
+  }
+
+  /// The root, and the children of the splits that the catalog has too. Any other is of another
+  /// history, whose loss shows in the parent: its seal is a version.
+  private Map<ShardId, StoredPartition> comparableShards(int partition, StoredPartition stored) {
+    Map<Integer, ShardTree.Split> then = stored.tree().splitByParent();
+    Map<Integer, ShardTree.Split> now = cluster.topology().map().tree(partition).splitByParent();
+    var shards = new TreeMap<ShardId, StoredPartition>();
+    stored.shards().forEach((number, image) -> {
+      int parent = ShardTree.parentOf(number);
+      if (number == ShardTree.ROOT || Objects.equals(then.get(parent), now.get(parent))) {
+        shards.put(new ShardId(partition, number), image);
+      }
+    });
+    return shards;
   }
 
   private boolean commit(MapChange change) {

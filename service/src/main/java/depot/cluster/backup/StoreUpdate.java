@@ -1,5 +1,6 @@
 package depot.cluster.backup;
 
+import java.util.TreeMap;
 import depot.cluster.archive.ArchiveBackup;
 import depot.cluster.archive.PlanListing;
 import depot.cluster.catalog.FormatLevels;
@@ -67,8 +68,8 @@ final class StoreUpdate {
     ArchiveBackup.Listed archive = cluster.archive().list(nightsAround(takenAt));
     int count = cluster.partitionCount();
     // Nothing is sent unless every partition answers, and is whole.
-    var cut = new ConcurrentLinkedQueue<Marks.Mark>();
-    InParallel.forEachBelow(count, partition -> cut.add(requireSound(pin(partition))));
+    var cut = new ConcurrentSkipListMap<Integer, Coverage>();
+    InParallel.forEachBelow(count, partition -> cut.put(partition, pinSound(partition)));
     cluster.records().requireNoneBeyond(count);
 
     task.report("checking the stored files");
@@ -77,19 +78,12 @@ final class StoreUpdate {
     var images = new ConcurrentSkipListMap<Integer, StoredPartition>();
     Runnable counter = task.counter(count, "partitions");
     InParallel.forEach(
-        List.copyOf(cut),
-        mark -> {
-          images.put(
-              mark.shard().asPartition(),
-              cluster
-                  .transfers()
-                  .upload(
-                      claim,
-                      mark,
-                      earlier.flatMap(it -> it.partition(mark.shard().asPartition()))));
+        List.copyOf(cut.entrySet()),
+        pinned -> {
+          int partition = pinned.getKey();
+          images.put(partition, upload(pinned.getValue(), earlier.flatMap(it -> it.partition(partition))));
           counter.run();
         });
-
     List<StoredRoadMap> maps = earlier.map(BackupContents::roadMaps).orElse(List.of());
     return new BackupContents(
         cluster.formatLevel(),
@@ -120,14 +114,7 @@ final class StoreUpdate {
         asked,
         partition -> {
           try {
-            images.put(
-                partition,
-                cluster
-                    .transfers()
-                    .upload(
-                        claim,
-                        requireSound(pin(partition)),
-                        Optional.ofNullable(earlier.get(partition))));
+            images.put(partition, upload(pinSound(partition), Optional.ofNullable(earlier.get(partition))));
           } catch (IOException | BackupRefusedException failure) {
             failures.put(partition, failure);
           }
@@ -198,23 +185,18 @@ final class StoreUpdate {
     return plans;
   }
 
-  private Coverage pin(int partition) throws IOException {
-    return cluster
-        .partitions()
-        .pin(ShardId.only(partition), Timing.CLIENT_COMMIT)
-        .orElseThrow(() -> unavailable(partition));
-  }
-
-  private static IOException unavailable(int partition) {
-    return new IOException("partition %s is unavailable; see 'depot status'".formatted(partition));
-  }
-
-  private static Marks.Mark markOf(Coverage pinned) {
-    return Marks.Mark.of(pinned.entries().getFirst());
+  private StoredPartition upload(Coverage pinned, Optional<StoredPartition> earlier)
+      throws IOException, InterruptedException {
+    return new PartitionUpload(cluster, claim, pinned, earlier.map(StoredPartition::shards).orElseGet(TreeMap::new)).run();
   }
 
   /// Refuses a partition that is being restored, or has lost changes.
-  private Marks.Mark requireSound(Coverage pinned) throws IOException {
+  private Coverage pinSound(int partition) throws IOException {
+    Coverage pinned =
+        cluster
+            .records()
+            .pinPartition(partition, Timing.CLIENT_COMMIT)
+            .orElseThrow(() -> new IOException("partition %s is unavailable; see 'depot status'".formatted(partition)));
     var unchecked = new AtomicBoolean();
     Optional<String> objection = cluster.records().objectionTo(pinned, () -> unchecked.set(true));
     if (objection.isPresent()) {
@@ -222,6 +204,6 @@ final class StoreUpdate {
     } else if (unchecked.get()) {
       throw new IOException("the catalog does not answer; see 'depot status'");
     }
-    return markOf(pinned);
+    return pinned;
   }
 }

@@ -263,7 +263,7 @@ final class StoredBackups {
               backup
                   .contents()
                   .flatMap(it -> it.partition(partition))
-                  .filter(it -> it.drops() == 0)
+                  .filter(it -> it.allDrops() == 0)
                   .isEmpty())
           .forEach(lacking::add);
       return backup.with(new BackupDefects(backup.defects().damaged(), List.copyOf(lacking)));

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
-/// The changes that led to a [StoredPartition], read from the store as they are needed. For one
+/// The changes that led to one shard of a [StoredPartition], read from the store as they are needed. For one
 /// thread.
 final class StoredHistory {
   private final ObjectStore store;
@@ -39,18 +39,33 @@ final class StoredHistory {
   /// Whether it has every batch and removal of another history up to a version, in any order, as
   /// after they have been sent again.
   boolean hasEveryChangeOf(StoredHistory other, long upTo) throws IOException {
+    return changesLackedOf(other, upTo).isEmpty();
+  }
+
+  /// By id.
+  Map<Digest, BatchKey> changesLackedOf(StoredHistory other, long upTo) throws IOException {
     long common = lastCommonVersion(other);
-    var lacking = new HashMap<Digest, BatchKey>();
-    other.forEachChangeAfter(
-        common,
+    Map<Digest, BatchKey> lacking = other.changesBetween(common, upTo);
+    strikeOffChangesAfter(common, lacking);
+    return lacking;
+  }
+
+  /// By id.
+  Map<Digest, BatchKey> changesBetween(long after, long upTo) throws IOException {
+    var changes = new HashMap<Digest, BatchKey>();
+    forEachChangeAfter(
+        after,
         change -> {
           if (change.version() <= upTo) {
-            lacking.put(change.key().id(), change.key());
+            changes.put(change.key().id(), change.key());
           }
         });
-    forEachChangeAfter(common, change -> strikeOff(change.key(), lacking));
+    return changes;
+  }
+
+  void strikeOffChangesAfter(long version, Map<Digest, BatchKey> lacking) throws IOException {
+    forEachChangeAfter(version, change -> strikeOff(change.key(), lacking));
     image.laterReceipts().forEach(receipt -> strikeOff(receipt.batch(), lacking));
-    return lacking.isEmpty();
   }
 
   /// Where a purge has forgotten the rows, only the id is left to compare.

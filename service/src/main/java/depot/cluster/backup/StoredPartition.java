@@ -1,5 +1,9 @@
 package depot.cluster.backup;
 
+import depot.plan.ShardId;
+import depot.shard.ShardState;
+import depot.shard.ShardTree;
+import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.objectstore.ObjectStore;
 import depot.cluster.partition.Marks;
@@ -21,7 +25,9 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/// A [PartitionImage] in the store.
+/// A shard's [PartitionImage] in the store, with those of its descendants. That of shard 0 thus
+/// stands for a whole partition, which is only ever replaced whole: in another history the same
+/// batch may be in another shard.
 ///
 /// @param cluster the identity of the one that wrote it
 /// @param node whose replica it is. Replicas merge differently, so that one shares most with it
@@ -29,6 +35,8 @@ import java.util.stream.Stream;
 ///   drops
 /// @param removalsDigest stands for the history up to the latest removal that it has, of its own or
 ///   among its [EmptyRemovals]. From format level 7
+/// @param lineage see [ShardState]
+/// @param split present if the shard is sealed
 record StoredPartition(
     String cluster,
     String node,
@@ -38,7 +46,18 @@ record StoredPartition(
     StoredFile manifest,
     List<Run> runs,
     @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<EmptyRemovals> emptyRemovals,
-    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> removalsDigest) {
+    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> removalsDigest,
+    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> lineage,
+    @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Split> split) {
+  /// A shard's [seal][ShardState.Seal].
+  ///
+  /// @param children both, or none in a message about this shard alone
+  record Split(long id, long digest, List<StoredPartition> children) {
+    ShardState.Seal seal() {
+      return new ShardState.Seal(id, digest);
+    }
+  }
+
 
   /// @param to its last version
   /// @param digest of that version
@@ -100,7 +119,9 @@ record StoredPartition(
         Optional.empty(),
         Optional.of(
             Long.rotateLeft(image.lastRemoval(), Integer.SIZE)
-                + image.digestAt(image.lastRemoval())));
+                + image.digestAt(image.lastRemoval())),
+        image.shardState().lineage().stream().boxed().findAny(),
+        image.shardState().seal().map(seal -> new Split(seal.split(), seal.digest(), List.of())));
   }
 
   /// Without what a node below format level 7 cannot read.
@@ -113,8 +134,7 @@ record StoredPartition(
         lastRemoval,
         manifest,
         runs.stream().map(run -> run.with(Optional.empty())).toList(),
-        emptyRemovals,
-        Optional.empty());
+        emptyRemovals, Optional.empty(), lineage, split);
   }
 
   /// The most of its first runs that end where one of the image's does, in the same history.
@@ -153,8 +173,8 @@ record StoredPartition(
         run.bytes().byteSize());
   }
 
-  Marks.Mark markOf(int partition) {
-    return new Marks.Mark(partition, version, digest());
+  Marks.Mark markOf(ShardId shard) {
+    return new Marks.Mark(shard, version, digest());
   }
 
   long digest() {
@@ -172,14 +192,14 @@ record StoredPartition(
         manifest,
         runs,
         Optional.of(EmptyRemovals.upTo(later, receipts)),
-        later.removalsDigest);
+        later.removalsDigest, lineage, split);
   }
 
   List<BackupReceipt> laterReceipts() {
     return emptyRemovals.map(EmptyRemovals::decode).orElse(List.of());
   }
 
-  /// With only its first runs that are sound, for [#of] to share.
+  /// With only each shard's first runs that are sound, for [#of] to share.
   StoredPartition withRunsWhile(Predicate<StoredFile> isSound) {
     return new StoredPartition(
         cluster,
@@ -190,15 +210,67 @@ record StoredPartition(
         manifest,
         runs.stream().takeWhile(run -> isSound.test(run.file())).toList(),
         Optional.empty(),
-        Optional.empty());
+        Optional.empty(),
+        lineage,
+        split).withChildren(children().stream().map(it -> it.withRunsWhile(isSound)).toList());
   }
 
+  List<StoredPartition> children() {
+    return split.map(Split::children).orElse(List.of());
+  }
+
+  /// It has no effect unless the shard is sealed.
+  StoredPartition withChildren(List<StoredPartition> children) {
+    return new StoredPartition(cluster, node, version, drops, lastRemoval, manifest, runs, emptyRemovals, removalsDigest, lineage,
+        split.map(it -> new Split(it.id(), it.digest(), children)));
+  }
+
+  /// Of shard 0: every shard by its number, each without its children.
+  SortedMap<Integer, StoredPartition> shards() {
+    var shards = new TreeMap<Integer, StoredPartition>();
+    addTo(shards, ShardTree.ROOT);
+    return shards;
+  }
+
+  private void addTo(Map<Integer, StoredPartition> shards, int number) {
+    shards.put(number, withChildren(List.of()));
+    for (int child = 0; child < children().size(); child++) {
+      children().get(child).addTo(shards, ShardTree.firstChildOf(number) + child);
+    }
+  }
+
+  /// The inverse of [#shards].
+  static StoredPartition joining(Map<Integer, StoredPartition> shards, int from) {
+    return Objects.requireNonNull(shards.get(from))
+        .withChildren(
+            ShardTree.childrenOf(from).stream()
+                .filter(shards::containsKey)
+                .map(child -> joining(shards, child))
+                .toList());
+  }
+
+  /// Of shard 0.
+  ShardTree tree() {
+    var splits = new TreeMap<Integer, ShardTree.Split>();
+    shards().forEach((number, shard) -> shard.split.ifPresent(it -> splits.put(number, new ShardTree.Split(it.id()))));
+    return new ShardTree(splits, false);
+  }
+
+  /// With its descendants'.
+  long allDrops() {
+    return drops + children().stream().mapToLong(StoredPartition::allDrops).sum();
+  }
+
+  /// With its descendants'.
   Stream<StoredFile> files() {
-    return Stream.concat(
-        filesByName().values().stream(), emptyRemovals.map(EmptyRemovals::manifest).stream());
+    return Stream.of(
+            filesByName().values().stream(),
+            emptyRemovals.map(EmptyRemovals::manifest).stream(),
+            children().stream().flatMap(StoredPartition::files))
+        .flatMap(files -> files);
   }
 
-  /// The files that a restore installs, by name.
+  /// The files that a restore installs in this shard, by name.
   SortedMap<String, RestoredFile> restoredFiles(ObjectStore store, Space space) throws IOException {
     var files = new TreeMap<String, RestoredFile>();
     filesByName()

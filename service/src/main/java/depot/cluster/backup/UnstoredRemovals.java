@@ -1,5 +1,7 @@
 package depot.cluster.backup;
 
+import depot.plan.ShardId;
+import java.util.TreeMap;
 import depot.cluster.partition.Marks;
 import depot.store.ImageManifest;
 import java.io.IOException;
@@ -13,16 +15,16 @@ import java.util.concurrent.ConcurrentSkipListMap;
 /// Finds the removals that the newest backup lacks, as after one over HTTP, or a command that was
 /// interrupted. Any that it has is in the others too, or they are listed as lacking it.
 final class UnstoredRemovals implements BackupSchedule.Duty {
-  /// A partition as the newest backup has it, and its latest removal in the cluster.
+  /// A shard as the newest backup has it, and its latest removal in the cluster.
   ///
   /// @param retractedLoads in the cluster. A retraction that finds no row makes no version
   private record Gap(Marks.Mark stored, long lastRemoval, long retractedLoads) {}
 
   private final BackupSources cluster;
-  private final SortedMap<Integer, Gap> found = new ConcurrentSkipListMap<>();
+  private final SortedMap<ShardId, Gap> found = new ConcurrentSkipListMap<>();
 
   /// Those that a job has been through. One that remains is no reason for another job.
-  private final Map<Integer, Gap> handled = new ConcurrentHashMap<>();
+  private final Map<ShardId, Gap> handled = new ConcurrentHashMap<>();
 
   /// By partition, the manifest that was read last, and how many retracted loads it has.
   private final Map<Integer, Map.Entry<StoredFile, Integer>> counted = new ConcurrentHashMap<>();
@@ -43,28 +45,30 @@ final class UnstoredRemovals implements BackupSchedule.Duty {
     InParallel.forEachBelow(
         cluster.topology().map().partitions(),
         partition -> {
-          var start = new Marks.Mark(partition, 0, 0);
-          Marks.Mark stored =
-              contents
-                  .flatMap(it -> it.partition(partition))
-                  .map(it -> it.markOf(partition))
-                  .orElse(start);
-          var gap =
-              new Gap(
-                  stored,
-                  cluster.transfers().lastRemoval(partition),
-                  cluster.transfers().retractedLoads(partition));
-          if (!gap.equals(handled.get(partition))
-              && (gap.lastRemoval() > stored.version()
-                  || (gap.lastRemoval() > 0 && cluster.transfers().hasPartedFrom(stored))
-                  || (gap.retractedLoads() > 0
-                      && gap.retractedLoads() != retractedLoadsIn(contents, partition)))) {
-            found.put(partition, gap);
+          Map<Integer, StoredPartition> stored =
+              contents.flatMap(it -> it.partition(partition)).map(StoredPartition::shards).orElseGet(TreeMap::new);
+          for (ShardId shard : cluster.topology().map().shards(partition)) {
+            Marks.Mark mark =
+                Optional.ofNullable(stored.get(shard.number()))
+                    .map(it -> it.markOf(shard))
+                    .orElse(new Marks.Mark(shard, 0, 0));
+            var gap =
+                new Gap(
+                    mark,
+                    cluster.transfers().lastRemoval(shard),
+                    shard.isRoot() ? cluster.transfers().retractedLoads(partition) : 0);
+            if (!gap.equals(handled.get(shard))
+                && (gap.lastRemoval() > mark.version()
+                    || (gap.lastRemoval() > 0 && cluster.transfers().hasPartedFrom(mark))
+                    || (gap.retractedLoads() > 0
+                        && gap.retractedLoads() != retractedLoadsIn(contents, partition)))) {
+              found.put(shard, gap);
+            }
           }
         });
     return found.isEmpty()
         ? Optional.empty()
-        : Optional.of(new BackupJob.StoreRemovals(List.copyOf(found.keySet())));
+        : Optional.of(new BackupJob.StoreRemovals(found.keySet().stream().map(ShardId::partition).distinct().toList()));
   }
 
   /// 0 if the partition is absent or damaged.

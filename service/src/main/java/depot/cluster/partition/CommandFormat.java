@@ -72,7 +72,7 @@ import java.util.stream.Stream;
 /// skip    = 'V' version:8
 /// expire  = 'M' dryRun:1 month:4
 /// stage   = 'I' load:text file:text fileBytes:8 offset:8 byte*
-/// install = 'J' load:text
+/// install = 'J' load:text | 'j' load:text | 'w' load:text sealed:1
 /// clear   = 'a' load:text savedDrops:8
 /// salted  = 's' share:8 secret:16 (save | strict | record | routed)
 /// purged  = 'g' version:8
@@ -145,6 +145,8 @@ final class CommandFormat {
       case 'Z' -> new SealPlaces(shard);
       case 'I' -> StageImage.read(shard, bytes);
       case 'J' -> new InstallImage(shard, LoadFormat.readText(bytes));
+      case 'j' -> new RestoreCommand.CheckImage(shard, LoadFormat.readText(bytes));
+      case 'w' -> new RestoreCommand.EndRestore(shard, LoadFormat.readText(bytes), readFlag(bytes));
       case 'G' -> new ForgetPlaces(shard, bytes.getLong());
       case 'F' -> new FinishRestore(shard, LoadFormat.readText(bytes), bytes.getLong());
       case 'O' -> new OpenLoad(shard, LoadFormat.readManifest(bytes));

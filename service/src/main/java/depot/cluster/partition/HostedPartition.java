@@ -120,7 +120,7 @@ record HostedPartition(
         || (entry instanceof RemovalCommand.Expire expiry && !expiry.dryRun())) {
       return write(encoded, 0, MAX_RUNS, timeout);
     }
-    if (isDryRun(entry)) {
+    if (isDryRun(entry) || entry instanceof RestoreCommand.CheckImage) {
       // Once a pin has been applied here, so has everything that was acknowledged before it.
       PartitionReply pinned = commit(new PartitionCommand.Pin(entry.shard()).encode(), timeout);
       return pinned.kind() == Kind.DONE ? machine.rehearse(command) : pinned;

@@ -16,8 +16,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
-/// Whole partitions as files, for backups: read from this node's replicas, and restored through any
-/// partition's log.
+/// Whole shards as files, for backups, read from this node's replicas. [PartitionRestores] brings
+/// them back.
 public final class PartitionImages {
   public interface Reader<R> {
     R read(PartitionImage image) throws IOException;
@@ -45,7 +45,7 @@ public final class PartitionImages {
             here.use(
                 mark.version(),
                 store -> {
-                  if (!store.digestAt(mark.version()).equals(Optional.of(mark.digest()))) {
+                  if (store.isRestoring() || !store.digestAt(mark.version()).equals(Optional.of(mark.digest()))) {
                     return Optional.empty();
                   }
                   try (PartitionImage image = store.image()) {
@@ -119,20 +119,6 @@ public final class PartitionImages {
         .isPresent();
   }
 
-  /// See [RestoreCommand.StageImage]. From any node.
-  public PartitionReply stage(ShardId shard, String restoreId, ImageChunk chunk, Duration timeout)
-      throws InterruptedException {
-    return leaders.submitDespiteBusy(
-        new RestoreCommand.StageImage(shard, restoreId, chunk), Timeouts.after(timeout));
-  }
-
-  /// See [RestoreCommand.ClearRestore]. From any node.
-  public PartitionReply clear(ShardId shard, String restoreId, long savedDrops, Duration timeout)
-      throws InterruptedException {
-    return leaders.submitDespiteBusy(
-        new RestoreCommand.ClearRestore(shard, restoreId, savedDrops), Timeouts.after(timeout));
-  }
-
   /// Notes what an abandoned restore has left a partition without. From any node.
   public PartitionReply note(ShardId shard, List<RestoreGap> gaps, Duration timeout)
       throws InterruptedException {
@@ -146,18 +132,5 @@ public final class PartitionImages {
       throws InterruptedException {
     return leaders.submitDespiteBusy(
         new RemovalCommand.ReadErasureScope(shard, gap.key()), Timeouts.after(timeout));
-  }
-
-  /// See [RestoreCommand.InstallImage]. From any node. Files that the leader rejects are deleted,
-  /// so that they can be sent again.
-  public PartitionReply install(ShardId shard, String restoreId) throws InterruptedException {
-    PartitionReply reply =
-        leaders.submitDespiteBusy(
-            new RestoreCommand.InstallImage(shard, restoreId), Timeouts.after(Timing.IMAGE_CHECK));
-    if (reply.kind() == PartitionReply.Kind.REJECTED) {
-      // If this fails, the next attempt is rejected too, and tries again.
-      var _ = clear(shard, restoreId, 0, Timing.CLIENT_COMMIT);
-    }
-    return reply;
   }
 }

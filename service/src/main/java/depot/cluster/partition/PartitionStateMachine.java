@@ -159,7 +159,9 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       return answer(current.expire(expiry.before(), true))
           .withRemovedBefore(current.expiredBy(expiry.before()));
     } else if (entry instanceof RestoreCommand.InstallImage(ShardId _, String id)) {
-      current.checkImage(id);
+      var _ = current.checkImage(id);
+    } else if (entry instanceof RestoreCommand.CheckImage(ShardId _, String id)) {
+      return PartitionReply.of(List.of()).withState(current.checkImage(id));
     }
     return PartitionReply.of(List.of());
   }
@@ -366,6 +368,9 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
           };
       case RestoreCommand.StageImage(ShardId _, String id, var chunk) ->
           current -> Optional.of(new PartitionReply(Kind.DONE, 0, current.stage(id, chunk), 0, ""));
+      case RestoreCommand.CheckImage _ -> _ -> Optional.of(PartitionReply.of(List.of()));
+      case RestoreCommand.EndRestore(ShardId _, String id, boolean sealed) ->
+          current -> Optional.of(PartitionReply.of(List.of(current.endRestore(id, sealed))));
       case RestoreCommand.InstallImage(ShardId _, String id) ->
           current -> Optional.of(installImage(current, id));
       case PartitionCommand.Pin _ -> current -> Optional.of(pin(current));

@@ -47,7 +47,35 @@ sealed interface RestoreCommand extends PartitionCommand {
     }
   }
 
-  /// Makes the staged files the partition's state, at the backup's version, and ends the restore.
+  /// Has the leader read the staged files, and is never logged. Its answer has their state, or the
+  /// shard's own if it awaits none.
+  record CheckImage(ShardId shard, String restoreId) implements RestoreCommand {
+    @Override
+    public byte[] encode() {
+      return command(shard, 'j', LoadFormat.encode(restoreId));
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_4;
+    }
+  }
+
+  /// See [PartitionStore#endRestore].
+  record EndRestore(ShardId shard, String restoreId, boolean sealed) implements RestoreCommand {
+    @Override
+    public byte[] encode() {
+      return command(shard, 'w', LoadFormat.encode(restoreId), new byte[] {CommandFormat.flag(sealed)});
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_4;
+    }
+  }
+
+  /// Makes the staged files the shard's state, at the backup's version. That ends its restore,
+  /// unless it is a sealed root: see [PartitionRestores].
   record InstallImage(ShardId shard, String restoreId) implements RestoreCommand {
     @Override
     public byte[] encode() {
