@@ -1,5 +1,7 @@
 package depot.store;
 
+import depot.plan.ShardId;
+import depot.shard.ShardTree;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import depot.geometry.Drops;
@@ -14,7 +16,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 
-/// Makes a [PartitionImage] of a backup in files, in a store of its own. It takes the drops, then
+/// Makes a [PartitionImage] of one shard of a backup in files, in a store of its own. It takes the drops, then
 /// the receipts, then the loads. Its heap does not grow with the drops or the receipts.
 ///
 /// The same calls give the same bytes, so an interrupted transfer can go on. For one thread.
@@ -27,14 +29,14 @@ public final class ImageBuilder implements AutoCloseable {
   /// @param restore the load that the partition has opened for this backup
   /// @param seed of the versions' digests, which must tell nothing of the rows
   /// @param scratch needs room for twice the image
-  public ImageBuilder(int partition, Space space, LoadManifest restore, Digest seed, Path scratch)
+  public ImageBuilder(ShardId shard, Space space, LoadManifest restore, Digest seed, Path scratch)
       throws IOException {
     this.restore = restore;
     this.seed = seed;
     // Under a clock that stands still, merges depend on sizes alone.
     this.store =
         new PartitionStore(
-            partition,
+            shard,
             space,
             Files.createTempDirectory(scratch, "empty"),
             scratch,
@@ -69,8 +71,17 @@ public final class ImageBuilder implements AutoCloseable {
   }
 
   /// The caller closes it.
-  public PartitionImage finish() throws IOException {
+  ///
+  /// @param lineage that of the images of its ancestors
+  /// @param split if it has children
+  /// @param shares of a partition that has split; see [BackupLoads]
+  public PartitionImage finish(long lineage, Optional<ShardTree.Split> split, List<Load> shares) throws IOException {
+    store.restoreShares(restore.id(), shares);
     store.finishRestore(restore.id(), store.version());
+    store.recordLineage(lineage);
+    if (split.isPresent()) {
+      store.seal(split.get().id());
+    }
     return store.image();
   }
 

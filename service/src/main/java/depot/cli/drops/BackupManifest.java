@@ -1,5 +1,10 @@
 package depot.cli.drops;
 
+import depot.plan.ShardId;
+import depot.shard.ShardTree;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -32,7 +37,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /// `backup.json`, which describes the files beside it: `17.csv` has partition 17's drops, one to a
 /// row; `17.receipts` its batch ids; and `17.loads` its loads, as a line of JSON each. If drops
-/// were erased there, `17.erasures` has its `ErasureHistory`. The manifest is written last, so a
+/// were erased there, `17.erasures` has its `ErasureHistory`. If the partition has split, `17.csv` has one shard's drops after another's, and `17.3.receipts` and `17.3.erasures` are those of shard 3. The manifest is written last, so a
 /// directory that has it is complete.
 ///
 /// @param sha256 of the space and the parts; null in a backup from before format level 3
@@ -54,6 +59,7 @@ record BackupManifest(
   /// @param receiptsSha256 null, as `loadsSha256` is, in a backup from before format level 1, which
   ///   has only drops
   /// @param erasuresSha256 null unless the backup has a history of the partition's erasures
+  /// @param shards all but shard 0, in order. `version` and `drops` include theirs
   record Part(
       int partition,
       long version,
@@ -61,7 +67,8 @@ record BackupManifest(
       String sha256,
       @Nullable String receiptsSha256,
       @Nullable String loadsSha256,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String erasuresSha256) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String erasuresSha256,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Shard> shards) {
     Part(
         int partition,
         long version,
@@ -69,7 +76,7 @@ record BackupManifest(
         String sha256,
         @Nullable String receiptsSha256,
         @Nullable String loadsSha256) {
-      this(partition, version, drops, sha256, receiptsSha256, loadsSha256, null);
+      this(partition, version, drops, sha256, receiptsSha256, loadsSha256, null, List.of());
     }
 
     Part {
@@ -77,6 +84,29 @@ record BackupManifest(
       if ((receiptsSha256 == null) != (loadsSha256 == null)) {
         throw new IllegalArgumentException("it has only one of receiptsSha256 and loadsSha256");
       }
+      shards = List.copyOf(Objects.requireNonNullElse(shards, List.of()));
+      var splits = new TreeMap<Integer, ShardTree.Split>();
+      shards.forEach(it -> splits.put(ShardTree.parentOf(it.shard()), new ShardTree.Split(0)));
+      if (!new ShardTree(splits, false).shards().stream().skip(1).toList().equals(shards.stream().map(Shard::shard).toList())
+          || shards.stream().mapToLong(Shard::drops).sum() > Math.max(0, drops)) {
+        throw new IllegalArgumentException("the shards of partition %s do not add up to it".formatted(partition));
+      }
+    }
+
+    boolean isSplit() {
+      return !shards.isEmpty();
+    }
+
+    /// In order, with shard 0 as the others are.
+    List<Shard> allShards() {
+      var root =
+          new Shard(
+              ShardTree.ROOT,
+              version - shards.stream().mapToLong(Shard::version).sum(),
+              drops - shards.stream().mapToLong(Shard::drops).sum(),
+              receiptsSha256,
+              erasuresSha256);
+      return Stream.concat(Stream.of(root), shards.stream()).toList();
     }
 
     boolean hasIds() {
@@ -86,16 +116,32 @@ record BackupManifest(
     /// A partition with no drop may still have batch ids or loads to restore.
     boolean hasHistory() {
       return drops > 0
+          || isSplit()
           || !Objects.requireNonNullElse(receiptsSha256, EMPTY_SHA256).equals(EMPTY_SHA256)
           || !Objects.requireNonNullElse(loadsSha256, EMPTY_SHA256).equals(EMPTY_SHA256);
     }
 
     /// The id covers the receipts too: two backups may hold the same drops under other batch ids.
     LoadManifest load() {
-      String id = RestoreId.of(sha256, Objects.requireNonNullElse(receiptsSha256, EMPTY_SHA256));
-      return new LoadManifest(id, drops, LoadManifest.MAX_BATCH_ROWS, sha256, true);
+      return loadOf(allShards().getFirst());
+    }
+
+    LoadManifest loadOf(Shard shard) {
+      String receipts =
+          allShards().stream()
+              .map(it -> Objects.requireNonNullElse(it.receiptsSha256(), EMPTY_SHA256))
+              .collect(Collectors.joining());
+      return new LoadManifest(RestoreId.of(sha256, receipts), shard.drops(), LoadManifest.MAX_BATCH_ROWS, sha256, true);
     }
   }
+
+  /// One shard of a [Part], with the same fields.
+  record Shard(
+      int shard,
+      long version,
+      long drops,
+      @Nullable String receiptsSha256,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String erasuresSha256) {}
 
   BackupManifest(String space, List<Part> partitions) {
     this(space, partitions, checksum(space, partitions));
@@ -123,7 +169,7 @@ record BackupManifest(
     }
   }
 
-  /// Of a line with the space, and a line for each partition with its fields, separated by spaces.
+  /// Of a line with the space, and a line for each partition and further shard with its fields, separated by spaces.
   private static String checksum(String space, List<Part> partitions) {
     var text = new StringBuilder(space).append('\n');
     for (Part part :
@@ -138,6 +184,9 @@ record BackupManifest(
                   part.receiptsSha256(),
                   part.loadsSha256(),
                   part.erasuresSha256() == null ? "" : " " + part.erasuresSha256()));
+      for (Shard shard : part.shards()) {
+        text.append("shard %s %s %s %s %s\n".formatted(shard.shard(), shard.version(), shard.drops(), shard.receiptsSha256(), shard.erasuresSha256()));
+      }
     }
     return HexFormat.of().formatHex(Digest.sha256().digest(text.toString().getBytes(US_ASCII)));
   }
@@ -149,9 +198,12 @@ record BackupManifest(
   BackupRows requireIntact(Path directory, Part part) throws IOException {
     Path drops = fileOf(directory, part.partition());
     requireHash(drops, part.sha256());
-    requireHash(receiptsOf(directory, part.partition()), part.receiptsSha256());
     requireHash(loadsOf(directory, part.partition()), part.loadsSha256());
-    requireHash(erasuresOf(directory, part.partition()), part.erasuresSha256());
+    for (Shard shard : part.allShards()) {
+      var id = new ShardId(part.partition(), shard.shard());
+      requireHash(receiptsOf(directory, id), shard.receiptsSha256());
+      requireHash(erasuresOf(directory, id), shard.erasuresSha256());
+    }
     try (BufferedReader lines = Files.newBufferedReader(drops)) {
       String header = lines.readLine();
       long rows = lines.lines().count();
@@ -175,12 +227,16 @@ record BackupManifest(
     return directory.resolve(partition + ".csv");
   }
 
-  static Path receiptsOf(Path directory, int partition) {
-    return directory.resolve(partition + ".receipts");
+  static Path receiptsOf(Path directory, ShardId shard) {
+    return directory.resolve(nameOf(shard) + ".receipts");
   }
 
-  static Path erasuresOf(Path directory, int partition) {
-    return directory.resolve(partition + ".erasures");
+  static Path erasuresOf(Path directory, ShardId shard) {
+    return directory.resolve(nameOf(shard) + ".erasures");
+  }
+
+  private static String nameOf(ShardId shard) {
+    return shard.partition() + (shard.isRoot() ? "" : "." + shard.number());
   }
 
   static Path loadsOf(Path directory, int partition) {
@@ -202,10 +258,13 @@ record BackupManifest(
   void write(Path directory) throws IOException {
     for (Part part : partitions) {
       DurableFiles.sync(fileOf(directory, part.partition()));
-      DurableFiles.sync(receiptsOf(directory, part.partition()));
       DurableFiles.sync(loadsOf(directory, part.partition()));
-      if (part.erasuresSha256() != null) {
-        DurableFiles.sync(erasuresOf(directory, part.partition()));
+      for (Shard shard : part.allShards()) {
+        var id = new ShardId(part.partition(), shard.shard());
+        DurableFiles.sync(receiptsOf(directory, id));
+        if (shard.erasuresSha256() != null) {
+          DurableFiles.sync(erasuresOf(directory, id));
+        }
       }
     }
     String json = JsonMapper.shared().valueToTree(this).toPrettyString();
@@ -220,7 +279,7 @@ record BackupManifest(
       inAll =
           Math.min(
               inAll,
-              part.hasIds() ? latestExpiryIn(receiptsOf(directory, part.partition())) : Days.NONE);
+              part.hasIds() ? latestExpiryIn(receiptsOf(directory, ShardId.root(part.partition()))) : Days.NONE);
     }
     return partitions.isEmpty() ? Days.NONE : inAll;
   }

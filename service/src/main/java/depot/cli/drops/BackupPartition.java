@@ -1,5 +1,15 @@
 package depot.cli.drops;
 
+import depot.plan.ShardId;
+import depot.shard.ShardTree;
+import depot.shard.ShardState;
+import depot.store.BackupLoads;
+import java.util.TreeMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.IntFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.cli.common.BackupRows;
@@ -24,27 +34,54 @@ import tools.jackson.databind.json.JsonMapper;
 
 /// One partition's files in a backup, which have passed [BackupManifest#requireIntact].
 record BackupPartition(Path directory, BackupManifest.Part part, BackupRows layout) {
-  /// Builds its [PartitionImage], and sends what the receiver lacks of that.
+  /// The old cluster's splits are not kept, so each gets an id that a resumed restore finds again.
+  ShardTree tree() {
+    var splits = new TreeMap<Integer, ShardTree.Split>();
+    for (BackupManifest.Shard shard : part.shards()) {
+      int parent = ShardTree.parentOf(shard.shard());
+      splits.put(parent, new ShardTree.Split(seedOf(parent).low()));
+    }
+    return new ShardTree(splits, false);
+  }
+
+  private Digest seedOf(int shard) {
+    String cut = "%s %s %s".formatted(new ShardId(part.partition(), shard), part.version(), part.drops());
+    return Digest.of(List.of(cut.getBytes(UTF_8)));
+  }
+
+  /// Builds each shard's [PartitionImage] in turn, and sends what its receiver lacks of that.
   ///
   /// @param meter is told of the drops as they are read
-  void sendImage(Path scratch, LongConsumer meter, ImageChunk.Receiver receiver)
+  void sendImages(Path scratch, LongConsumer meter, IntFunction<ImageChunk.Receiver> receivers)
       throws IOException, InterruptedException {
-    int partition = part.partition();
-    String cut = "%s %s %s".formatted(partition, part.version(), part.drops());
-    Digest seed = Digest.of(List.of(cut.getBytes(UTF_8)));
-    try (var builder = new ImageBuilder(partition, layout.space(), part.load(), seed, scratch)) {
-      addDrops(builder, meter);
-      if (part.hasIds()) {
-        addReceipts(builder, BackupManifest.receiptsOf(directory, partition));
-      }
-      if (part.erasuresSha256() != null) {
-        addReceipts(builder, BackupManifest.erasuresOf(directory, partition));
-      }
-      for (Load load : loads()) {
-        builder.addLoad(load);
-      }
-      try (PartitionImage image = builder.finish()) {
-        image.sendTo(receiver);
+    ShardTree tree = tree();
+    Map<Integer, List<Load>> loads =
+        part.isSplit()
+            ? BackupLoads.byShard(loads(), tree, shard -> BackupManifest.receiptsOf(directory, new ShardId(part.partition(), shard)))
+            : Map.of();
+    var lineages = new HashMap<>(Map.of(ShardTree.ROOT, ShardState.NO_ANCESTORS));
+    try (BufferedReader rows = Files.newBufferedReader(BackupManifest.fileOf(directory, part.partition()))) {
+      var _ = rows.readLine();
+      for (BackupManifest.Shard shard : part.allShards()) {
+        var id = new ShardId(part.partition(), shard.shard());
+        long lineage = Objects.requireNonNull(lineages.get(id.number()));
+        try (var builder = new ImageBuilder(id, layout.space(), part.loadOf(shard), seedOf(id.number()), scratch)) {
+          addDrops(builder, part.loadOf(shard), rows, meter);
+          if (part.hasIds()) {
+            addReceipts(builder, BackupManifest.receiptsOf(directory, id));
+          }
+          if (shard.erasuresSha256() != null) {
+            addReceipts(builder, BackupManifest.erasuresOf(directory, id));
+          }
+          for (Load load : part.isSplit() ? List.<Load>of() : loads()) {
+            builder.addLoad(load);
+          }
+          Optional<ShardTree.Split> split = Optional.ofNullable(tree.splitByParent().get(id.number()));
+          try (PartitionImage image = builder.finish(lineage, split, loads.getOrDefault(id.number(), List.of()))) {
+            image.shardState().seal().ifPresent(seal -> ShardTree.childrenOf(id.number()).forEach(child -> lineages.put(child, seal.extend(lineage))));
+            image.sendTo(receivers.apply(id.number()));
+          }
+        }
       }
     }
   }
@@ -58,15 +95,10 @@ record BackupPartition(Path directory, BackupManifest.Part part, BackupRows layo
     }
   }
 
-  private void addDrops(ImageBuilder builder, LongConsumer meter) throws IOException {
-    LoadManifest restore = part.load();
-    try (BufferedReader rows =
-        Files.newBufferedReader(BackupManifest.fileOf(directory, part.partition()))) {
-      var _ = rows.readLine();
-      for (int index = 0; index < restore.batches(); index++) {
-        builder.addDrops(layout.read(rows, restore.rowsOfBatch(index)));
-        meter.accept(restore.rowsOfBatch(index));
-      }
+  private void addDrops(ImageBuilder builder, LoadManifest restore, BufferedReader rows, LongConsumer meter) throws IOException {
+    for (int index = 0; index < restore.batches(); index++) {
+      builder.addDrops(layout.read(rows, restore.rowsOfBatch(index)));
+      meter.accept(restore.rowsOfBatch(index));
     }
   }
 

@@ -1,5 +1,7 @@
 package depot.cli.drops;
 
+import depot.shard.ShardTree;
+import java.util.HexFormat;
 import depot.client.ApiRequest;
 import depot.client.ClusterConnection;
 import depot.formats.LoadJson;
@@ -30,17 +32,31 @@ record RestoreClient(ClusterConnection connection) {
     return load(ApiRequest.of("PUT", path(partition, restore.id()), JSON, body));
   }
 
-  /// Returns how much of the chunk's file the partition has.
-  long stage(Load restore, ImageChunk chunk) throws IOException {
+  void openShards(Load restore, ShardTree tree) throws IOException {
+    List<Map<String, Object>> splits =
+        tree.splitByParent().entrySet().stream()
+            .map(it -> Map.<String, Object>of("shard", it.getKey(), "id", HexFormat.of().toHexDigits(it.getValue().id())))
+            .toList();
+    byte[] body = JsonMapper.shared().writeValueAsBytes(Map.of("splits", splits));
+    ClusterConnection.json(
+        connection.send(
+            ApiRequest.of("PUT", path(restore.partition(), restore.id()) + "/shards", JSON, body)
+                .withTimeout(Timing.CLIENT_COMMIT.multipliedBy(6))),
+        "shards");
+  }
+
+  /// Returns how much of the chunk's file the shard has.
+  long stage(Load restore, int shard, ImageChunk chunk) throws IOException {
     var body = new byte[chunk.bytes().remaining()];
     chunk.bytes().duplicate().get(body);
     String path =
-        "%s/files/%s?bytes=%s&offset=%s"
+        "%s/files/%s?bytes=%s&offset=%s%s"
             .formatted(
                 path(restore.partition(), restore.id()),
                 chunk.file(),
                 chunk.fileBytes(),
-                chunk.offset());
+                chunk.offset(),
+                shard == ShardTree.ROOT ? "" : "&shard=" + shard);
     return ClusterConnection.json(
             connection.send(ApiRequest.of("PUT", path, "application/octet-stream", body)), "staged")
         .path("staged")

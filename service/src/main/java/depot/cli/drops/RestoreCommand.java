@@ -207,7 +207,10 @@ public final class RestoreCommand implements Callable<Integer> {
       throws IOException {
     if (restore.isOpen()) {
       try {
-        files.sendImage(scratch, meter, chunk -> client.stage(restore, chunk));
+        if (files.part().isSplit()) {
+          client.openShards(restore, files.tree());
+        }
+        files.sendImages(scratch, meter, shard -> chunk -> client.stage(restore, shard, chunk));
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
         throw new InterruptedIOException("the restore was interrupted; run it with --resume");

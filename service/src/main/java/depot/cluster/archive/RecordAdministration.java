@@ -157,9 +157,10 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
   /// @return false if that was abandoned
   public boolean finishRestore(int partition) throws ArchiveUnavailableException {
     Coverage pinned =
-        partitions
-            .pin(ShardId.only(partition), Timing.CLIENT_COMMIT)
-            .orElseThrow(() -> unavailable("partition " + partition));
+        records
+            .pinPartition(partition, Timing.CLIENT_COMMIT)
+            .orElseThrow(() -> unavailable("partition " + partition))
+            .coverage();
     var finish = new RecordCommand.FinishRestore(Marks.of(pinned));
     return !records.submit(finish, Timing.CLIENT_COMMIT).abandoned().contains(partition);
   }

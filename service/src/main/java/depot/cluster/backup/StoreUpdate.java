@@ -1,5 +1,6 @@
 package depot.cluster.backup;
 
+import depot.query.CoveredResult;
 import java.util.TreeMap;
 import depot.cluster.archive.ArchiveBackup;
 import depot.cluster.archive.PlanListing;
@@ -196,6 +197,7 @@ final class StoreUpdate {
         cluster
             .records()
             .pinPartition(partition, Timing.CLIENT_COMMIT)
+            .map(CoveredResult::coverage)
             .orElseThrow(() -> new IOException("partition %s is unavailable; see 'depot status'".formatted(partition)));
     var unchecked = new AtomicBoolean();
     Optional<String> objection = cluster.records().objectionTo(pinned, () -> unchecked.set(true));

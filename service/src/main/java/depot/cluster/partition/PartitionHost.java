@@ -138,6 +138,10 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     return new PartitionImages(leaders, this::find);
   }
 
+  public PartitionRestores restores() {
+    return new PartitionRestores(topology, leaders);
+  }
+
   /// Of this node's own replica, which may be behind.
   public Optional<PartitionStore.Statistics> statistics(ShardId shard) {
     return find(shard).flatMap(here -> here.machine().store()).map(PartitionStore::statistics);

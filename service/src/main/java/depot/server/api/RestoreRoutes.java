@@ -1,5 +1,10 @@
 package depot.server.api;
 
+import depot.cluster.catalog.CatalogClient;
+import depot.shard.ShardTree;
+import java.util.TreeMap;
+import java.util.HexFormat;
+import tools.jackson.databind.JsonNode;
 import static depot.server.api.PlanRoutes.orUnavailable;
 
 import depot.cluster.archive.ArchiveUnavailableException;
@@ -26,15 +31,17 @@ import java.util.List;
 import java.util.Map;
 import tools.jackson.databind.json.JsonMapper;
 
-/// Takes a partition's [PartitionImage] from `depot restore`, and installs it whole. Each step is
+/// Takes each shard's [PartitionImage] from `depot restore`, and installs the partition whole. Each step is
 /// safe to repeat, and does nothing once that restore has ended.
 public record RestoreRoutes(
     Topology topology,
+    CatalogClient catalog,
     PartitionHost partitions,
     PartitionRoutes partitionRoutes,
     RecordAdministration administration) {
   private static final String PATH = "/v1/admin/partitions/{p}/restores/{id}";
   private static final int MAX_OPENING_BYTES = 4 << 10;
+  private static final int MAX_TREE_BYTES = 1 << 20;
 
   /// It is read on the heap. The most loads that a partition keeps take less than half.
   private static final long MAX_MANIFEST_BYTES = 128 << 20;
@@ -42,6 +49,7 @@ public record RestoreRoutes(
   public void addTo(Router router) {
     router
         .put(PATH, orUnavailable(this::open))
+        .put(PATH + "/shards", this::openShards)
         .put(PATH + "/files/{name}", this::stage)
         .post(PATH + "/install", orUnavailable(this::install));
   }
@@ -65,8 +73,45 @@ public record RestoreRoutes(
     return reply(partition, find(partition, id));
   }
 
+  private HttpReply openShards(HttpCall call) throws InterruptedException {
+    call.requireOnlyParameters();
+    int partition = partitionRoutes.partition(call);
+    String id = restoreId(call);
+    byte[] body = call.body(MAX_TREE_BYTES);
+    ShardTree tree = LoadRoutes.parse(() -> treeIn(partition, JsonMapper.shared().readTree(body)));
+    var _ = LoadRoutes.loads(partition, partitions.restores().openShards(partition, id, tree, catalog));
+    return HttpReply.json(200, Map.of("partition", partition, "shards", tree.shards().size()));
+  }
+
+  private static ShardTree treeIn(int partition, JsonNode body) {
+    if (!body.path("splits").isArray()) {
+      throw new IllegalArgumentException("the body must have \"splits\", a list");
+    }
+    var splits = new TreeMap<Integer, ShardTree.Split>();
+    for (JsonNode split : body.path("splits")) {
+      String id = split.path("id").asString("");
+      if (!split.path("shard").isInt()
+          || !new ShardId(partition, split.path("shard").intValue()).mayHaveChildren()
+          || !id.matches("[0-9a-f]{16}")
+          || splits.put(split.path("shard").intValue(), new ShardTree.Split(HexFormat.fromHexDigitsToLong(id))) != null) {
+        throw new IllegalArgumentException("each split has a \"shard\" of its own, and an \"id\" of 16 hexadecimal digits");
+      }
+    }
+    return new ShardTree(splits, false);
+  }
+
+  private ShardId shard(HttpCall call, int partition) {
+    long number = call.query("shard").isEmpty() ? ShardTree.ROOT : count(call, "shard");
+    if (number > ShardId.MAX_NUMBER
+        || !(topology.map().tree(partition).has((int) number)
+            || (topology.confirmPartitions() && topology.map().tree(partition).has((int) number)))) {
+      throw new ProblemException(409, "partition %s has no shard %s; open the backup's shards first".formatted(partition, number));
+    }
+    return new ShardId(partition, (int) number);
+  }
+
   private HttpReply stage(HttpCall call) throws InterruptedException {
-    call.requireOnlyParameters("bytes", "offset");
+    call.requireOnlyParameters("bytes", "offset", "shard");
     int partition = partitionRoutes.partition(call);
     String id = restoreId(call);
     var body = ByteBuffer.wrap(call.body(ImageChunk.MAX_BYTES));
@@ -78,7 +123,7 @@ public record RestoreRoutes(
           413, "a partition's manifest has at most %s bytes".formatted(MAX_MANIFEST_BYTES));
     }
     PartitionReply staged =
-        partitions.images().stage(ShardId.only(partition), id, chunk, Timing.CLIENT_COMMIT);
+        partitions.restores().stage(shard(call, partition), id, chunk, Timing.CLIENT_COMMIT);
     var _ = LoadRoutes.loads(partition, staged);
     return HttpReply.json(200, Map.of("partition", partition, "staged", staged.drops()));
   }
@@ -89,7 +134,7 @@ public record RestoreRoutes(
     call.requireOnlyParameters();
     int partition = partitionRoutes.partition(call);
     String id = restoreId(call);
-    var _ = LoadRoutes.loads(partition, partitions.images().install(ShardId.only(partition), id));
+    var _ = LoadRoutes.loads(partition, partitions.restores().install(partition, id));
     if (!administration.finishRestore(partition)) {
       throw new ProblemException(409, RecordAdministration.ABANDONED);
     }
@@ -131,6 +176,6 @@ public record RestoreRoutes(
     return call.query(parameter)
         .filter(text -> text.matches("\\d{1,18}"))
         .map(Long::parseLong)
-        .orElseThrow(() -> new ProblemException(400, parameter + " must be a number of bytes"));
+        .orElseThrow(() -> new ProblemException(400, parameter + " must be a whole number"));
   }
 }
