@@ -136,7 +136,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             partitionRoutes,
             exporter,
             planning.records()::objectionTo);
-    restoreRoutes = new RestoreRoutes(topology, partitions, partitionRoutes, administration);
+    restoreRoutes = new RestoreRoutes(topology, catalog, partitions, partitionRoutes, administration);
     allowedAreaDigest = policy.allowedAreaDigest();
     loadRoutes = new LoadRoutes(topology, partitions.leaders(), partitionRoutes, exportRoutes);
     policy.planRetention().ifPresent(retention -> planning.expireNamedPlans(topology, retention));

@@ -70,13 +70,16 @@ public final class ImageBuilder implements AutoCloseable {
     store.restore(restore.id(), List.of(), List.of(load));
   }
 
+  /// The same in a shard of a partition that has split.
+  public void addShareOf(Load load) {
+    store.restoreShareOf(load);
+  }
+
   /// The caller closes it.
   ///
   /// @param lineage that of the images of its ancestors
   /// @param split if it has children
-  /// @param shares of a partition that has split; see [BackupLoads]
-  public PartitionImage finish(long lineage, Optional<ShardTree.Split> split, List<Load> shares) throws IOException {
-    store.restoreShares(restore.id(), shares);
+  public PartitionImage finish(long lineage, Optional<ShardTree.Split> split) throws IOException {
     store.finishRestore(restore.id(), store.version());
     store.recordLineage(lineage);
     if (split.isPresent()) {

@@ -48,6 +48,11 @@ public final class ImageManifest {
     return state.state();
   }
 
+  /// Whether an erasure may not have reached every leaf.
+  public boolean hasUnfinishedErasure() {
+    return state.walks().erasure().isPresent();
+  }
+
   /// The version of the latest removal that took drops, or 0.
   public long lastTakingRemoval() {
     return lastTakingRemovalUpTo(state.version());

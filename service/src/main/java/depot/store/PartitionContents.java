@@ -1,5 +1,7 @@
 package depot.store;
 
+import depot.load.LoadShare;
+import java.util.LinkedHashMap;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import depot.geometry.Days;
@@ -314,6 +316,20 @@ final class PartitionContents {
             .mapToObj(index -> LoadBatch.batchId(manifest.id(), index))
             .anyMatch(id -> find(Remover.retractionId(id)).isPresent());
     loads.restore(load, savedRowsOf(manifest), anyRetracted, rules);
+  }
+
+  /// The same in a partition that has split. Shard 0 keeps the load as it was listed, and each shard
+  /// counts its own rows. The recount at the end of the restore then compares them.
+  void restoreShareOf(Load listed) {
+    LoadManifest manifest = listed.manifest();
+    long own = savedRowsOf(manifest);
+    var share = new LoadShare(own, new LinkedHashMap<>());
+    if (shard.isRoot()) {
+      var _ = loads.put(listed.withRows(new LoadShare(listed.savedRows(), new LinkedHashMap<>()), Optional.of(share)));
+    } else if (IntStream.range(0, manifest.batches())
+        .anyMatch(index -> find(LoadBatch.batchId(manifest.id(), index)).isPresent())) {
+      var _ = loads.put(new Load(listed.partition(), manifest.withoutFingerprints(), listed.state(), own, new LinkedHashMap<>()));
+    }
   }
 
   /// By the receipts of its batches.

@@ -483,7 +483,15 @@ public final class PartitionStore implements AutoCloseable {
           "partition %s kept the drops of an abandoned restore, but not their loads. If these rows are not among them, give a new id with --load"
               .formatted(partition));
     }
+    requireCountedLoads(manifest.restore());
     return contents.loads.open(manifest, contents.version(), rules);
+  }
+
+  /// A sealed root has its backup's loads before they have been counted again.
+  private void requireCountedLoads(boolean forRestore) {
+    if (isSealed() && !forRestore) {
+      contents.loads.requireNoRestore();
+    }
   }
 
   Load openLoad(LoadManifest manifest) {
@@ -494,6 +502,7 @@ public final class PartitionStore implements AutoCloseable {
   ///
   /// @throws RefusedException if there is no such load, or it is an unfinished restore
   public synchronized Load closeLoad(String id, EntryRules rules) {
+    requireCountedLoads(false);
     return contents.loads.close(id, rules);
   }
 
@@ -501,6 +510,10 @@ public final class PartitionStore implements AutoCloseable {
   ///
   /// @param purged see [ShardLoads#apply]
   public synchronized List<Load> applyToLoads(LoadStep step, List<Load> loads, long purged) {
+    if (!shard.isRoot()) {
+      // Its shares are still to come, and no count may pass over them.
+      contents.loads.requireNoRestore();
+    }
     return shares.apply(step, loads, purged);
   }
 
@@ -567,6 +580,11 @@ public final class PartitionStore implements AutoCloseable {
   void restore(String restoreId, List<BackupReceipt> receipts, List<Load> loads)
       throws IOException {
     restore(restoreId, receipts, loads, EntryRules.STRICT);
+  }
+
+  /// For an [ImageBuilder]; see [PartitionContents#restoreShareOf].
+  synchronized void restoreShareOf(Load listed) {
+    contents.restoreShareOf(listed);
   }
 
   /// Ends a restore. This makes no new version.

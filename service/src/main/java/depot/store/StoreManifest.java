@@ -187,7 +187,7 @@ record StoreManifest(
   }
 
   StoreManifest withRuns(List<String> others) {
-    return new StoreManifest(shard, version, drops, digest, others, parts, pins, loads, removals, unpurged, forgottenErasure, masks, state);
+    return new StoreManifest(shard, version, drops, digest, others, parts, pins, loads, removals, unpurged, forgottenErasure, masks, state, walks);
   }
 
   byte[] encode() {

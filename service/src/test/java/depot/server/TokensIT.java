@@ -38,6 +38,7 @@ class TokensIT {
       PUT /v1/partitions/0/loads/l/batches/0 ingest
       POST /v1/partitions/0/loads/l/close ingest
       PUT /v1/admin/partitions/0/restores/r admin
+      PUT /v1/admin/partitions/0/restores/r/shards admin
       PUT /v1/admin/partitions/0/restores/r/files/manifest admin
       POST /v1/admin/partitions/0/restores/r/install admin
       GET /v1/partitions/0/receipts export

@@ -1,5 +1,7 @@
 package depot.store;
 
+import depot.plan.ShardId;
+import depot.shard.ShardState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -166,14 +168,14 @@ class RestoredImagesTest {
   private SortedMap<String, byte[]> build(int partition, Space space, int rowsSeed)
       throws Exception {
     var files = new TreeMap<String, ByteArrayOutputStream>();
-    try (var builder = new ImageBuilder(partition, space, RESTORE, new Digest(1, 1), rig.root)) {
+    try (var builder = new ImageBuilder(ShardId.root(partition), space, RESTORE, new Digest(1, 1), rig.root)) {
       for (int index = 0; index < BATCHES; index++) {
         builder.addDrops(drops(space, rowsSeed * BATCHES + index));
       }
       builder.addReceipts(
           List.of(
               RECEIPTS.getFirst(), new BackupReceipt(StoreFixture.key("b" + rowsSeed, ROW), 1)));
-      try (PartitionImage image = builder.finish()) {
+      try (PartitionImage image = builder.finish(ShardState.NO_ANCESTORS, Optional.empty())) {
         image.sendTo(chunk -> {
           var file = files.computeIfAbsent(chunk.file(), _ -> new ByteArrayOutputStream());
           var piece = new byte[chunk.bytes().remaining()];

@@ -138,7 +138,8 @@ class RestoresInStoreTest {
             Optional.empty(),
             0,
             List.of(),
-            now.state());
+            now.state(),
+ now.walks());
     Files.write(checkpoint.resolve(StoreManifest.FILE_NAME), before.encode());
 
     fresh.restore(checkpoint);

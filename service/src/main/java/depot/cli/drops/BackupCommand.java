@@ -1,5 +1,6 @@
 package depot.cli.drops;
 
+import depot.plan.ShardId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
@@ -249,7 +250,7 @@ public final class BackupCommand implements Callable<Integer> {
       throw new IOException(
           "partition %s was restored during the backup; take it again".formatted(partition));
     }
-    Path receipts = BackupManifest.receiptsOf(directory, partition);
+    Path receipts = BackupManifest.receiptsOf(directory, ShardId.root(partition));
     boolean erased =
         copyPages(
             after -> loads.receipts(partition, version, after), receipts, ErasureHistory.MARK);
@@ -261,7 +262,7 @@ public final class BackupCommand implements Callable<Integer> {
             BackupManifest.sha256(draft.path()),
             BackupManifest.sha256(receipts),
             BackupManifest.sha256(copyLoads(listed, partition)),
-            erased ? copyErasures(loads, partition, version) : null);
+            erased ? copyErasures(loads, partition, version) : null, List.of());
     return new Copy(
         part, export.layout(), erased && part.erasuresSha256() == null, export.unchecked());
   }
@@ -317,7 +318,7 @@ public final class BackupCommand implements Callable<Integer> {
   /// Returns the hash of the file, or null if there is none because the history was not whole.
   private @Nullable String copyErasures(LoadClient client, int partition, long version)
       throws IOException {
-    Path file = BackupManifest.erasuresOf(directory, partition);
+    Path file = BackupManifest.erasuresOf(directory, ShardId.root(partition));
     if (copyPages(after -> client.erasures(partition, version, after), file, ErasureHistory.END)) {
       return BackupManifest.sha256(file);
     }

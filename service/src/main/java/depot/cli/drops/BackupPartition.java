@@ -3,7 +3,6 @@ package depot.cli.drops;
 import depot.plan.ShardId;
 import depot.shard.ShardTree;
 import depot.shard.ShardState;
-import depot.store.BackupLoads;
 import java.util.TreeMap;
 import java.util.HashMap;
 import java.util.Map;
@@ -55,10 +54,7 @@ record BackupPartition(Path directory, BackupManifest.Part part, BackupRows layo
   void sendImages(Path scratch, LongConsumer meter, IntFunction<ImageChunk.Receiver> receivers)
       throws IOException, InterruptedException {
     ShardTree tree = tree();
-    Map<Integer, List<Load>> loads =
-        part.isSplit()
-            ? BackupLoads.byShard(loads(), tree, shard -> BackupManifest.receiptsOf(directory, new ShardId(part.partition(), shard)))
-            : Map.of();
+    List<Load> loads = loads();
     var lineages = new HashMap<>(Map.of(ShardTree.ROOT, ShardState.NO_ANCESTORS));
     try (BufferedReader rows = Files.newBufferedReader(BackupManifest.fileOf(directory, part.partition()))) {
       var _ = rows.readLine();
@@ -73,11 +69,15 @@ record BackupPartition(Path directory, BackupManifest.Part part, BackupRows layo
           if (shard.erasuresSha256() != null) {
             addReceipts(builder, BackupManifest.erasuresOf(directory, id));
           }
-          for (Load load : part.isSplit() ? List.<Load>of() : loads()) {
-            builder.addLoad(load);
+          for (Load load : loads) {
+            if (part.isSplit()) {
+              builder.addShareOf(load);
+            } else {
+              builder.addLoad(load);
+            }
           }
           Optional<ShardTree.Split> split = Optional.ofNullable(tree.splitByParent().get(id.number()));
-          try (PartitionImage image = builder.finish(lineage, split, loads.getOrDefault(id.number(), List.of()))) {
+          try (PartitionImage image = builder.finish(lineage, split)) {
             image.shardState().seal().ifPresent(seal -> ShardTree.childrenOf(id.number()).forEach(child -> lineages.put(child, seal.extend(lineage))));
             image.sendTo(receivers.apply(id.number()));
           }

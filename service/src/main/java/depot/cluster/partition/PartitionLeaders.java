@@ -215,13 +215,6 @@ public final class PartitionLeaders {
     return new ShardWalk(topology, forwarder, timeout);
   }
 
-  /// Ends a restore as it stands, which the strict rules would refuse. The answer holds the load.
-  public PartitionReply abandonRestore(int partition, String restoreId, Duration timeout)
-      throws InterruptedException {
-    return submitDespiteBusy(
-        new LoadCommand.CloseLoad(ShardId.only(partition), restoreId), Timeouts.after(timeout));
-  }
-
   /// Seals a shard whose children are open. The answer's state has the seal.
   public PartitionReply seal(ShardId shard, long split, Duration timeout)
       throws InterruptedException {

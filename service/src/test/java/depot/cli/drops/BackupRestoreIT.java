@@ -226,7 +226,7 @@ class BackupRestoreIT {
         BackupManifest.Part part = manifest.partitions().getFirst();
         Load first = restores.open(0, part.load());
         new BackupPartition(backup, part, manifest.requireIntact(backup, part))
-            .sendImage(directory, _ -> {}, chunk -> restores.stage(first, chunk));
+            .sendImages(directory, _ -> {}, shard -> chunk -> restores.stage(first, shard, chunk));
         new PartitionClient(connection).save(2, "later", REPEATED);
         assertThat(fresh.status().state()).isEqualTo("degraded");
         assertThat(
@@ -277,14 +277,14 @@ class BackupRestoreIT {
       restores.begin(List.of(0));
       Load restore = restores.open(0, part.load());
       new BackupPartition(backup, part, manifest.requireIntact(backup, part))
-          .sendImage(
+          .sendImages(
               directory,
               _ -> {},
-              chunk -> {
+              shard -> chunk -> {
                 if (chunk.fileBytes() > 100_000) {
                   chunk.bytes().put(0, (byte) ~chunk.bytes().get(0));
                 }
-                return restores.stage(restore, chunk);
+                return restores.stage(restore, shard, chunk);
               });
 
       assertThat(

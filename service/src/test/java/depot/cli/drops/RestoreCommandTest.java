@@ -1,5 +1,6 @@
 package depot.cli.drops;
 
+import depot.plan.ShardId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -42,9 +43,9 @@ class RestoreCommandTest {
   @BeforeEach
   void writeBackup() throws IOException {
     Path drops = Files.writeString(BackupManifest.fileOf(directory, 0), "x,y\n");
-    Path receipts = Files.write(BackupManifest.receiptsOf(directory, 0), records(1));
+    Path receipts = Files.write(BackupManifest.receiptsOf(directory, ShardId.root(0)), records(1));
     Path loads = Files.createFile(BackupManifest.loadsOf(directory, 0));
-    Path erasures = Files.write(BackupManifest.erasuresOf(directory, 0), records(2, 3));
+    Path erasures = Files.write(BackupManifest.erasuresOf(directory, ShardId.root(0)), records(2, 3));
     part =
         new BackupManifest.Part(
             0,
@@ -53,7 +54,7 @@ class RestoreCommandTest {
             BackupManifest.sha256(drops),
             BackupManifest.sha256(receipts),
             BackupManifest.sha256(loads),
-            BackupManifest.sha256(erasures));
+            BackupManifest.sha256(erasures), List.of());
     new BackupManifest("euclidean:2", List.of(part)).write(directory);
   }
 
@@ -93,7 +94,7 @@ class RestoreCommandTest {
             part.sha256(),
             part.receiptsSha256(),
             BackupManifest.sha256(loads),
-            part.erasuresSha256());
+            part.erasuresSha256(), List.of());
     new BackupManifest("euclidean:2", List.of(part)).write(directory);
 
     assertThat(run(FormatLevels.RELEASE_0_2).exits(1).err()).contains("lacks", "'monday'");

@@ -43,7 +43,7 @@ class PartitionTransfersTest {
       PartitionHost host = group.host(topology, peers, root);
       hosts.add(host);
       transfers.add(
-          new PartitionTransfers("cluster", topology, peers, host.images(), Optional.of(store)));
+          new PartitionTransfers("cluster", topology, peers, host, Optional.of(store)));
     }
   }
 
@@ -81,7 +81,7 @@ class PartitionTransfersTest {
             new ExpectedRevision(1),
             TIMEOUT);
 
-    assertThat(transfers.getFirst().lastRemoval(0)).isEqualTo(1);
+    assertThat(transfers.getFirst().lastRemoval(ShardId.root(0))).isEqualTo(1);
   }
 
   private void cutOff(String follower) {

@@ -742,7 +742,7 @@ class RecordedCutsTest {
   /// As release 0.3.0 could abandon a restore.
   private void keep(String id, RestoreGap... gaps) throws InterruptedException {
     hosts.getFirst().images().note(ShardId.root(0), List.of(gaps), TIMEOUT);
-    leaders().abandonRestore(0, id, TIMEOUT);
+    submit(new LoadCommand.CloseLoad(ShardId.root(0), id));
   }
 
   private void keepFirstBatch() throws Exception {
