@@ -51,9 +51,9 @@ class StoredShardsTest {
     save(0, 4);
     take();
     split(0);
-    save(4, 12);
+    save(4, 8);
     split(1);
-    save(12, 20);
+    save(8, 20);
     take();
     assertThat(shards.values()).allMatch(shard -> shard.statistics().drops() > 0);
   }
