@@ -32,7 +32,8 @@ final class ShardLoads {
       Optional<Load> known = table.find(given.id());
       Optional<Load> result =
           switch (step) {
-            case FOLLOW -> known.isPresent() || needsFence(given) ? Optional.of(follow(given)) : known;
+            case FOLLOW ->
+                known.isPresent() || needsFence(given) ? Optional.of(follow(given)) : known;
             case COUNT -> known.map(load -> count(load, given));
             case RECOUNT -> Optional.of(recount(known.orElseGet(() -> emptyCopyOf(given)), given));
             case CHECK_RETRACTION -> known.map(this::requireRetractable);
@@ -46,6 +47,35 @@ final class ShardLoads {
       result.map(Load::withoutHashes).ifPresent(answer::add);
     }
     return answer;
+  }
+
+  /// Leaves out the loads that it has no share of, and restores, which no plan can have a part of.
+  List<LoadCount> count(List<String> ids, long version) {
+    return ids.stream()
+        .flatMap(id -> table.find(id).stream())
+        .filter(load -> !load.manifest().restore())
+        .map(load -> {
+          long rows = load.manifest().rows();
+          long wholeAt = root && !load.isUnfinished() ? load.savedRows() : rows;
+          return new LoadCount(load.partition(), load.id(), rows, rowsAt(load, version), wholeAt);
+        })
+        .toList();
+  }
+
+  private long rowsAt(Load load, long version) {
+    if (version == contents.version()) {
+      return load.share().rows();
+    }
+    return remover
+        .receiptsOf(load)
+        .filter(saved -> saved.version() <= version)
+        .filter(saved ->
+            contents
+                .find(Remover.retractionId(saved.id()))
+                .filter(retraction -> retraction.version() <= version)
+                .isEmpty())
+        .mapToLong(BatchReceipt::drops)
+        .sum();
   }
 
   /// A batch that was granted before the fence may still come to a leaf that has had none.
@@ -156,8 +186,6 @@ final class ShardLoads {
       return true;
     }
     return remover.receiptsOf(load).allMatch(saved -> contents.masks.isClosedBy(saved, purged))
-        && remover
-            .receiptsOf(load)
-            .anyMatch(saved -> saved.drops() == manifest.rowsOfBatch(0));
+        && remover.receiptsOf(load).anyMatch(saved -> saved.drops() == manifest.rowsOfBatch(0));
   }
 }

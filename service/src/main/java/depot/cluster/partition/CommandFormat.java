@@ -138,7 +138,11 @@ final class CommandFormat {
       case 'Y' -> new Recorded(readWrapped(shard, "TEAMU", bytes));
       case 'N' -> new Ordered(readWrapped(shard, "TEAM", bytes));
       case 's' -> new Salted(Salt.read(bytes), readWrapped(shard, "STEARXYNr", bytes));
-      case 'r' -> new Routed(Routed.readLookup(shard, bytes), LoadFormat.readLoads(bytes), readWrapped(shard, "SN", bytes));
+      case 'r' ->
+          new Routed(
+              Routed.readLookup(shard, bytes),
+              LoadFormat.readLoads(bytes),
+              readWrapped(shard, "SN", bytes));
       case 'l' -> WalkCommand.ApplyToLoads.read(shard, bytes);
       case 'f' -> WalkCommand.FinishWalks.read(shard, bytes);
       case 'z' -> new Seal(shard, bytes.getLong());

@@ -1,6 +1,5 @@
 package depot.cluster.partition;
 
-import depot.cluster.partition.PartitionReply.Kind;
 import depot.cluster.partition.ShardWalk.StoppedException;
 import depot.load.Load;
 import depot.plan.ShardId;

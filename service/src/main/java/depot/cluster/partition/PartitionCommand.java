@@ -5,10 +5,9 @@ import static depot.cluster.partition.CommandFormat.command;
 import static depot.cluster.partition.CommandFormat.header;
 import static depot.cluster.partition.CommandFormat.wrapped;
 
-import java.util.List;
-import depot.load.Load;
 import depot.cluster.catalog.FormatLevels;
 import depot.formats.DropBinary;
+import depot.load.Load;
 import depot.plan.ShardId;
 import depot.shard.Lookup;
 import depot.store.BatchPart;
@@ -17,6 +16,7 @@ import depot.store.LoadBatch;
 import depot.store.LoadFormat;
 import depot.store.Salt;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 
 /// An entry of a shard's log. Each kind may be applied any number of times. [CommandFormat] has
@@ -150,8 +150,7 @@ sealed interface PartitionCommand
     }
 
     static Lookup readLookup(ShardId shard, ByteBuffer bytes) {
-      return new Lookup(
-          bytes.getLong(), shard.number(), bytes.getLong(), 0, bytes.getInt());
+      return new Lookup(bytes.getLong(), shard.number(), bytes.getLong(), 0, bytes.getInt());
     }
 
     @Override

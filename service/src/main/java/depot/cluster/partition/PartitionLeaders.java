@@ -53,6 +53,7 @@ public final class PartitionLeaders {
     this.forwarder = new LeaderForwarder(topology, peers, local);
     this.lookups = new ShardLookups(topology, peers, local);
     this.batches = new BatchRouter(topology, forwarder, lookups);
+    OpenLoadCounts.serve(peers, local);
     this.quorumPins = new QuorumPins(topology, peers, local);
   }
 
@@ -112,7 +113,8 @@ public final class PartitionLeaders {
     Digest digest = Digest.of(List.of(id.getBytes(UTF_8)));
     var erase = new RemovalCommand.Erase(ShardId.root(partition), dryRun, digest, polygons);
     Deadline deadline = Timeouts.after(timeout);
-    return new ScopedErasures(topology, forwarder, new RemovalWalks(walk(timeout)), id, expected).submit(erase, deadline);
+    return new ScopedErasures(topology, forwarder, new RemovalWalks(walk(timeout)), id, expected)
+        .submit(erase, deadline);
   }
 
   /// Has the partition's leader remove the dated drops before a month, from any node.
@@ -145,7 +147,7 @@ public final class PartitionLeaders {
               Timeouts.after(timeout));
     }
     return last.kind() == Kind.DONE
-        ? Optional.of(new PurgePoint(shard.asPartition(), begun.version(), begun.drops()))
+        ? Optional.of(new PurgePoint(shard.code(), begun.version(), begun.drops()))
         : Optional.empty();
   }
 
@@ -201,6 +203,19 @@ public final class PartitionLeaders {
   public PartitionReply listLoads(int partition, LoadQuery query, Duration timeout)
       throws InterruptedException {
     return ShardWalk.orRefusal(() -> loadsOf(partition, timeout).list(query));
+  }
+
+  /// The answer's `drops` are those of all the partition's shards.
+  public PartitionReply countDrops(int partition, Duration timeout) throws InterruptedException {
+    ShardWalk walk = walk(timeout);
+    var pin = new PartitionCommand.Pin(ShardId.root(partition));
+    return ShardWalk.orRefusal(() -> {
+      PartitionReply root = ShardWalk.requireDone(pinEitherWay(pin.shard(), Timeouts.after(timeout)));
+      List<PartitionReply> below =
+          walk.goesOn(pin, root) ? walk.below(partition, PartitionCommand.Pin::new) : List.of();
+      long drops = root.drops() + below.stream().mapToLong(PartitionReply::drops).sum();
+      return new PartitionReply(Kind.DONE, root.version(), drops, 0, "");
+    });
   }
 
   public PartitionWalks walks() {
@@ -262,7 +277,7 @@ public final class PartitionLeaders {
                               shard, answer.version(), answer.drops(), answer.digest()))
                       .withOpenLoads(
                           answer.loads().stream()
-                              .flatMap(it -> it.asPinnedShare().stream())
+                              .flatMap(load -> load.asPinnedShare().stream())
                               .map(it -> it.heldBy(shard))
                               .toList()),
                   ShardStates.of(shard, answer.state())))

@@ -20,7 +20,11 @@ import java.util.Optional;
 /// backup says so. Where an abandoned restore has [lost all that][RestoreGap#ERASURE_IDS], only an
 /// erasure whose id shows it to be new takes drops.
 record ScopedErasures(
-    Topology topology, LeaderForwarder forwarder, RemovalWalks walks, String id, ExpectedRevision expected) {
+    Topology topology,
+    LeaderForwarder forwarder,
+    RemovalWalks walks,
+    String id,
+    ExpectedRevision expected) {
   private static final PartitionReply OUT_OF_SCOPE = new PartitionReply(Kind.DONE, 0, 0, 0, "");
 
   PartitionReply submit(Erase erase, Deadline deadline) throws InterruptedException {
