@@ -2,6 +2,7 @@ package depot.server;
 
 import depot.cluster.archive.LostErasureIds;
 import depot.cluster.archive.PlanChain;
+import depot.cluster.archive.PlannedCuts;
 import depot.cluster.archive.RecordAdministration;
 import depot.cluster.backup.Backups;
 import depot.cluster.catalog.CatalogClient;
@@ -124,7 +125,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             ARCHIVE_LIMIT_BYTES);
     var administration = new RecordAdministration(planning.records(), partitions);
     recordRoutes = new RecordRoutes(topology, administration);
-    var exporter = new DropExporter(topology, peers, partitions);
+    DropExporter exporter = partitions.exporter();
     partitionRoutes =
         new PartitionRoutes(
             topology,
@@ -139,7 +140,8 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             partitions.leaders(),
             partitionRoutes,
             exporter,
-            planning.records()::objectionTo);
+            planning.records(),
+            new PlannedCuts(planning.archive()));
     restoreRoutes = new RestoreRoutes(topology, catalog, partitions, partitionRoutes, administration);
     allowedAreaDigest = policy.allowedAreaDigest();
     loadRoutes = new LoadRoutes(topology, partitions.leaders(), partitionRoutes, exportRoutes);

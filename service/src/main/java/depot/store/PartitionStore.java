@@ -200,6 +200,10 @@ public final class PartitionStore implements AutoCloseable {
     }
   }
 
+  public synchronized Optional<Long> versionOfSeal() {
+    return closed ? Optional.empty() : contents.versionOfSeal();
+  }
+
   /// This makes no version. A root has no ancestors, and records none.
   public synchronized void recordLineage(long lineage) {
     if (!shard.isRoot()) {

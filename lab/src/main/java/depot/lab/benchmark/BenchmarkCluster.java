@@ -404,7 +404,9 @@ final class BenchmarkCluster implements AutoCloseable {
     chunkIds().toList().parallelStream()
         .forEach(chunk -> verifier.accept(chunk[0], held.get(chunk[0], chunk[1])));
     var versions = new HashMap<Integer, Long>();
-    plan.coverage().entries().forEach(entry -> versions.put(entry.partition(), entry.version()));
+    plan.coverage()
+        .entries()
+        .forEach(entry -> versions.merge(entry.partition(), entry.version(), Long::sum));
     traffic.finish().parallelStream()
         .filter(write -> write.version() <= versions.getOrDefault(write.partition(), 0L))
         .forEach(write -> verifier.accept(write.partition(), traffic.batch(write).drops()));

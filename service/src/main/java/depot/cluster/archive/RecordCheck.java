@@ -128,7 +128,7 @@ public final class RecordCheck implements CompleteCuts {
   }
 
   /// Those of some marks of open partitions whose shards the catalog does not have.
-  private Marks ofShardsThatAreGone(Marks marks) {
+  Marks ofShardsThatAreGone(Marks marks) {
     return unknownToMap(marks).list().isEmpty() || !topology.confirmPartitions()
         ? Marks.NONE
         : unknownToMap(marks);
@@ -140,6 +140,10 @@ public final class RecordCheck implements CompleteCuts {
         marks.list().stream()
             .filter(it -> !map.tree(it.partition()).has(it.shard().number()))
             .toList());
+  }
+
+  ClusterMap map() {
+    return topology.map();
   }
 
   int knownSplits() {
@@ -252,7 +256,12 @@ public final class RecordCheck implements CompleteCuts {
   /// A cut of one partition, with each shard's seal and lineage. Empty unless all its shards
   /// answer, and agree. It needs no catalog, and is yet to be [compared][#objectionTo].
   public Optional<CoveredResult<ShardStates>> pinPartition(int partition, Duration timeout) {
-    return Optional.of(tree.pin(Set.of(partition), PinOrder.ROOT_FIRST, Timeouts.after(timeout)))
+    return pinPartition(partition, PinOrder.ROOT_FIRST, timeout);
+  }
+
+  Optional<CoveredResult<ShardStates>> pinPartition(
+      int partition, PinOrder order, Duration timeout) {
+    return Optional.of(tree.pin(Set.of(partition), order, Timeouts.after(timeout)))
         .filter(cut -> !cut.coverage().entries().isEmpty());
   }
 
@@ -421,7 +430,9 @@ public final class RecordCheck implements CompleteCuts {
       log.warn("An export was not compared with the catalog's record: {}", e.getMessage());
       onUnchecked.run();
     }
-    Comparison found = compare(pinned, records, Timeouts.after(Timing.CLIENT_READ));
+    Comparison found =
+        compare(pinned, records, Timeouts.after(Timing.CLIENT_READ))
+            .without(pinnedByOldMap(pinned, knownSplits(), records));
     if (found.compared().entries().isEmpty() && found.lacking().list().isEmpty()) {
       throw new ArchiveUnavailableException(
           "no replica of partition %s answers".formatted(pinned.partitions().first()));

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.time.YearMonth;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -251,6 +252,14 @@ public final class PartitionLeaders {
           submitDespiteBusy(new PartitionCommand.Skip(shard, version), Timeouts.after(timeout));
     } while (reached.kind() == Kind.DONE && reached.version() < version);
     return reached.kind() == Kind.DONE;
+  }
+
+  /// Returns whether the shard was still at that version, and is known to have the lineage now.
+  public boolean adoptLineage(ShardId shard, long version, long lineage, Duration timeout)
+      throws InterruptedException {
+    var command = new PartitionCommand.AdoptLineage(shard, version, lineage);
+    PartitionReply reply = submitDespiteBusy(command, Timeouts.after(timeout));
+    return reply.kind() == Kind.DONE && reply.state().lineage().equals(OptionalLong.of(lineage));
   }
 
   /// Ends the exports of a version. Returns whether that is known to be done.

@@ -395,6 +395,14 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
                 Math.min(version, current.version() + PartitionCommand.Skip.MAX_VERSIONS));
             return Optional.of(new PartitionReply(Kind.DONE, current.version(), 0, 0, ""));
           };
+      case PartitionCommand.AdoptLineage(ShardId _, long version, long lineage) ->
+          current -> {
+            if (current.version() == version) {
+              current.recordLineage(lineage);
+              current.skipTo(version + 1);
+            }
+            return Optional.of(new PartitionReply(Kind.DONE, current.version(), 0, 0, ""));
+          };
       case PartitionCommand.Disown(ShardId _, long version) ->
           current -> {
             current.disown(version);
