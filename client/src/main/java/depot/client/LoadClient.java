@@ -1,5 +1,6 @@
 package depot.client;
 
+import depot.plan.ShardId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.formats.LoadJson;
@@ -234,14 +235,27 @@ public final class LoadClient {
   ///
   /// @param after the last cursor of the page before, in hexadecimal; empty for the first page
   public byte[] receipts(int partition, long version, String after) throws IOException {
-    return page("/v1/partitions/%s/receipts?version=%s".formatted(partition, version), after);
+    return receipts(ShardId.root(partition), version, after);
+  }
+
+  /// The same for any shard, at its own version.
+  public byte[] receipts(ShardId shard, long version, String after) throws IOException {
+    return page(receiptsPath(shard, version), after);
   }
 
   /// A page of what a backup keeps of a partition's erasures. It is read as a page of [#receipts]
   /// is.
   public byte[] erasures(int partition, long version, String after) throws IOException {
-    return page(
-        "/v1/partitions/%s/receipts?erasures=true&version=%s".formatted(partition, version), after);
+    return erasures(ShardId.root(partition), version, after);
+  }
+
+  /// The same for any shard.
+  public byte[] erasures(ShardId shard, long version, String after) throws IOException {
+    return page(receiptsPath(shard, version) + "&erasures=true", after);
+  }
+
+  private static String receiptsPath(ShardId shard, long version) {
+    return "/v1/partitions/%s/receipts?version=%s%s".formatted(shard.partition(), version, shard.isRoot() ? "" : "&shard=" + shard.number());
   }
 
   private byte[] page(String path, String after) throws IOException {

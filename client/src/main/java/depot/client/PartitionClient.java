@@ -1,5 +1,7 @@
 package depot.client;
 
+import java.util.OptionalLong;
+import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.formats.DropBinary;
@@ -219,8 +221,7 @@ public final class PartitionClient {
   /// @throws ClusterException with status 410 if the version is no longer kept
   public void export(int partition, long version, Consumer<Segment> pages) throws IOException {
     var _ =
-        export(
-            "/v1/partitions/%s/drops?version=%s".formatted(partition, version),
+        export(page("/v1/partitions/%s/drops?version=%s".formatted(partition, version), Optional.empty()),
             pages,
             Optional.empty());
   }
@@ -307,43 +308,76 @@ public final class PartitionClient {
   /// Passes on the drops of a partition, with every batch acknowledged before this call, and
   /// returns their version: the sum of its shards'.
   public long exportCurrent(int partition, Consumer<Segment> pages) throws IOException {
-    return export(currentPage(partition), pages, Optional.empty());
+    return export(page(currentPage(partition), Optional.empty()), pages, Optional.empty());
   }
 
   /// @param onUnchecked is run if the catalog could not say whether the partition has lost changes.
   ///   The export may then lack the latest batches too
   public long exportCurrent(int partition, Consumer<Segment> pages, Runnable onUnchecked)
       throws IOException {
-    return export(currentPage(partition), pages, Optional.of(onUnchecked));
+    return export(page(currentPage(partition), Optional.of(onUnchecked)), pages, Optional.of(onUnchecked));
+  }
+
+  /// The same, but empty, with no page passed on, if the partition has split. See [#shardCut].
+  public OptionalLong exportUnlessSplit(int partition, Consumer<Segment> pages, Runnable onUnchecked) throws IOException {
+    HttpResponse<byte[]> first = page(currentPage(partition), Optional.of(onUnchecked));
+    return first.headers().firstValue(SHARD_HEADER).isPresent()
+        ? OptionalLong.empty()
+        : OptionalLong.of(export(first, pages, Optional.of(onUnchecked)));
+  }
+
+  /// A cut of all a partition's shards, in order, with every batch acknowledged before this call
+  /// and no half of an erasure. [Renew][#renew(Coverage.Entry)] those that wait to be read.
+  ///
+  /// @param onUnchecked as for [#exportCurrent(int, Consumer, Runnable)]
+  public List<Coverage.Entry> shardCut(int partition, Runnable onUnchecked) throws IOException {
+    HttpResponse<byte[]> reply =
+        connection.send(ApiRequest.get("/v1/partitions/%s/shards".formatted(partition)).withHeader("Prefer", RESCUE));
+    reply.headers().firstValue(UNCHECKED_HEADER).ifPresent(_ -> onUnchecked.run());
+    return ClusterConnection.json(reply, "shards").path("shards").valueStream()
+        .map(it ->
+            new Coverage.Entry(
+                new ShardId(partition, it.path("shard").asInt()),
+                it.path("version").asLong(),
+                it.path("drops").asLong(),
+                HexFormat.fromHexDigitsToLong(it.path("digest").asString())))
+        .toList();
+  }
+
+  /// Passes on the drops of one shard of a [#shardCut].
+  public void exportPages(Coverage.Entry shard, Consumer<Segment> pages) throws IOException {
+    var _ = export(connection.send(skipping(shard, 0)), pages, Optional.empty());
   }
 
   private static String currentPage(int partition) {
     return "/v1/partitions/%s/drops".formatted(partition);
   }
 
+  private HttpResponse<byte[]> page(String path, Optional<Runnable> onUnchecked) throws IOException {
+    ApiRequest request = pageRequest(path);
+    return connection.send(onUnchecked.isPresent() ? request.withHeader("Prefer", RESCUE) : request);
+  }
+
   /// Each page's link names the version of its shard's first.
-  private long export(String firstPage, Consumer<Segment> pages, Optional<Runnable> onUnchecked)
+  private long export(HttpResponse<byte[]> firstPage, Consumer<Segment> pages, Optional<Runnable> onUnchecked)
       throws IOException {
     var versionByShard = new HashMap<String, Long>();
-    var next = Optional.of(firstPage);
-    while (next.isPresent()) {
-      ApiRequest request = pageRequest(next.get());
-      HttpResponse<byte[]> page =
-          connection.send(onUnchecked.isPresent() ? request.withHeader("Prefer", RESCUE) : request);
+    for (HttpResponse<byte[]> page = firstPage; ; ) {
       Segment places = Segment.open(MemorySegment.ofArray(page.body()));
       page.headers()
           .firstValue(UNCHECKED_HEADER)
           .flatMap(_ -> onUnchecked)
           .ifPresent(Runnable::run);
       pages.accept(places);
-      next = nextPage(page);
+      Optional<String> next = nextPage(page);
       versionByShard.put(
           page.headers().firstValue(SHARD_HEADER).orElse("0"),
           page.headers().firstValueAsLong("Depot-Version").orElse(-1));
       if (next.isEmpty()) {
         requireLast(page, places.toDrops().size());
+        return versionByShard.values().stream().mapToLong(Long::longValue).sum();
       }
+      page = page(next.get(), onUnchecked);
     }
-    return versionByShard.values().stream().mapToLong(Long::longValue).sum();
   }
 }

@@ -42,6 +42,7 @@ class TokensIT {
       PUT /v1/admin/partitions/0/restores/r/files/manifest admin
       POST /v1/admin/partitions/0/restores/r/install admin
       GET /v1/partitions/0/receipts export
+      GET /v1/partitions/0/shards export
       GET /v1/loads ingest,read,plan,export,admin
       GET /v1/partitions/0/drops export
       POST /v1/plans plan,admin

@@ -1,5 +1,13 @@
 package depot.cli.drops;
 
+import depot.plan.Coverage;
+import depot.index.Segment;
+import depot.runtime.PeriodicTask;
+import depot.runtime.Threads;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Consumer;
 import depot.plan.ShardId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
@@ -69,12 +77,15 @@ public final class BackupCommand implements Callable<Integer> {
   /// How often a partition is copied, while erasures keep overtaking the copy.
   private static final int MAX_COPIES = 4;
 
+  /// Well within the time for which a replica keeps an unused version.
+  private static final Duration RENEWAL_DELAY = Duration.ofSeconds(30);
+
   /// @param partial whether drops were erased there, and their history is not in the backup
   /// @param unchecked whether the partition was not compared with the catalog's record
   private record Copy(
       BackupManifest.Part part, BackupRows layout, boolean partial, boolean unchecked) {}
 
-  private record Export(long version, long drops, BackupRows layout, boolean unchecked) {}
+  private record Export(List<Coverage.Entry> shards, BackupRows layout, boolean unchecked) {}
 
   /// The files have a column of weights or dates only if one needs it, which only its pages show.
   private static final class UnexpectedColumn extends RuntimeException {}
@@ -238,7 +249,6 @@ public final class BackupCommand implements Callable<Integer> {
     var loads = new LoadClient(connection);
     List<Load> restores = restores(loads.listForRescue(partition), partition);
     Export export = export(connection, partition);
-    long version = export.version();
     DraftFile draft = draftOf(partition);
     DurableFiles.sync(draft.path());
     List<Load> listed =
@@ -250,21 +260,27 @@ public final class BackupCommand implements Callable<Integer> {
       throw new IOException(
           "partition %s was restored during the backup; take it again".formatted(partition));
     }
-    Path receipts = BackupManifest.receiptsOf(directory, ShardId.root(partition));
-    boolean erased =
-        copyPages(
-            after -> loads.receipts(partition, version, after), receipts, ErasureHistory.MARK);
+    var shards = new ArrayList<BackupManifest.Shard>();
+    boolean partial = false;
+    for (Coverage.Entry shard : export.shards()) {
+      Path receipts = BackupManifest.receiptsOf(directory, shard.shard());
+      boolean erased =
+          copyPages(after -> loads.receipts(shard.shard(), shard.version(), after), receipts, ErasureHistory.MARK);
+      String erasures = erased ? copyErasures(loads, shard) : null;
+      partial |= erased && erasures == null;
+      shards.add(new BackupManifest.Shard(shard.shard().number(), shard.version(), shard.drops(), BackupManifest.sha256(receipts), erasures));
+    }
     var part =
         new BackupManifest.Part(
             partition,
-            version,
-            export.drops(),
+            shards.stream().mapToLong(BackupManifest.Shard::version).sum(),
+            shards.stream().mapToLong(BackupManifest.Shard::drops).sum(),
             BackupManifest.sha256(draft.path()),
-            BackupManifest.sha256(receipts),
+            shards.getFirst().receiptsSha256(),
             BackupManifest.sha256(copyLoads(listed, partition)),
-            erased ? copyErasures(loads, partition, version) : null, List.of());
-    return new Copy(
-        part, export.layout(), erased && part.erasuresSha256() == null, export.unchecked());
+            shards.getFirst().erasuresSha256(),
+            shards.subList(1, shards.size()));
+    return new Copy(part, export.layout(), partial, export.unchecked());
   }
 
   /// It starts again at most once for each column.
@@ -283,24 +299,40 @@ public final class BackupCommand implements Callable<Integer> {
     try (Writer rows =
         new BufferedWriter(new OutputStreamWriter(draftOf(partition).open(), UTF_8))) {
       rows.write(layout.header() + "\n");
-      long version =
-          new PartitionClient(connection)
-              .exportCurrent(
-                  partition,
-                  page -> {
-                    if (!layout.widenedFor(page).equals(layout)) {
-                      widest.updateAndGet(known -> known.widenedFor(page));
-                      throw new UnexpectedColumn();
-                    }
-                    try {
-                      layout.write(page, rows);
-                    } catch (IOException e) {
-                      throw new UncheckedIOException(e);
-                    }
-                    drops.add(page.drops());
-                  },
-                  () -> unchecked.set(true));
-      return new Export(version, drops.sum(), layout, unchecked.get());
+      Consumer<Segment> pages =
+          page -> {
+            if (!layout.widenedFor(page).equals(layout)) {
+              widest.updateAndGet(known -> known.widenedFor(page));
+              throw new UnexpectedColumn();
+            }
+            try {
+              layout.write(page, rows);
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+            drops.add(page.drops());
+          };
+      var client = new PartitionClient(connection);
+      OptionalLong version = client.exportUnlessSplit(partition, pages, () -> unchecked.set(true));
+      if (version.isPresent()) {
+        return new Export(List.of(new Coverage.Entry(partition, version.getAsLong(), drops.sum())), layout, unchecked.get());
+      }
+      List<Coverage.Entry> cut = client.shardCut(partition, () -> unchecked.set(true));
+      var waiting = new ConcurrentLinkedDeque<>(cut);
+      waiting.removeIf(shard -> shard.drops() == 0);
+      try (var _ = PeriodicTask.withFixedDelay(Threads.virtual("backup-renewal"), RENEWAL_DELAY, RENEWAL_DELAY, () -> {
+        for (Coverage.Entry shard : waiting) {
+          client.renew(shard);
+        }
+      })) {
+        for (Coverage.Entry shard = waiting.poll(); shard != null; shard = waiting.poll()) {
+          client.exportPages(shard, pages);
+          if (drops.sumThenReset() != shard.drops()) {
+            throw new IOException("partition %s did not send its %s drops; take the backup again".formatted(shard.shard(), shard.drops()));
+          }
+        }
+      }
+      return new Export(cut, layout, unchecked.get());
     }
   }
 
@@ -316,10 +348,9 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   /// Returns the hash of the file, or null if there is none because the history was not whole.
-  private @Nullable String copyErasures(LoadClient client, int partition, long version)
-      throws IOException {
-    Path file = BackupManifest.erasuresOf(directory, ShardId.root(partition));
-    if (copyPages(after -> client.erasures(partition, version, after), file, ErasureHistory.END)) {
+  private @Nullable String copyErasures(LoadClient client, Coverage.Entry shard) throws IOException {
+    Path file = BackupManifest.erasuresOf(directory, shard.shard());
+    if (copyPages(after -> client.erasures(shard.shard(), shard.version(), after), file, ErasureHistory.END)) {
       return BackupManifest.sha256(file);
     }
     Files.delete(file);

@@ -1,5 +1,7 @@
 package depot.server.api;
 
+import depot.cluster.partition.ShardStates;
+import java.util.Map;
 import depot.client.PartitionClient;
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.PlannedCuts;
@@ -33,6 +35,14 @@ public final class ExportRoutes {
   /// A page is up to 7 MB, while it is being made. Once made, it is charged to its caller alone.
   private static final int MAX_PAGES_IN_FLIGHT = 16;
 
+  private static final int MAX_CUTS = 3;
+
+  private record ShardVersion(int shard, long version, long drops, String digest) {
+    ShardVersion(Coverage.Entry entry) {
+      this(entry.shard().number(), entry.version(), entry.drops(), HexFormat.of().toHexDigits(entry.digest()));
+    }
+  }
+
   private final Semaphore pagesInFlight = new Semaphore(MAX_PAGES_IN_FLIGHT, true);
   private final Topology topology;
   private final PartitionLeaders leaders;
@@ -59,6 +69,7 @@ public final class ExportRoutes {
   public void addTo(Router router) {
     router
         .get("/v1/partitions/{p}/receipts", this::receipts)
+        .get("/v1/partitions/{p}/shards", this::shardCut)
         .get("/v1/partitions/{p}/drops", this::export)
         .get("/v1/partitions/{p}/versions/{version}", this::describeVersion);
   }
@@ -240,7 +251,7 @@ public final class ExportRoutes {
   private Coverage pinWhole(HttpCall call, int partition, AtomicBoolean unchecked)
       throws ArchiveUnavailableException {
     Optional<Coverage> confirmed =
-        records.pinPartition(partition, Timing.CLIENT_READ).map(CoveredResult::coverage);
+        records.pinPartition(partition, Timing.CLIENT_READ).map(ExportRoutes::withChildrenOfSeals);
     Coverage pinned =
         confirmed
             .or(() -> rescues(call) ? unconfirmedCut(partition) : Optional.empty())
@@ -253,6 +264,43 @@ public final class ExportRoutes {
       throw new ProblemException(409, reason.get()).with("version", pinned.versionOf(partition));
     }
     return pinned;
+  }
+
+  /// A shard that has split since the cut began is listed with its children, which it covers at
+  /// version 0. So whoever reads the cut knows of every seal in it.
+  private static Coverage withChildrenOfSeals(CoveredResult<ShardStates> cut) {
+    List<Coverage.Entry> unlisted =
+        cut.coverage().shards().stream()
+            .filter(shard -> cut.result().get(shard).isSealed())
+            .flatMap(shard -> shard.children().stream())
+            .filter(child -> cut.coverage().entryOf(child).isEmpty())
+            .map(child -> new Coverage.Entry(child, 0, 0, 0))
+            .toList();
+    return cut.coverage().disjointUnion(new Coverage(unlisted));
+  }
+
+  /// A backup in files cannot keep an unfinished erasure. So those up to one version of shard 0 are
+  /// finished, and a cut counts once it has shard 0 at that version still.
+  private HttpReply shardCut(HttpCall call) throws InterruptedException {
+    call.requireOnlyParameters();
+    int partition = partitions.partition(call);
+    ShardId root = ShardId.root(partition);
+    var unchecked = new AtomicBoolean();
+    try {
+      Coverage cut = pinWhole(call, partition, unchecked);
+      for (int attempt = 0; attempt < MAX_CUTS; attempt++) {
+        long before = cut.versionOf(root);
+        boolean finished = leaders.walks().finish(partition, Timing.CLIENT_READ).kind() == PartitionReply.Kind.DONE;
+        cut = pinWhole(call, partition, unchecked);
+        if (cut.entries().size() == 1 || (cut.versionOf(root) == before && (finished || unchecked.get()))) {
+          HttpReply reply = HttpReply.json(200, Map.of("partition", partition, "shards", cut.entries().stream().map(ShardVersion::new).toList()));
+          return unchecked.get() ? reply.withHeader(PartitionClient.UNCHECKED_HEADER, "true") : reply;
+        }
+      }
+    } catch (ArchiveUnavailableException e) {
+      throw new ProblemException(503, String.valueOf(e.getMessage()));
+    }
+    throw new ProblemException(503, "partition %s is splitting, or an erasure is under way there; it is safe to ask again".formatted(partition));
   }
 
   private Optional<Coverage> unconfirmedCut(int partition) {

@@ -294,7 +294,7 @@ public final class PartitionRoutes {
   }
 
   /// A version is a shard's.
-  private static ProblemException withShard(PartitionReply outcome, ProblemException problem) {
+  static ProblemException withShard(PartitionReply outcome, ProblemException problem) {
     return outcome.shard() == 0 ? problem : problem.with("shard", outcome.shard());
   }
 
