@@ -329,7 +329,7 @@ class ShardedBackupsIT {
     Path out = directory.resolve("plan");
     DurableFiles.deleteTree(out);
     depot(cluster, "plan", "-k=2", "--seconds=0", "--out", out).exits(0);
-    return PlanFiles.read(out).drops();
+    return PlanFiles.read(out).coverage().drops();
   }
 
   private static void loseEverything(TestCluster cluster) throws IOException {
