@@ -5,13 +5,11 @@ import depot.cluster.catalog.LeaderTime;
 import depot.cluster.membership.MissingPartitions;
 import depot.cluster.rpc.RpcTransport;
 import depot.cluster.tree.OpenLoadTotals;
-import depot.load.LoadShares;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.OpenLoad;
 import depot.plan.Plan;
 import depot.plan.Question;
-import depot.plan.ShardId;
 import depot.planner.LastStepTimes;
 import depot.planner.PlanOutcome;
 import depot.planner.PlanPublisher;
@@ -23,14 +21,12 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -276,7 +272,12 @@ public final class ArchivePublisher implements PlanPublisher {
 
   private Optional<Plan> publish(
       Plan plan, PublicationTicket current, RecordCommand.@Nullable Advance compared) {
-    plan = archive.asOwn(withCut(plan, ArchivePublisher::withSharesSummed));
+    // A plan names no shard's share of a load, but each partition's total.
+    List<OpenLoad> open = archive.openLoadsIn(plan.coverage()).orElse(null);
+    if (open == null) {
+      return fail("its open loads could not be counted. See 'depot status', and ask again");
+    }
+    plan = archive.asOwn(withCut(plan, cut -> cut.withOpenLoads(open)));
     try {
       PlanBody body = PlanBody.of(plan);
       if (body.bytes().length > MAX_BODY_BYTES) {
@@ -345,18 +346,6 @@ public final class ArchivePublisher implements PlanPublisher {
             .coverage(changed)
             .smallerPlans(plan.smallerPlans().stream().map(it -> withCut(it, change)).toList())
             .build();
-  }
-
-  /// A plan names no shard's share of a load, but each partition's total.
-  private static Coverage withSharesSummed(Coverage cut) {
-    Map<Boolean, List<OpenLoad>> bySplit =
-        cut.openLoads().stream()
-            .map(load -> load.heldBy(ShardId.root(load.holder().partition())))
-            .collect(Collectors.partitioningBy(it -> cut.entriesOf(it.partition()).size() > 1));
-    return cut.withOpenLoads(
-        bySplit.entrySet().stream()
-            .flatMap(it -> (it.getKey() ? LoadShares.sum(it.getValue()) : it.getValue()).stream())
-            .toList());
   }
 
   /// Does not wait: if the catalog never hears of it, those behind will evict the reservation.

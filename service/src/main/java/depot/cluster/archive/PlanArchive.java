@@ -10,10 +10,13 @@ import depot.cluster.catalog.Topology;
 import depot.cluster.membership.BoundedFanOut;
 import depot.cluster.membership.PlanCopies;
 import depot.cluster.partition.Marks;
+import depot.cluster.partition.OpenLoadCounts;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
 import depot.cluster.tree.AggregationTree;
+import depot.plan.Coverage;
+import depot.plan.OpenLoad;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.runtime.Threads;
@@ -106,6 +109,10 @@ public final class PlanArchive {
   /// The same for a request that is asked now, and awaited for a day.
   public ArchivePublisher publisherFor(String request, Requester requester) {
     return publisherFor(request, requester, Timeouts.after(Duration.ofDays(1)));
+  }
+
+  Optional<List<OpenLoad>> openLoadsIn(Coverage cut) {
+    return new OpenLoadCounts(topology, peers).openIn(cut);
   }
 
   /// The latest plan, of any name or of the one given: see [PlanChain]. If it has been deleted,

@@ -211,7 +211,8 @@ public final class PartitionLeaders {
     ShardWalk walk = walk(timeout);
     var pin = new PartitionCommand.Pin(ShardId.root(partition));
     return ShardWalk.orRefusal(() -> {
-      PartitionReply root = ShardWalk.requireDone(pinEitherWay(pin.shard(), Timeouts.after(timeout)));
+      PartitionReply root =
+          ShardWalk.requireDone(pinEitherWay(pin.shard(), Timeouts.after(timeout)));
       List<PartitionReply> below =
           walk.goesOn(pin, root) ? walk.below(partition, PartitionCommand.Pin::new) : List.of();
       long drops = root.drops() + below.stream().mapToLong(PartitionReply::drops).sum();

@@ -1,9 +1,9 @@
 package depot.cluster.purge;
 
-import depot.plan.ShardId;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.store.PlaceFilter;
 import depot.store.RemovedPlaces;
 import java.util.Collection;
@@ -33,13 +33,15 @@ final class ClusterRemovals {
   /// Whether a cut has drops that have since expired from places that are not known.
   boolean precedesUnrecordedExpiry(Coverage cut) {
     return cut.entries().stream()
-        .anyMatch(
-            it -> it.version() < unrecordedExpiries.getOrDefault(it.shard(), 0L));
+        .anyMatch(it -> it.version() < unrecordedExpiries.getOrDefault(it.shard(), 0L));
   }
 
   void add(ShardId shard, RemovedPlaces places) {
     if (!places.retracted().isEmpty()) {
-      filters.merge((shard.partition() + shard.number()) % MAX_FILTERS, places.retracted(), PlaceFilter::union);
+      filters.merge(
+          (shard.partition() + shard.number()) % MAX_FILTERS,
+          places.retracted(),
+          PlaceFilter::union);
     }
     places
         .erased()

@@ -1,9 +1,5 @@
 package depot.cluster.purge;
 
-import depot.plan.ShardId;
-import java.util.stream.IntStream;
-import java.util.Map;
-import java.util.HashMap;
 import depot.cluster.archive.CompleteCuts;
 import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.UnlistedBodies;
@@ -18,20 +14,24 @@ import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
+import depot.plan.ShardId;
 import depot.raft.Replica;
 import depot.raft.storage.ReplicasOnDisk;
 import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// One node's part in a purge: it deletes the files that still hold removed places. One node also

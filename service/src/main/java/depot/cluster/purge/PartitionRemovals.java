@@ -1,15 +1,5 @@
 package depot.cluster.purge;
 
-import java.util.stream.Gatherers;
-import java.util.TreeMap;
-import java.util.Objects;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.ArrayList;
-import depot.cluster.purge.PlanPurge.OtherShard;
-import depot.cluster.purge.PlanPurge.Seals;
-import depot.cluster.partition.PartitionReply;
-import depot.cluster.partition.PurgePoint;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
@@ -17,6 +7,10 @@ import depot.cluster.catalog.Topology;
 import depot.cluster.membership.BoundedFanOut;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PartitionLeaders;
+import depot.cluster.partition.PartitionReply;
+import depot.cluster.partition.PurgePoint;
+import depot.cluster.purge.PlanPurge.OtherShard;
+import depot.cluster.purge.PlanPurge.Seals;
 import depot.cluster.rpc.MessageCodec;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
@@ -27,11 +21,15 @@ import depot.store.RemovedPlaces;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
+import java.util.stream.Gatherers;
 
 /// The shards' records of their [RemovedPlaces], from any node.
 final class PartitionRemovals implements PlanPurge.Removals {

@@ -1,6 +1,5 @@
 package depot.cluster.purge;
 
-import java.util.function.LongPredicate;
 import depot.cut.BoxFetcher;
 import depot.cut.Cut;
 import depot.cut.VacatedSites;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

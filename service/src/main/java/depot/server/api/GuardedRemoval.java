@@ -3,7 +3,6 @@ package depot.server.api;
 import depot.cluster.partition.PartitionLeaders;
 import depot.cluster.partition.PartitionReply;
 import depot.formats.ExpectedDrops;
-import depot.plan.ShardId;
 import depot.runtime.Timing;
 import depot.server.http.HttpCall;
 import depot.server.http.ProblemException;

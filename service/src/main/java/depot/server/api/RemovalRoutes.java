@@ -1,12 +1,12 @@
 package depot.server.api;
 
-import depot.cluster.partition.PurgePoint;
 import depot.client.RemovalAcknowledgment;
 import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.Batch;
 import depot.cluster.partition.PartitionLeaders;
 import depot.cluster.partition.PartitionReply;
+import depot.cluster.partition.PurgePoint;
 import depot.cluster.purge.NodePurge;
 import depot.files.PolygonValidator;
 import depot.formats.GeoJsonPolygons;
@@ -157,12 +157,10 @@ public final class RemovalRoutes {
             : Optional.empty();
     return HttpReply.json(
         200,
-        begun
-            .orElseThrow(() ->
-                new ProblemException(
-                    503,
-                    "partition %s takes no writes now; it is safe to ask again"
-                        .formatted(partition))));
+        begun.orElseThrow(() ->
+            new ProblemException(
+                503,
+                "partition %s takes no writes now; it is safe to ask again".formatted(partition))));
   }
 
   private HttpReply purgeNode(HttpCall call) {

@@ -2,7 +2,6 @@ package depot.cluster.purge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.plan.ShardId;
 import depot.cut.Cut;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
@@ -17,6 +16,7 @@ import depot.plan.PricedBoxes;
 import depot.plan.Question;
 import depot.plan.RowBoxes;
 import depot.plan.Scope;
+import depot.plan.ShardId;
 import depot.plan.Siting;
 import depot.query.LocalDropSource;
 import depot.query.PartitionSnapshot;
@@ -26,7 +26,6 @@ import depot.store.RemovedPlaces;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ForkJoinPool;
 import org.junit.jupiter.api.Test;
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import depot.plan.ShardId;
 import depot.cluster.FakeNetwork;
 import depot.cluster.archive.FakeCatalog;
 import depot.cluster.archive.PlanArchive;
@@ -23,6 +22,7 @@ import depot.geometry.Space;
 import depot.index.Segment;
 import depot.plan.Plan;
 import depot.plan.Question;
+import depot.plan.ShardId;
 import depot.query.LocalDropSource;
 import depot.query.PartitionSnapshot;
 import depot.runtime.Timing;
@@ -91,9 +91,11 @@ class PlanPurgeTest {
           public PlanPurge.Seals seal(ClusterRemovals found) {
             Polygon square = Polygon.rectangle(50, 50, 51, 51);
             Polygon town = Polygon.rectangle(-1, -1, 1, 1);
-            found.add(ShardId.root(0), new RemovedPlaces(PlaceFilter.EMPTY, Map.of(square, 2L, town, 2L)));
-            erasedLater.forEach(
-                it -> found.add(ShardId.root(0), new RemovedPlaces(PlaceFilter.EMPTY, Map.of(it, 5L))));
+            found.add(
+                ShardId.root(0),
+                new RemovedPlaces(PlaceFilter.EMPTY, Map.of(square, 2L, town, 2L)));
+            erasedLater.forEach(it ->
+                found.add(ShardId.root(0), new RemovedPlaces(PlaceFilter.EMPTY, Map.of(it, 5L))));
             steps.add("seal");
             return new PlanPurge.Seals(List.of(5L), List.of());
           }
