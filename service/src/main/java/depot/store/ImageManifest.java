@@ -185,7 +185,8 @@ public final class ImageManifest {
             state.forgottenErasure(),
             state.masks(),
             state.state(),
-            state.walks());
+            state.walks(),
+ state.lastRemoval().stream().map(_ -> range.to()).findAny());
     return new TreeMap<>(
         Map.of(run, runOf(receipts, range, space), PartitionImage.MANIFEST, manifest.encode()));
   }

@@ -1,5 +1,6 @@
 package depot.store;
 
+import java.util.OptionalLong;
 import depot.load.LoadShare;
 import java.util.LinkedHashMap;
 import static java.nio.charset.StandardCharsets.US_ASCII;
@@ -70,9 +71,12 @@ final class PartitionContents {
   int expiredBefore;
 
   /// No later version is an erasure or a retraction, not even one that took nothing; 0 if none is.
-  /// It is that of the latest, unless a checkpoint had kept only a bound. Expiries do not count,
+  /// It is that of the latest, unless a checkpoint from before format level 7 had kept only a bound. Expiries do not count,
   /// since backups need not get them.
   long lastRemoval;
+
+  /// Whether it has applied an entry of format level 7, so that a manifest may have [#lastRemoval].
+  boolean keepsLastRemoval;
 
   /// The same for erasures alone.
   long lastErasure;
@@ -116,7 +120,8 @@ final class PartitionContents {
     try {
       openCheckpoint(manifest, checkpoint);
       expiredBefore = runs.live().stream().mapToInt(Expiry::latestIn).max().orElse(Days.NONE);
-      lastRemoval = lastRemovalInCheckpoint();
+      keepsLastRemoval = manifest.lastRemoval().isPresent();
+      lastRemoval = manifest.lastRemoval().orElseGet(this::lastRemovalInCheckpoint);
       lastErasure = lastRemoval;
       if (loads.anyRestore()) {
         new RetractionRepair(space, runs, removals, directory).limitPendingRetractions();
@@ -127,7 +132,13 @@ final class PartitionContents {
     }
   }
 
-  /// A retraction that took nothing is passed over: it would take nothing if it came again.
+  private OptionalLong lastRemovalToKeep() {
+    return (keepsLastRemoval || state.isSealed()) && lastRemoval != lastRemovalInCheckpoint()
+        ? OptionalLong.of(lastRemoval)
+        : OptionalLong.empty();
+  }
+
+  /// What the rest of a manifest says of it. A retraction that took nothing is passed over: it would take nothing if it came again.
   private long lastRemovalInCheckpoint() {
     Set<Long> expiries =
         runs.live().stream()
@@ -492,7 +503,8 @@ final class PartitionContents {
         removals.forgottenErasure(),
         masks.all(),
         state,
-        walks);
+        walks,
+        lastRemovalToKeep());
   }
 
   /// Deletes the runs that no version needs.

@@ -132,6 +132,7 @@ public final class PartitionStore implements AutoCloseable {
   public synchronized <R> R withSalt(Salt salt, Change<R> change)
       throws IOException, InterruptedException {
     contents.salt = Optional.of(salt);
+    contents.keepsLastRemoval = true;
     try {
       return change.make();
     } finally {
@@ -436,6 +437,7 @@ public final class PartitionStore implements AutoCloseable {
   public synchronized void endPurge(long seal) throws IOException {
     requireOpen();
     notifyAll();
+    contents.keepsLastRemoval = true;
     forgetRemovedPlaces(seal);
     remover.forgetUpTo(seal);
     long expiry = remover.lastUnrecordedExpiry();

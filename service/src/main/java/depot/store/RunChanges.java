@@ -1,5 +1,6 @@
 package depot.store;
 
+import depot.geometry.Days;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -13,6 +14,10 @@ public final class RunChanges {
   /// @param drops of a batch. A removal's is positive, and counts nothing
   /// @param masked whether its key has yet to pass [ImageManifest#unmasker]
   public record Change(BatchKey key, long version, long shareOfDigest, int drops, boolean masked) {
+    public boolean isExpiry() {
+      return Expiry.monthOf(key.id()) != Days.NONE;
+    }
+
     /// Whether it stands for nothing that a client sent.
     public boolean isFiller() {
       return drops == 0 || key.id().high() == Remover.EXEMPTION_ID_PREFIX;

@@ -1,5 +1,7 @@
 package depot.store;
 
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import depot.index.DamagedSegmentException;
 import depot.load.Load;
 import depot.plan.ShardId;
@@ -29,10 +31,11 @@ import java.util.TreeMap;
 /// removals = count:4 (version:8 since:8 drops:8 polygons)*    see PolygonCodec
 /// unpurged = see UnpurgedPlaces                               from format 6, (0 | 1 unpurged)
 /// forgetting = forgottenErasure:8 masks                       see ReceiptMasks
-/// state    = see ShardStateFormat, and then UnfinishedWalks
+/// state    = see ShardStateFormat, and then UnfinishedWalks and lastRemoval:8, or -1
 /// ```
 ///
 /// @param state its seal and its lineage
+/// @param lastRemoval see [PartitionContents#lastRemoval]. Empty if the rest gives it, or below format level 7
 record StoreManifest(
     ShardId shard,
     long version,
@@ -47,7 +50,8 @@ record StoreManifest(
     long forgottenErasure,
     List<ReceiptMasks.Mask> masks,
     ShardState state,
-    UnfinishedWalks walks) {
+    UnfinishedWalks walks,
+    OptionalLong lastRemoval) {
   static final String FILE_NAME = "manifest";
 
   private static final int MAGIC = 'D' << 24 | 'M' << 16 | 'A' << 8 | 'N';
@@ -62,7 +66,7 @@ record StoreManifest(
   /// Written only once the partition has applied an entry of format level 7 that needs it.
   private static final byte FORMAT_WITH_MASKS = 6;
 
-  /// Written only for a shard that is sealed, or has a lineage.
+  /// Written only for a shard that is sealed, or has a lineage or a `lastRemoval`.
   private static final byte FORMAT_WITH_STATE = 7;
 
   private static final int FIXED_BYTES = 45 + RecordChecksum.BYTES;
@@ -93,7 +97,7 @@ record StoreManifest(
             0,
             List.of(),
             ShardState.OPENED,
-            UnfinishedWalks.NONE);
+            UnfinishedWalks.NONE, OptionalLong.empty());
       }
     }
     StoreManifest manifest = decode(Files.readAllBytes(checkpoint.resolve(FILE_NAME)));
@@ -164,7 +168,8 @@ record StoreManifest(
         withMasks ? bytes.getLong() : 0,
         withMasks ? ReceiptMasks.read(bytes) : List.of(),
         format >= FORMAT_WITH_STATE ? ShardStateFormat.read(bytes) : ShardState.OPENED,
-        format >= FORMAT_WITH_STATE ? UnfinishedWalks.read(bytes) : UnfinishedWalks.NONE);
+        format >= FORMAT_WITH_STATE ? UnfinishedWalks.read(bytes) : UnfinishedWalks.NONE,
+ format >= FORMAT_WITH_STATE ? LongStream.of(bytes.getLong()).filter(it -> it >= 0).findAny() : OptionalLong.empty());
   }
 
   /// The same version with other runs and loads, and with no pin and no part of a batch.
@@ -183,17 +188,17 @@ record StoreManifest(
         forgottenErasure,
         masks,
         state,
-        walks);
+        walks, lastRemoval);
   }
 
   StoreManifest withRuns(List<String> others) {
-    return new StoreManifest(shard, version, drops, digest, others, parts, pins, loads, removals, unpurged, forgottenErasure, masks, state, walks);
+    return new StoreManifest(shard, version, drops, digest, others, parts, pins, loads, removals, unpurged, forgottenErasure, masks, state, walks, lastRemoval);
   }
 
   byte[] encode() {
     byte[] encodedLoads = LoadFormat.encode(loads);
     byte[] encodedPlaces = unpurged.map(UnpurgedPlaces::encode).orElse(new byte[0]);
-    boolean withState = !state.equals(ShardState.OPENED);
+    boolean withState = !state.equals(ShardState.OPENED) || lastRemoval.isPresent();
     byte[] encodedState = withState ? ShardStateFormat.encode(state) : new byte[0];
     byte[] encodedWalks = withState ? walks.encode() : new byte[0];
     boolean withMasks = withState || forgottenErasure > 0 || !masks.isEmpty();
@@ -216,6 +221,7 @@ record StoreManifest(
                 + encodedPlaces.length
                 + encodedState.length
                 + encodedWalks.length
+                + (withState ? Long.BYTES : 0)
                 + (withMasks ? 1 + Long.BYTES + ReceiptMasks.bytesOf(masks) : 0));
     byte older = withRemovals ? FORMAT_WITH_REMOVALS : FORMAT;
     byte unmasked = unpurged.isPresent() ? FORMAT_WITH_UNPURGED : older;
@@ -240,6 +246,9 @@ record StoreManifest(
     } else {
       bytes.put(encodedPlaces);
     }
-    return RecordChecksum.append(bytes.put(encodedState).put(encodedWalks), 0);
+    if (withState) {
+      bytes.put(encodedState).put(encodedWalks).putLong(lastRemoval.orElse(-1));
+    }
+    return RecordChecksum.append(bytes, 0);
   }
 }

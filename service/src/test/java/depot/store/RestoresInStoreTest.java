@@ -139,7 +139,7 @@ class RestoresInStoreTest {
             0,
             List.of(),
             now.state(),
-            now.walks());
+            now.walks(), now.lastRemoval());
     Files.write(checkpoint.resolve(StoreManifest.FILE_NAME), before.encode());
 
     fresh.restore(checkpoint);

@@ -50,13 +50,13 @@ final class StoredHistory {
     return lacking;
   }
 
-  /// By id.
+  /// By id. Expiries are left out: a history without one has lost nothing, and may have undone it.
   Map<Digest, BatchKey> changesBetween(long after, long upTo) throws IOException {
     var changes = new HashMap<Digest, BatchKey>();
     forEachChangeAfter(
         after,
         change -> {
-          if (change.version() <= upTo) {
+          if (change.version() <= upTo && !change.isExpiry()) {
             changes.put(change.key().id(), change.key());
           }
         });

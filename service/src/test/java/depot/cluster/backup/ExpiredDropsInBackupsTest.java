@@ -1,5 +1,7 @@
 package depot.cluster.backup;
 
+import depot.store.Salt;
+import depot.geometry.Points;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.geometry.Days;
@@ -80,6 +82,58 @@ class ExpiredDropsInBackupsTest {
     cluster.storeRemovals();
 
     assertThat(cluster.listed()).allMatch(it -> it.defects().isEmpty());
+  }
+
+  @Test
+  void anExpiryThatWasUndoneKeepsNoErasureFromALaterBackup() throws IOException {
+    expireBefore(2);
+    save(3);
+    cluster.take(8);
+    cluster.restore(1);
+    save(3);
+
+    erase(3);
+    cluster.storeRemovals();
+
+    assertThat(cluster.dropsOfBackup(2)).containsExactly(1.0, 2.0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestartTakesNeitherAnUnfinishedPurgeNorManyPolygonsForALaterRemoval(boolean purge)
+      throws Exception {
+    partition().recordRemovedPlaces();
+    if (purge) {
+      save(3);
+      partition().endPurge(partition().sealRemovedPlaces());
+    } else {
+      for (int erasure = 0; erasure < 6; erasure++) {
+        partition().erase(new Digest(erasure, 2), List.of(circleAround(20 + 3 * erasure)), false, EntryRules.ORDERED);
+      }
+      cluster.storeRemovals();
+    }
+    long newest = cluster.take(8).id();
+    long before = purge ? 1 : newest;
+    BackupIndex.Entry backup = cluster.entry(before);
+    partition().withSalt(new Salt(7, new Digest(7, 7)), () -> partition().expire(Days.monthOf(dayIn(2)), false, EntryRules.ORDERED));
+    save(4);
+
+    restartIf(true);
+    restartIf(true);
+    cluster.take(8);
+
+    assertThat(cluster.entry(before)).isEqualTo(backup);
+    assertThat(cluster.dropsOfBackup(before)).contains(1.0);
+  }
+
+  private static Polygon circleAround(int x) {
+    int vertices = 45_000;
+    var ring = new double[2 * vertices + 2];
+    for (int at = 0; at <= vertices; at++) {
+      ring[2 * at] = x + Math.cos(2 * Math.PI * (at % vertices) / vertices);
+      ring[2 * at + 1] = Math.sin(2 * Math.PI * (at % vertices) / vertices);
+    }
+    return new Polygon(List.of(Points.of(Space.EUCLIDEAN_2, ring)));
   }
 
   @ParameterizedTest
