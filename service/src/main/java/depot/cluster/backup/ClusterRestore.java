@@ -132,7 +132,7 @@ final class ClusterRestore {
   private void openShards(int partition) throws IOException, InterruptedException {
     var _ =
         PartitionTransfers.requireDone(
-            cluster.partitions().restores().openShards(partition, loadOf(partition).id(), contents.partitions().get(partition).tree(), cluster.catalog()));
+            cluster.partitions().restores().openShards(partition, loadOf(partition).id(), contents.partitions().get(partition).tree(), cluster.catalog()::split));
   }
 
   private void restoreShards(int partition) throws IOException, InterruptedException {

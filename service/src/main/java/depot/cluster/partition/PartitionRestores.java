@@ -37,11 +37,16 @@ public record PartitionRestores(Topology topology, PartitionLeaders leaders) {
   private static final PartitionReply DONE = PartitionReply.of(List.of());
   private static final PartitionReply NO_CATALOG = PartitionReply.of(Kind.UNKNOWN, "the catalog does not answer");
 
+  /// See [CatalogClient#split].
+  public interface Splitter {
+    CatalogClient.Outcome split(int partition, ShardTree tree, Duration timeout) throws InterruptedException;
+  }
+
   private interface Step {
     PartitionReply on(ShardId shard) throws InterruptedException;
   }
 
-  public PartitionReply openShards(int partition, String restoreId, ShardTree tree, CatalogClient catalog)
+  public PartitionReply openShards(int partition, String restoreId, ShardTree tree, Splitter catalog)
       throws InterruptedException {
     if (tree.splitByParent().isEmpty()) {
       return DONE;

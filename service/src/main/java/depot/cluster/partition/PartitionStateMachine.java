@@ -134,7 +134,10 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   /// command must not be logged.
   PartitionReply rehearse(PartitionCommand command) {
     try {
-      return use(current -> Optional.of(withState(command, rehearse(current, command), current)))
+      return use(current -> Optional.of(
+              command instanceof RestoreCommand.CheckImage(ShardId _, String id)
+                  ? PartitionReply.of(List.of()).withState(current.checkImage(id))
+                  : withState(command, rehearse(current, command), current)))
           .orElseThrow(this::unusable);
     } catch (RefusedException refusal) {
       return refused(refusal);
@@ -160,8 +163,6 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
           .withRemovedBefore(current.expiredBy(expiry.before()));
     } else if (entry instanceof RestoreCommand.InstallImage(ShardId _, String id)) {
       var _ = current.checkImage(id);
-    } else if (entry instanceof RestoreCommand.CheckImage(ShardId _, String id)) {
-      return PartitionReply.of(List.of()).withState(current.checkImage(id));
     }
     return PartitionReply.of(List.of());
   }

@@ -79,7 +79,7 @@ public record RestoreRoutes(
     String id = restoreId(call);
     byte[] body = call.body(MAX_TREE_BYTES);
     ShardTree tree = LoadRoutes.parse(() -> treeIn(partition, JsonMapper.shared().readTree(body)));
-    var _ = LoadRoutes.loads(partition, partitions.restores().openShards(partition, id, tree, catalog));
+    var _ = LoadRoutes.loads(partition, partitions.restores().openShards(partition, id, tree, catalog::split));
     return HttpReply.json(200, Map.of("partition", partition, "shards", tree.shards().size()));
   }
 

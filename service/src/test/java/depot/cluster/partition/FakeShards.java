@@ -66,7 +66,7 @@ final class FakeShards implements AutoCloseable {
     open(0);
   }
 
-  private void open(int shard) {
+  void open(int shard) {
     var group = new FakeGroup();
     groups.put(shard, group);
     host.host(new ShardId(0, shard), machine -> group.join("n0", machine, root.resolve("empty")));
