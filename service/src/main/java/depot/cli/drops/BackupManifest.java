@@ -123,15 +123,16 @@ record BackupManifest(
 
     /// The id covers the receipts too: two backups may hold the same drops under other batch ids.
     LoadManifest load() {
-      return loadOf(allShards().getFirst());
+      return loadWith(isSplit() ? 0 : drops);
     }
 
-    LoadManifest loadOf(Shard shard) {
+    /// The same for so many drops. That of a partition that has split declares no count.
+    LoadManifest loadWith(long rows) {
       String receipts =
           allShards().stream()
               .map(it -> Objects.requireNonNullElse(it.receiptsSha256(), EMPTY_SHA256))
               .collect(Collectors.joining());
-      return new LoadManifest(RestoreId.of(sha256, receipts), shard.drops(), LoadManifest.MAX_BATCH_ROWS, sha256, true);
+      return new LoadManifest(RestoreId.of(sha256, receipts), rows, LoadManifest.MAX_BATCH_ROWS, sha256, true);
     }
   }
 

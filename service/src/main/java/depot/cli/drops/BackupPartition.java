@@ -61,8 +61,8 @@ record BackupPartition(Path directory, BackupManifest.Part part, BackupRows layo
       for (BackupManifest.Shard shard : part.allShards()) {
         var id = new ShardId(part.partition(), shard.shard());
         long lineage = Objects.requireNonNull(lineages.get(id.number()));
-        try (var builder = new ImageBuilder(id, layout.space(), part.loadOf(shard), seedOf(id.number()), scratch)) {
-          addDrops(builder, part.loadOf(shard), rows, meter);
+        try (var builder = new ImageBuilder(id, layout.space(), part.loadWith(shard.drops()), seedOf(id.number()), scratch)) {
+          addDrops(builder, part.loadWith(shard.drops()), rows, meter);
           if (part.hasIds()) {
             addReceipts(builder, BackupManifest.receiptsOf(directory, id));
           }

@@ -226,7 +226,7 @@ public final class AdminCommand implements Callable<Integer> {
       return nothingToDo("no unfinished restore", status);
     } else if (!acceptRisk) {
       return onlyWarn(
-          ("A restore has not finished partitions %s. They will be left empty, take batches, and"
+          ("A restore has not finished partitions %s. They will be left empty (or whole, if all was sent), take batches, and"
                   + " stay missing until you accept their loss. No restore can go on in this cluster."
                   + " If you have the backup, run 'depot restore --resume' instead.")
               .formatted(unfinished));

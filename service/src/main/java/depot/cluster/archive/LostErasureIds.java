@@ -40,9 +40,9 @@ public final class LostErasureIds {
     SortedSet<Integer> others = records.partitions(it -> it > 0);
     Comparison now = records.survey(others, Timing.CLIENT_COMMIT);
     RecordAdministration.requireAnswers(now, others);
-    for (Coverage.Entry other : now.compared().entries()) {
-      if (other.drops() > 0) {
-        note(other.partition(), RestoreGap.ERASURE_IDS);
+    for (int other : others) {
+      if (now.compared().entriesOf(other).stream().anyMatch(shard -> shard.drops() > 0)) {
+        note(other, RestoreGap.ERASURE_IDS);
       }
     }
   }
@@ -67,7 +67,7 @@ public final class LostErasureIds {
     var _ =
         done(
             partition,
-            partitions.images().note(ShardId.only(partition), List.of(gap), Timing.CLIENT_COMMIT));
+            partitions.images().note(ShardId.root(partition), List.of(gap), Timing.CLIENT_COMMIT));
   }
 
   private static PartitionReply done(int partition, PartitionReply reply)

@@ -1,5 +1,10 @@
 package depot.cluster.archive;
 
+import java.util.Map;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import depot.plan.Coverage;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PartitionReply;
 import depot.plan.OpenLoad;
@@ -14,31 +19,37 @@ import java.util.Set;
 ///
 /// @param found every partition, before any is changed
 record RestoreAbandonment(RecordCheck records, PartitionHost partitions, Comparison found) {
-  /// Those in unfinished partitions. Only a restore that was begun before format level 7 has any.
+  /// Those in unfinished partitions that will be deleted. Only a restore that was begun before
+  /// format level 7 has any, and its partition has one shard.
   long restoredDrops() {
-    return found.openRestores().stream().mapToLong(this::dropsBeside).sum();
+    return restoreIds().keySet().stream().mapToLong(this::dropsToDelete).sum();
   }
 
   /// Partition 0 is closed last, when no other can gain drops of the backup any more.
   void close() throws ArchiveUnavailableException, InterruptedException {
     var lostIds = new LostErasureIds(records, partitions);
-    for (OpenLoad load :
-        found.openRestores().stream()
-            .sorted(Comparator.comparingInt(OpenLoad::partition).reversed())
-            .toList()) {
-      int partition = load.partition();
+    for (Map.Entry<Integer, String> restore : restoreIds().reversed().entrySet()) {
+      int partition = restore.getKey();
       if (partition == 0) {
         lostIds.noteInOthers();
       }
-      requireDone(partition, partitions.restores().abandon(partition, load.id(), dropsBeside(load)));
+      requireDone(partition, partitions.restores().abandon(partition, restore.getValue(), dropsToDelete(partition)));
       if (partition == 0) {
         lostIds.mark();
       }
     }
   }
 
-  private long dropsBeside(OpenLoad restore) {
-    return found.compared().restrictedTo(Set.of(restore.partition())).drops();
+  /// By partition.
+  private SortedMap<Integer, String> restoreIds() {
+    var ids = new TreeMap<Integer, String>();
+    found.openRestores().forEach(load -> ids.put(load.holder().partition(), load.id()));
+    return ids;
+  }
+
+  private long dropsToDelete(int partition) {
+    List<Coverage.Entry> shards = found.compared().entriesOf(partition);
+    return shards.size() == 1 ? shards.getFirst().drops() : 0;
   }
 
   private static void requireDone(int partition, PartitionReply reply)
