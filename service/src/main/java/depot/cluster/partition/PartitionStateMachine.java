@@ -1,5 +1,6 @@
 package depot.cluster.partition;
 
+import depot.store.LiveRuns;
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.formats.DropBinary;
 import depot.geometry.Drops;
@@ -133,7 +134,10 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   /// command must not be logged.
   PartitionReply rehearse(PartitionCommand command) {
     try {
-      return use(current -> Optional.of(withState(command, rehearse(current, command), current)))
+      return use(current -> Optional.of(
+              command instanceof RestoreCommand.CheckImage(ShardId _, String id)
+                  ? PartitionReply.of(List.of()).withState(current.checkImage(id))
+                  : withState(command, rehearse(current, command), current)))
           .orElseThrow(this::unusable);
     } catch (RefusedException refusal) {
       return refused(refusal);
@@ -158,7 +162,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       return answer(current.expire(expiry.before(), true))
           .withRemovedBefore(current.expiredBy(expiry.before()));
     } else if (entry instanceof RestoreCommand.InstallImage(ShardId _, String id)) {
-      current.checkImage(id);
+      var _ = current.checkImage(id);
     }
     return PartitionReply.of(List.of());
   }
@@ -190,6 +194,20 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       PartitionStore.verify(file);
     } catch (DamagedSegmentException | InternalError damage) {
       throw new IOException("%s is damaged: %s".formatted(file, damage.getMessage()), damage);
+    }
+  }
+
+  @Override
+  public Set<String> dispensableAmong(List<String> names) {
+    return LiveRuns.mergedAmong(names);
+  }
+
+  @Override
+  public Set<String> forgetAbsent(Path copy) throws IOException {
+    try {
+      return Set.of(LiveRuns.forgetAbsent(copy));
+    } catch (DamagedSegmentException damage) {
+      throw new IOException("%s is damaged: %s".formatted(copy, damage.getMessage()), damage);
     }
   }
 
@@ -361,6 +379,9 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
           };
       case RestoreCommand.StageImage(ShardId _, String id, var chunk) ->
           current -> Optional.of(new PartitionReply(Kind.DONE, 0, current.stage(id, chunk), 0, ""));
+      case RestoreCommand.CheckImage _ -> _ -> Optional.of(PartitionReply.of(List.of()));
+      case RestoreCommand.EndRestore(ShardId _, String id, boolean sealed) ->
+          current -> Optional.of(PartitionReply.of(List.of(current.endRestore(id, sealed))));
       case RestoreCommand.InstallImage(ShardId _, String id) ->
           current -> Optional.of(installImage(current, id));
       case PartitionCommand.Pin _ -> current -> Optional.of(pin(current));
