@@ -142,7 +142,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             exporter,
             planning.records(),
             new PlannedCuts(planning.archive()));
-    restoreRoutes = new RestoreRoutes(topology, partitions, partitionRoutes, administration);
+    restoreRoutes = new RestoreRoutes(topology, catalog, partitions, partitionRoutes, administration);
     allowedAreaDigest = policy.allowedAreaDigest();
     loadRoutes = new LoadRoutes(topology, partitions.leaders(), partitionRoutes, exportRoutes);
     policy.planRetention().ifPresent(retention -> planning.expireNamedPlans(topology, retention));
@@ -271,7 +271,9 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
 
   @Override
   public List<MissingPartitions> missing(Predicate<ShardId> hasLeader) throws IOException {
-    return planning.records().missing(partition -> hasLeader.test(ShardId.only(partition)));
+    return planning
+        .records()
+        .missing(partition -> topology.map().shards(partition).stream().allMatch(hasLeader));
   }
 
   @Override

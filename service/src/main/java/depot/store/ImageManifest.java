@@ -48,6 +48,11 @@ public final class ImageManifest {
     return state.state();
   }
 
+  /// Whether an erasure may not have reached every leaf.
+  public boolean hasUnfinishedErasure() {
+    return state.walks().erasure().isPresent();
+  }
+
   /// The version of the latest removal that took drops, or 0.
   public long lastTakingRemoval() {
     return lastTakingRemovalUpTo(state.version());
@@ -180,7 +185,8 @@ public final class ImageManifest {
             state.forgottenErasure(),
             state.masks(),
             state.state(),
-            state.walks());
+            state.walks(),
+ state.lastRemoval().stream().map(_ -> range.to()).findAny());
     return new TreeMap<>(
         Map.of(run, runOf(receipts, range, space), PartitionImage.MANIFEST, manifest.encode()));
   }

@@ -34,8 +34,10 @@ class StoredHistoryTest {
               0,
               image.manifest(),
               List.of(
-                  new StoredPartition.Run(run.name(), versions, run.digest(), false, run.file())),
-              Optional.empty());
+                  new StoredPartition.Run(
+                      run.name(), versions, run.digest(), false, run.file(), Optional.empty())),
+              Optional.empty(),
+              Optional.empty(), Optional.empty(), Optional.empty());
       var history = new StoredHistory(cluster.objects, stretched);
 
       assertThat(run.to()).isGreaterThan(BATCHES / 2);
