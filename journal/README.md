@@ -66,6 +66,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [The limits of three copies are stated, and tested as stated](decisions/limits-of-three-copies.md) | Sixteen listed losses and wrong answers are no faults of the code. Their tests now assert what happens |
 | [Starting from given sites, and limiting moves](decisions/limits-on-moves.md) | The local phase of a warm start takes the limit, and the final audit checks it |
 | [A saved batch keeps its answer when the reader changes](decisions/literal-reading.md) | A frozen, literal reading recognizes it; counts in batches are refused |
+| [A load over many shards](decisions/loads-across-shards.md) | A batch reads its load after its lookups, so they carry no fence; a plan counts its open loads at its pinned versions |
 | [A load counts once](decisions/loads.md) | A stated id and a manifest, in place of guessing whether a file was seen |
 | [Cached nets and warm starts after batches are lost](decisions/lost-batches.md) | A digest of its batches beside each version |
 | [Raising the lower bound](decisions/lower-bounds.md) | Weighted drops from a linear programme, proved feasible in one pass |
@@ -99,6 +100,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [The order of publication](decisions/publication-order.md) | One comparison in the catalog's log, and reservations for fairness |
 | [A purge goes by area, and one node examines the plans](decisions/purge-by-area.md) | N4, TO4, TL1, ST3: what a purge remembers in order to recognise a removed place, and why it ends |
 | [A purge waits only for what may still happen](decisions/purge-time.md) |  |
+| [A sealed shard that is too large for its disk is purged run by run](decisions/purging-run-by-run.md) | Pending removals are applied to one run at a time, and stay pending for the others |
 | [A test of plan quality](decisions/quality-gate.md) | Ceilings on radius and factor, with counted work in place of time |
 | [A dead or frozen node costs under a second](decisions/quick-failover.md) | Takeover by agreement, pins with no leader, and calls that end when there is a successor |
 | [The Raft layer's packages, and one place for threads and times](decisions/raft-packages-threads-and-times.md) | A contract over five packages; `Threads`, `PeriodicTask` and `Timing` |
@@ -257,6 +259,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The library trusted an earlier plan of other drops](bugs/earlier-plan-of-other-drops.md) | PL1 |
 | [Directories of early development builds were opened, and then failed](bugs/early-builds.md) | KL29 |
 | [An edge at longitude 180 missed the drops at -180](bugs/edge-at-longitude-180.md) | K28 |
+| [An emptied file went unnoticed among the parts of one load](bugs/emptied-part-of-a-load.md) | A3 |
 | [After a restore, an erasure that had taken nothing took later drops](bugs/empty-erasures-in-backups.md) | K3 |
 | [An empty key replayed an old plan](bugs/empty-key.md) | Empty key |
 | [A few connections with no token silenced a node](bugs/endless-input.md) | KL27 |
@@ -302,6 +305,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A foreign log file was believed (KL2)](bugs/foreign-log-file.md) | KL2 |
 | [A restore took any receipts, from the ingest token, for ever](bugs/forged-receipts.md) | SE2, ST6, KN2 |
 | [More ways in which a deleted replica revived an old list of members (no id)](bugs/forgetting-a-group.md) | no id |
+| [After a purge, other rows under a load's small batch were acknowledged](bugs/forgotten-batch-of-a-load.md) | A5 |
 | [A map that the catalog has forgotten spreads to every node](bugs/forgotten-map.md) | JB3, WF4 |
 | [A forgotten change of members (RB1)](bugs/forgotten-members.md) | RB1 |
 | [Nobody asked a newcomer that the map had forgotten (no id)](bugs/forgotten-newcomer.md) | no id |
@@ -513,6 +517,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [`up` from another directory read other files (TL5)](bugs/relative-node-options.md) | TL5 |
 | [A removal was confirmed while the only node with the store was down](bugs/removal-without-the-store.md) | K13 |
 | [The schedule left removals out of the store](bugs/removals-behind-a-failing-backup.md) | BA3, TB3 |
+| [In mid-upgrade, a removal had no guard, and an expiry rewrote the backups](bugs/removals-in-mid-upgrade.md) | A1, A2 |
 | [Removals that the backups lacked](bugs/removals-that-backups-lacked.md) |  |
 | [A repair went on though its node had returned](bugs/repair-of-returned-node.md) | KN1 |
 | [A repeated erasure exited with 0, and left the address](bugs/repeated-erasure-left-drops.md) | VO8 |

@@ -50,8 +50,16 @@ The checks are that an acknowledged erasure has left no earlier drop, and that i
 - Two other failures, both after losses, were of the new check. Seed 143: a lost batch came again after its erasure, and a restore made the check forget the loss. Seed 91,318: a replica of a lost history let a second copy into a child, which no cut can hold and an acceptance gives up. The check now passes over those two.
 - We planted "the erasure goes by the catalog's tree alone", and it held: a tree that is read after the sending is enough. It needs the catalog for every erasure, which the seal does not.
 
-## Not modelled
+## As built
 
-- A child that refuses its step, for lack of room for polygons or of disk. Shard 0 would stay unfinished and block later erasures, so either limits are checked in all shards first, or a refusal leaves a receipt.
-- A backup can have an erasure in a child and not in shard 0. Sent again, it is then new in one and a repeat in the other, so `Depot-Remaining` is due if *any* shard had a receipt.
-- `?expect=` over several shards, which is a sum of dry runs; and a purge, which must wait for an unfinished walk.
+`RemovalWalks` does the walk, and `RemovalWalksTest` and `SplitsChangeNoAnswerTest` check it on real stores.
+
+| Question | Answer |
+|---|---|
+| The bit in each receipt | None is stored. The seal is a version, so an erasure goes on if its receipt's version is above the seal's. A receipt that a backup added never goes on: its erasure had ended everywhere |
+| Rule 5 | A backup pins shard 0 first, so every erasure that is finished there is in all the later pins. No pin carries erasures. Plans need no such rule |
+| A child that refuses | The dry run that precedes every erasure checks the limits in all shards. A child then checks none, since a refusal would block every later erasure. A full disk only delays it |
+| A node that dies in mid-walk | The next erasure, a purge, or within two seconds the leader of shard 0 ends the walk. Shard 0 keeps an unfinished expiry's month for the same purpose |
+| `?expect=` and dry runs | Sums over the shards that the erasure would reach. Whether it was confirmed before is shard 0's word, so the rest of an unfinished one needs no count |
+| `Depot-Remaining` | Is given if any shard had a receipt |
+| A purge | Ends the walks first. Clients still bring one point for each partition, and the node that examines the plans begins the other shards' purges. A list of shards in the point was simpler, but 0.3.0's command would have dropped it, and reported a purge that had left every child alone |

@@ -63,6 +63,6 @@ After each random schedule, sealing and accepting must make a cut possible again
 ## Not modelled
 
 - **Whole nodes.** The simulation runs real nodes, so it can meet splits only once they run them.
-- Batches in parts, purges, placement, partial plans and `openLoads`.
+- Batches in parts, purges, placement, partial plans and `openLoads`. Nodes fence [loads](loads-across-shards.md) without rule 7's lookups.
 - After two faulty disks, only that no cut counts a batch twice or omits one that a disk still has, and that a later erasure or expiry reaches every shard. A late erasure may then take later drops, and a removal may be lost.
 - The recovery of a catalog that has lost a split. The partition stays missing.

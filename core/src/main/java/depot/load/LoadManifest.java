@@ -1,7 +1,7 @@
 package depot.load;
 
-import java.util.regex.Pattern;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /// What a load holds, declared before any of it is sent. Batch `n` of a load is always its rows
 /// from `n * batchRows` on, so the same rows give the same batches from a file of any format.

@@ -3,9 +3,8 @@ package depot.store;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.file.StandardOpenOption.READ;
 
-import depot.load.StoredFingerprints;
-import depot.load.LoadManifest;
 import depot.load.Load;
+import depot.load.LoadManifest;
 import depot.load.LoadPeriod;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -25,7 +24,6 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -121,7 +119,9 @@ final class LoadIndex {
     Load before = onHeap.put(load.id(), load);
     endedOnHeap += (hasEnded(load) ? 1 : 0) - (before != null && hasEnded(before) ? 1 : 0);
     heapRecords =
-        heapRecords + load.recordsOnceComplete() - (before == null ? 0 : before.recordsOnceComplete());
+        heapRecords
+            + load.recordsOnceComplete()
+            - (before == null ? 0 : before.recordsOnceComplete());
   }
 
   private static boolean hasEnded(Load load) {
@@ -137,7 +137,8 @@ final class LoadIndex {
     String start = query.sha256().substring(0, Math.min(8, query.sha256().length()));
     IntPredicate mayMatch =
         index -> start.isEmpty() || HexFormat.of().toHexDigits(filed.hashes[index]).equals(start);
-    return Stream.of(onHeap.tailMap(query.afterId()).values().stream(), filedFrom(query.afterId(), mayMatch))
+    return Stream.of(
+            onHeap.tailMap(query.afterId()).values().stream(), filedFrom(query.afterId(), mayMatch))
         .flatMap(some ->
             some.filter(load -> !load.id().equals(query.afterId()) && query.matches(load))
                 .limit(LoadQuery.MAX_LOADS_PER_PAGE))
@@ -181,7 +182,8 @@ final class LoadIndex {
   ///
   /// @param rewrite whether the file may have a hash that has been forgotten since
   void fileEnded(boolean rewrite) {
-    boolean due = endedOnHeap >= MAX_ENDED_ON_HEAP || (rewrite && filed.size() > 0 && endedOnHeap > 0);
+    boolean due =
+        endedOnHeap >= MAX_ENDED_ON_HEAP || (rewrite && filed.size() > 0 && endedOnHeap > 0);
     if (!due || keepsAllOnHeap) {
       return;
     }
@@ -220,7 +222,8 @@ final class LoadIndex {
         }
       }
       try (var channel = FileChannel.open(file, READ)) {
-        MemorySegment bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
+        MemorySegment bytes =
+            channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
         Files.delete(file);
         filed = new Filed(bytes, offsets, hashes, days);
       }

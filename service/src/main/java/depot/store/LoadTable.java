@@ -1,6 +1,5 @@
 package depot.store;
 
-import java.nio.file.Path;
 import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.load.Load;
@@ -8,10 +7,9 @@ import depot.load.Load.State;
 import depot.load.LoadManifest;
 import depot.load.LoadPeriod;
 import depot.load.LoadShare;
-import java.util.Collection;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -39,7 +37,6 @@ final class LoadTable {
 
   /// The others in the stage [Load.Stage#LISTED].
   private final NavigableMap<String, Load> listed = new TreeMap<>();
-
 
   private Optional<String> openRestore = Optional.empty();
   private boolean anyRestore;

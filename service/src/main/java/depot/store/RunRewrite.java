@@ -73,7 +73,8 @@ record RunRewrite(RunMerge part) {
       SortedRun run = part.inputs().get(index);
       long after = left - run.segment().drops();
       if (!table.isRetraction(run)) {
-        List<List<Segment>> visible = table.clipped(part.inputs().subList(0, index + 1), everywhere);
+        List<List<Segment>> visible =
+            table.clipped(part.inputs().subList(0, index + 1), everywhere);
         after =
             dropsIn(visible.getFirst())
                 - visible.stream().skip(1).mapToLong(RunRewrite::dropsIn).sum();
@@ -112,8 +113,8 @@ record RunRewrite(RunMerge part) {
     List<SortedRun> replaced = replacements.stream().map(contents.runs::swap).toList();
     result
         .taken()
-        .forEach((version, drops) ->
-            contents.removals.noteTaken(version, oldest().range().to(), drops));
+        .forEach(
+            (version, drops) -> contents.removals.noteTaken(version, oldest().range().to(), drops));
     contents.pins.dropBefore(contents.removals.firstReadableVersion());
     for (SortedRun run : replaced) {
       run.delete();

@@ -105,6 +105,7 @@ class RunByRunTest {
   private static Drops draw(SplittableRandom random) {
     int drops = 2_000;
     var places = new Points(SPACE, random.ints(2L * drops, 0, 60).asDoubleStream().toArray());
-    return new Drops(places, null, null, random.ints(drops, Days.FIRST, Days.FIRST + 360).toArray());
+    return new Drops(
+        places, null, null, random.ints(drops, Days.FIRST, Days.FIRST + 360).toArray());
   }
 }
