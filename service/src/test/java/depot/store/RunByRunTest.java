@@ -93,6 +93,7 @@ class RunByRunTest {
                 it.store.retract(
                     part(batch), Optional.empty(), batches.get(batch), false, EntryRules.ORDERED);
           });
+      it.store.finishWalks(Optional.of(StoreFixture.digest("e" + left)), month);
     }
     assertThat(answers.getFirst()).isEqualTo(answers.getLast());
   }
