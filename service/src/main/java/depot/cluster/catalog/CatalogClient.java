@@ -212,7 +212,7 @@ public final class CatalogClient implements Catalog {
         new MapChange.SplitShards(
             tree.splitByParent().entrySet().stream()
                 .map(it ->
-                    new MapChange.SplitShards.Step(partition, it.getKey(), it.getValue().id()))
+                    new MapChange.SplitShards.Split(partition, it.getKey(), it.getValue().id()))
                 .toList());
     Backoff backoff = peers.detector().backoff();
     while (!cache

@@ -315,13 +315,13 @@ public sealed interface MapChange {
   ///
   /// @param steps each before those of its children
   @JsonTypeName("split-shards")
-  record SplitShards(List<Step> steps) implements MapChange {
-    public record Step(int partition, int shard, long id, long bytes, long childBytes) {
-      public Step(int partition, int shard, long id) {
+  record SplitShards(List<Split> steps) implements MapChange {
+    public record Split(int partition, int shard, long id, long bytes, long childBytes) {
+      public Split(int partition, int shard, long id) {
         this(partition, shard, id, 0, 0);
       }
 
-      public Step {
+      public Split {
         if (partition < 0 || !new ShardId(partition, shard).mayHaveChildren()) {
           throw new IllegalArgumentException(
               "shard %s of partition %s cannot split".formatted(shard, partition));
@@ -341,7 +341,7 @@ public sealed interface MapChange {
     @Override
     public CatalogMap applyTo(CatalogMap map) {
       var added = new TreeMap<ShardId, SplitRecord>();
-      for (Step step : steps) {
+      for (Split step : steps) {
         var split =
             new SplitRecord(
                 step.partition(),
@@ -364,7 +364,7 @@ public sealed interface MapChange {
 
     /// Why a step was skipped, if one was.
     Optional<String> obstacleIn(CatalogMap after) {
-      for (Step step : steps) {
+      for (Split step : steps) {
         var shard = new ShardId(step.partition(), step.shard());
         Optional<SplitRecord> split = after.splitOf(shard);
         if (split.isEmpty()) {

@@ -114,7 +114,7 @@ public final class ShardSplitter implements AutoCloseable {
       long bytes = store.bytes();
       log.info("partition {} has {} bytes: asking for its children", shard, bytes);
       var step =
-          new MapChange.SplitShards.Step(
+          new MapChange.SplitShards.Split(
               shard.partition(),
               shard.number(),
               ThreadLocalRandom.current().nextLong(),

@@ -79,7 +79,7 @@ public record ShardRoutes(
         new SplitShards(
             unsplit.stream()
                 .map(it ->
-                    new SplitShards.Step(
+                    new SplitShards.Split(
                         partition,
                         it.number(),
                         ThreadLocalRandom.current().nextLong(),

@@ -38,9 +38,9 @@ class ShardSplitsTest {
   @Test
   void aSplitIsMadeOnceAndOnlyOfAShardThatExists() {
     CatalogMap map = split(unsplit, 0);
-    var other = new SplitShards(List.of(new SplitShards.Step(0, 0, 7)));
+    var other = new SplitShards(List.of(new SplitShards.Split(0, 0, 7)));
     var orphans =
-        new SplitShards(List.of(new SplitShards.Step(0, 3, 7), new SplitShards.Step(1, 0, 7)));
+        new SplitShards(List.of(new SplitShards.Split(0, 3, 7), new SplitShards.Split(1, 0, 7)));
 
     assertThat(other.applyTo(map)).isSameAs(map);
     assertThat(other.obstacleIn(map)).get().asString().contains("other children");
@@ -72,7 +72,7 @@ class ShardSplitsTest {
   @Test
   void aLeafWeighsWhatItWillAndASealedShardWhatItDid() {
     CatalogMap map =
-        new SplitShards(List.of(new SplitShards.Step(0, 0, 1, 9 * UNIT, 4 * UNIT)))
+        new SplitShards(List.of(new SplitShards.Split(0, 0, 1, 9 * UNIT, 4 * UNIT)))
             .applyTo(unsplit);
     var measured = new PartitionWeights(Map.of(group(0), 2, group(2), 7), true);
 
@@ -119,7 +119,7 @@ class ShardSplitsTest {
 
   private static CatalogMap split(CatalogMap map, int... shards) {
     return new SplitShards(
-            IntStream.of(shards).mapToObj(it -> new SplitShards.Step(0, it, 100 + it)).toList())
+            IntStream.of(shards).mapToObj(it -> new SplitShards.Split(0, it, 100 + it)).toList())
         .applyTo(map);
   }
 

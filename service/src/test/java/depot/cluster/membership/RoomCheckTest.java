@@ -75,7 +75,7 @@ class RoomCheckTest {
 
   private List<Step> children() {
     CatalogMap split =
-        new SplitShards(List.of(new SplitShards.Step(0, 0, 1, 2 * GIB, 2 * GIB))).applyTo(map);
+        new SplitShards(List.of(new SplitShards.Split(0, 0, 1, 2 * GIB, 2 * GIB))).applyTo(map);
     PartitionWeights weights = PartitionWeights.EQUAL.withGrowth(split, 0);
     Function<Set<String>, List<Step>> plan =
         unfit -> PlacementPolicy.ofAdded(split, unfit, weights);
