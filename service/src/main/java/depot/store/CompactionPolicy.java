@@ -52,7 +52,7 @@ final class CompactionPolicy {
       return forPurge;
     }
     Optional<RunMerge> oldest =
-        oldestAwaited().filter(it -> RunSet.sizeBytes(it.inputs()) <= freeBytes.getAsLong());
+        oldestAwaited().filter(it -> it.addedBytes() <= freeBytes.getAsLong());
     if (oldest.isPresent()) {
       return claim(oldest);
     }

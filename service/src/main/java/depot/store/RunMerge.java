@@ -58,6 +58,15 @@ record RunMerge(List<SortedRun> inputs, List<Removal> removals) {
     return new RunMerge(inputs.subList(0, kept), removals);
   }
 
+  /// Of the inputs that add drops. The result is little larger, if at all.
+  long addedBytes() {
+    var table = new RemovalTable(removals);
+    return inputs.stream()
+        .filter(run -> table.pendingIn(run).isEmpty() && run.segment().drops() > 0)
+        .mapToLong(SortedRun::sizeBytes)
+        .sum();
+  }
+
   /// Whether readers may be waiting for it.
   boolean isUrgent() {
     return new RemovalTable(removals).blocksReading(inputs);
