@@ -1,6 +1,5 @@
 package depot.client;
 
-import depot.plan.ShardId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.formats.LoadJson;
@@ -12,6 +11,7 @@ import depot.load.LoadManifest;
 import depot.load.LoadPeriod;
 import depot.load.LoadTerms;
 import depot.plan.FormatLevel;
+import depot.plan.ShardId;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
@@ -255,7 +255,8 @@ public final class LoadClient {
   }
 
   private static String receiptsPath(ShardId shard, long version) {
-    return "/v1/partitions/%s/receipts?version=%s%s".formatted(shard.partition(), version, shard.isRoot() ? "" : "&shard=" + shard.number());
+    return "/v1/partitions/%s/receipts?version=%s%s"
+        .formatted(shard.partition(), version, shard.isRoot() ? "" : "&shard=" + shard.number());
   }
 
   private byte[] page(String path, String after) throws IOException {

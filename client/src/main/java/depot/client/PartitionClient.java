@@ -1,7 +1,5 @@
 package depot.client;
 
-import java.util.OptionalLong;
-import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.formats.DropBinary;
@@ -20,9 +18,11 @@ import java.net.URLEncoder;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
@@ -221,7 +221,10 @@ public final class PartitionClient {
   /// @throws ClusterException with status 410 if the version is no longer kept
   public void export(int partition, long version, Consumer<Segment> pages) throws IOException {
     var _ =
-        export(page("/v1/partitions/%s/drops?version=%s".formatted(partition, version), Optional.empty()),
+        export(
+            page(
+                "/v1/partitions/%s/drops?version=%s".formatted(partition, version),
+                Optional.empty()),
             pages,
             Optional.empty());
   }
@@ -315,11 +318,13 @@ public final class PartitionClient {
   ///   The export may then lack the latest batches too
   public long exportCurrent(int partition, Consumer<Segment> pages, Runnable onUnchecked)
       throws IOException {
-    return export(page(currentPage(partition), Optional.of(onUnchecked)), pages, Optional.of(onUnchecked));
+    return export(
+        page(currentPage(partition), Optional.of(onUnchecked)), pages, Optional.of(onUnchecked));
   }
 
   /// The same, but empty, with no page passed on, if the partition has split. See [#shardCut].
-  public OptionalLong exportUnlessSplit(int partition, Consumer<Segment> pages, Runnable onUnchecked) throws IOException {
+  public OptionalLong exportUnlessSplit(
+      int partition, Consumer<Segment> pages, Runnable onUnchecked) throws IOException {
     HttpResponse<byte[]> first = page(currentPage(partition), Optional.of(onUnchecked));
     return first.headers().firstValue(SHARD_HEADER).isPresent()
         ? OptionalLong.empty()
@@ -332,9 +337,13 @@ public final class PartitionClient {
   /// @param onUnchecked as for [#exportCurrent(int, Consumer, Runnable)]
   public List<Coverage.Entry> shardCut(int partition, Runnable onUnchecked) throws IOException {
     HttpResponse<byte[]> reply =
-        connection.send(ApiRequest.get("/v1/partitions/%s/shards".formatted(partition)).withHeader("Prefer", RESCUE));
+        connection.send(
+            ApiRequest.get("/v1/partitions/%s/shards".formatted(partition))
+                .withHeader("Prefer", RESCUE));
     reply.headers().firstValue(UNCHECKED_HEADER).ifPresent(_ -> onUnchecked.run());
-    return ClusterConnection.json(reply, "shards").path("shards").valueStream()
+    return ClusterConnection.json(reply, "shards")
+        .path("shards")
+        .valueStream()
         .map(it ->
             new Coverage.Entry(
                 new ShardId(partition, it.path("shard").asInt()),
@@ -353,13 +362,16 @@ public final class PartitionClient {
     return "/v1/partitions/%s/drops".formatted(partition);
   }
 
-  private HttpResponse<byte[]> page(String path, Optional<Runnable> onUnchecked) throws IOException {
+  private HttpResponse<byte[]> page(String path, Optional<Runnable> onUnchecked)
+      throws IOException {
     ApiRequest request = pageRequest(path);
-    return connection.send(onUnchecked.isPresent() ? request.withHeader("Prefer", RESCUE) : request);
+    return connection.send(
+        onUnchecked.isPresent() ? request.withHeader("Prefer", RESCUE) : request);
   }
 
   /// Each page's link names the version of its shard's first.
-  private long export(HttpResponse<byte[]> firstPage, Consumer<Segment> pages, Optional<Runnable> onUnchecked)
+  private long export(
+      HttpResponse<byte[]> firstPage, Consumer<Segment> pages, Optional<Runnable> onUnchecked)
       throws IOException {
     var versionByShard = new HashMap<String, Long>();
     for (HttpResponse<byte[]> page = firstPage; ; ) {

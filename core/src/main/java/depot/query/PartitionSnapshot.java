@@ -46,7 +46,11 @@ public record PartitionSnapshot(
   /// Gives every segment the snapshot's own version.
   public static PartitionSnapshot of(ShardId shard, long version, List<Segment> segments) {
     return new PartitionSnapshot(
-        shard, version, segments.stream().map(segment -> new Layer(segment, version)).toList(), _ -> 0, 0);
+        shard,
+        version,
+        segments.stream().map(segment -> new Layer(segment, version)).toList(),
+        _ -> 0,
+        0);
   }
 
   /// The same for a partition's first shard.

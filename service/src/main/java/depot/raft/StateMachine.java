@@ -1,12 +1,12 @@
 package depot.raft;
 
-import java.util.Set;
-import java.util.List;
 import depot.store.UnknownFormatException;
 import depot.store.VersionDigest;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntConsumer;
 
 /// The deterministic state that a group replicates.

@@ -142,7 +142,8 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             exporter,
             planning.records(),
             new PlannedCuts(planning.archive()));
-    restoreRoutes = new RestoreRoutes(topology, catalog, partitions, partitionRoutes, administration);
+    restoreRoutes =
+        new RestoreRoutes(topology, catalog, partitions, partitionRoutes, administration);
     allowedAreaDigest = policy.allowedAreaDigest();
     loadRoutes = new LoadRoutes(topology, partitions.leaders(), partitionRoutes, exportRoutes);
     policy.planRetention().ifPresent(retention -> planning.expireNamedPlans(topology, retention));

@@ -1,13 +1,13 @@
 package depot.store;
 
-import depot.plan.ShardId;
-import depot.shard.ShardTree;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import depot.geometry.Drops;
 import depot.geometry.Space;
 import depot.load.Load;
 import depot.load.LoadManifest;
+import depot.plan.ShardId;
+import depot.shard.ShardTree;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,8 +16,8 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 
-/// Makes a [PartitionImage] of one shard of a backup in files, in a store of its own. It takes the drops, then
-/// the receipts, then the loads. Its heap does not grow with the drops or the receipts.
+/// Makes a [PartitionImage] of one shard of a backup in files, in a store of its own. It takes the
+/// drops, then the receipts, then the loads. Its heap does not grow with the drops or the receipts.
 ///
 /// The same calls give the same bytes, so an interrupted transfer can go on. For one thread.
 public final class ImageBuilder implements AutoCloseable {

@@ -1,9 +1,9 @@
 package depot.store;
 
-import depot.shard.ShardState;
 import depot.geometry.Space;
 import depot.load.Load;
 import depot.plan.ShardId;
+import depot.shard.ShardState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
@@ -38,7 +38,8 @@ final class ImageCheck {
         new PartitionStore(
             shard, space, image, scratch, StoreSettings.DEFAULT, InstantSource.system())) {
       require(
-          store.openLoads().stream().noneMatch(load -> load.manifest().restore() && !load.id().equals(restore.id())),
+          store.openLoads().stream()
+              .noneMatch(load -> load.manifest().restore() && !load.id().equals(restore.id())),
           "it has an unfinished restore");
     }
     return manifest.state();

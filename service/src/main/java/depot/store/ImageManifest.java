@@ -186,7 +186,7 @@ public final class ImageManifest {
             state.masks(),
             state.state(),
             state.walks(),
- state.lastRemoval().stream().map(_ -> range.to()).findAny());
+            state.lastRemoval().stream().map(_ -> range.to()).findAny());
     return new TreeMap<>(
         Map.of(run, runOf(receipts, range, space), PartitionImage.MANIFEST, manifest.encode()));
   }

@@ -24,7 +24,8 @@ public final class LiveRuns {
     for (String file : files) {
       Matcher name = RUN.matcher(file);
       if (name.matches()) {
-        runs.put(new VersionRange(Long.parseLong(name.group(1)), Long.parseLong(name.group(2))), file);
+        runs.put(
+            new VersionRange(Long.parseLong(name.group(1)), Long.parseLong(name.group(2))), file);
       }
     }
     return runs.entrySet().stream()

@@ -1,8 +1,5 @@
 package depot.store;
 
-import java.util.OptionalLong;
-import depot.load.LoadShare;
-import java.util.LinkedHashMap;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import depot.geometry.Days;
@@ -15,6 +12,7 @@ import depot.index.DatedSegments;
 import depot.index.Segment;
 import depot.load.Load;
 import depot.load.LoadManifest;
+import depot.load.LoadShare;
 import depot.plan.ShardId;
 import depot.shard.ShardState;
 import java.io.IOException;
@@ -24,8 +22,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -71,8 +71,8 @@ final class PartitionContents {
   int expiredBefore;
 
   /// No later version is an erasure or a retraction, not even one that took nothing; 0 if none is.
-  /// It is that of the latest, unless a checkpoint from before format level 7 had kept only a bound. Expiries do not count,
-  /// since backups need not get them.
+  /// It is that of the latest, unless a checkpoint from before format level 7 had kept only a
+  /// bound. Expiries do not count, since backups need not get them.
   long lastRemoval;
 
   /// Whether it has applied an entry of format level 7, so that a manifest may have [#lastRemoval].
@@ -138,7 +138,8 @@ final class PartitionContents {
         : OptionalLong.empty();
   }
 
-  /// What the rest of a manifest says of it. A retraction that took nothing is passed over: it would take nothing if it came again.
+  /// What the rest of a manifest says of it. A retraction that took nothing is passed over: it
+  /// would take nothing if it came again.
   private long lastRemovalInCheckpoint() {
     Set<Long> expiries =
         runs.live().stream()
@@ -340,17 +341,27 @@ final class PartitionContents {
     loads.restore(load, savedRowsOf(manifest), anyRetracted, rules);
   }
 
-  /// The same in a partition that has split. Shard 0 keeps the load as it was listed, and each shard
-  /// counts its own rows. The recount at the end of the restore then compares them.
+  /// The same in a partition that has split. Shard 0 keeps the load as it was listed, and each
+  /// shard counts its own rows. The recount at the end of the restore then compares them.
   void restoreShareOf(Load listed) {
     LoadManifest manifest = listed.manifest();
     long own = savedRowsOf(manifest);
     var share = new LoadShare(own, new LinkedHashMap<>());
     if (shard.isRoot()) {
-      var _ = loads.put(listed.withRows(new LoadShare(listed.savedRows(), new LinkedHashMap<>()), Optional.of(share)));
+      var _ =
+          loads.put(
+              listed.withRows(
+                  new LoadShare(listed.savedRows(), new LinkedHashMap<>()), Optional.of(share)));
     } else if (IntStream.range(0, manifest.batches())
         .anyMatch(index -> find(LoadBatch.batchId(manifest.id(), index)).isPresent())) {
-      var _ = loads.put(new Load(listed.partition(), manifest.withoutFingerprints(), listed.state(), own, new LinkedHashMap<>()));
+      var _ =
+          loads.put(
+              new Load(
+                  listed.partition(),
+                  manifest.withoutFingerprints(),
+                  listed.state(),
+                  own,
+                  new LinkedHashMap<>()));
     }
   }
 

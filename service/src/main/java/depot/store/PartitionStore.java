@@ -23,7 +23,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -635,7 +634,8 @@ public final class PartitionStore implements AutoCloseable {
   }
 
   /// Takes back all that an open restore has brought: staged files, and from before format level 7
-  /// also drops, receipts and loads. It stays open. One that has ended, or whose image is installed, is left as it is.
+  /// also drops, receipts and loads. It stays open. One that has ended, or whose image is
+  /// installed, is left as it is.
   ///
   /// @param savedDrops how many drops the caller has a copy of
   /// @throws RefusedException if there is no such restore, or it has more drops
@@ -725,7 +725,8 @@ public final class PartitionStore implements AutoCloseable {
         image = assembleImage(restoreId);
         restore = contents.loads.require(restoreId);
       }
-      ShardState state = ImageCheck.requireSound(image.orElseThrow(), shard, space, restore, directory);
+      ShardState state =
+          ImageCheck.requireSound(image.orElseThrow(), shard, space, restore, directory);
       DurableFiles.deleteTree(image.get());
       check.pass(state);
       return state;
@@ -789,8 +790,7 @@ public final class PartitionStore implements AutoCloseable {
   /// The current version and the loads that are open at it. It pins nothing.
   public synchronized Coverage current() {
     return Coverage.of(
-            new Coverage.Entry(
-                shard, contents.version(), contents.drops(), contents.digest()))
+            new Coverage.Entry(shard, contents.version(), contents.drops(), contents.digest()))
         .withOpenLoads(openLoads().stream().map(Load::asOpenLoad).toList());
   }
 

@@ -1,15 +1,13 @@
 package depot.store;
 
-import depot.shard.ShardState;
-import java.util.Optional;
-import java.util.LinkedHashMap;
-import depot.load.LoadManifest;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
 import depot.index.DamagedSegmentException;
 import depot.load.Load;
+import depot.load.LoadManifest;
 import depot.plan.ShardId;
+import depot.shard.ShardState;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -18,8 +16,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -184,7 +184,8 @@ final class StagedImage {
     for (String run : new TreeSet<>(manifest.runs())) {
       Files.createLink(assembled.resolve(run), directory.resolve(run));
     }
-    Load.State state = shard.isRoot() && manifest.state().isSealed() ? Load.State.OPEN : Load.State.COMPLETE;
+    Load.State state =
+        shard.isRoot() && manifest.state().isSealed() ? Load.State.OPEN : Load.State.COMPLETE;
     var own = new Load(shard.partition(), restore, state, restore.rows(), new LinkedHashMap<>());
     List<Load> loads = Stream.concat(manifest.loads().stream(), Stream.of(own)).toList();
     Files.write(

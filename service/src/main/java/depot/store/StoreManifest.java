@@ -1,7 +1,5 @@
 package depot.store;
 
-import java.util.OptionalLong;
-import java.util.stream.LongStream;
 import depot.index.DamagedSegmentException;
 import depot.load.Load;
 import depot.plan.ShardId;
@@ -15,8 +13,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /// What a checkpoint holds. Big-endian:
 ///
@@ -35,7 +35,8 @@ import java.util.TreeMap;
 /// ```
 ///
 /// @param state its seal and its lineage
-/// @param lastRemoval see [PartitionContents#lastRemoval]. Empty if the rest gives it, or below format level 7
+/// @param lastRemoval see [PartitionContents#lastRemoval]. Empty if the rest gives it, or below
+///   format level 7
 record StoreManifest(
     ShardId shard,
     long version,
@@ -97,7 +98,8 @@ record StoreManifest(
             0,
             List.of(),
             ShardState.OPENED,
-            UnfinishedWalks.NONE, OptionalLong.empty());
+            UnfinishedWalks.NONE,
+            OptionalLong.empty());
       }
     }
     StoreManifest manifest = decode(Files.readAllBytes(checkpoint.resolve(FILE_NAME)));
@@ -169,7 +171,9 @@ record StoreManifest(
         withMasks ? ReceiptMasks.read(bytes) : List.of(),
         format >= FORMAT_WITH_STATE ? ShardStateFormat.read(bytes) : ShardState.OPENED,
         format >= FORMAT_WITH_STATE ? UnfinishedWalks.read(bytes) : UnfinishedWalks.NONE,
- format >= FORMAT_WITH_STATE ? LongStream.of(bytes.getLong()).filter(it -> it >= 0).findAny() : OptionalLong.empty());
+        format >= FORMAT_WITH_STATE
+            ? LongStream.of(bytes.getLong()).filter(it -> it >= 0).findAny()
+            : OptionalLong.empty());
   }
 
   /// The same version with other runs and loads, and with no pin and no part of a batch.
@@ -188,11 +192,27 @@ record StoreManifest(
         forgottenErasure,
         masks,
         state,
-        walks, lastRemoval);
+        walks,
+        lastRemoval);
   }
 
   StoreManifest withRuns(List<String> others) {
-    return new StoreManifest(shard, version, drops, digest, others, parts, pins, loads, removals, unpurged, forgottenErasure, masks, state, walks, lastRemoval);
+    return new StoreManifest(
+        shard,
+        version,
+        drops,
+        digest,
+        others,
+        parts,
+        pins,
+        loads,
+        removals,
+        unpurged,
+        forgottenErasure,
+        masks,
+        state,
+        walks,
+        lastRemoval);
   }
 
   byte[] encode() {

@@ -69,7 +69,8 @@ class CheckpointDamageTest {
     var reports = new ArrayList<String>();
     var source = new CatchUpSource(replicaDir, reports::add);
     source.manifest();
-    var last = new ReplicationMethod.FileRange(TestGroup.GROUP, item.digest(), FILE_BYTES - (1 << 20));
+    var last =
+        new ReplicationMethod.FileRange(TestGroup.GROUP, item.digest(), FILE_BYTES - (1 << 20));
 
     assertThatThrownBy(() -> source.piece(last)).hasMessageContaining("fails its checksum");
     assertThat(reports).hasSize(1);

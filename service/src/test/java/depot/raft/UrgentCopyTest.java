@@ -13,7 +13,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UrgentCopyTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void aCopyLeavesOldVersionsOutOnlyIfWritesWaitForIt(int lost, @TempDir Path root) throws Exception {
+  void aCopyLeavesOldVersionsOutOnlyIfWritesWaitForIt(int lost, @TempDir Path root)
+      throws Exception {
     try (var group = new TestGroup(root, 3, 3)) {
       group.write(3);
       group.assertNothingLost();
@@ -34,7 +35,8 @@ class UrgentCopyTest {
 
       group.assertNothingLost();
 
-      assertThat(emptied.stream().allMatch(node -> node.machine.restoredOldVersions)).isEqualTo(lost == 1);
+      assertThat(emptied.stream().allMatch(node -> node.machine.restoredOldVersions))
+          .isEqualTo(lost == 1);
     }
   }
 }

@@ -16,7 +16,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class LiveRunsTest {
   @Test
-  void aCopyWithoutTheMergedRunsHasEveryDropAndNoOldVersion(@TempDir Path directory) throws IOException {
+  void aCopyWithoutTheMergedRunsHasEveryDropAndNoOldVersion(@TempDir Path directory)
+      throws IOException {
     Path copy = Files.createDirectory(directory.resolve("copy"));
     var random = new SplittableRandom(1);
     try (PartitionStore source = open(copy, directory)) {
@@ -28,7 +29,8 @@ class LiveRunsTest {
       }
       source.checkpoint(copy);
       assertThat(source.hasMergedAway(1)).isFalse();
-      Set<String> merged = LiveRuns.mergedAmong(DurableFiles.list(copy).stream().map(DurableFiles::name).toList());
+      Set<String> merged =
+          LiveRuns.mergedAmong(DurableFiles.list(copy).stream().map(DurableFiles::name).toList());
       for (String run : merged) {
         Files.delete(copy.resolve(run));
       }
@@ -48,11 +50,25 @@ class LiveRunsTest {
 
   @Test
   void onlyARunInsideAnotherIsLeftOut() {
-    assertThat(LiveRuns.mergedAmong(List.of("manifest", "0-9.merged", "0-3.merged", "3-9.flushed", "9-10.flushed", "staged_0-1.merged")))
+    assertThat(
+            LiveRuns.mergedAmong(
+                List.of(
+                    "manifest",
+                    "0-9.merged",
+                    "0-3.merged",
+                    "3-9.flushed",
+                    "9-10.flushed",
+                    "staged_0-1.merged")))
         .containsExactlyInAnyOrder("0-3.merged", "3-9.flushed");
   }
 
   private static PartitionStore open(Path checkpoint, Path directory) throws IOException {
-    return new PartitionStore(0, Space.EUCLIDEAN_2, checkpoint, directory.resolve("scratch"), StoreFixture.TINY, InstantSource.system());
+    return new PartitionStore(
+        0,
+        Space.EUCLIDEAN_2,
+        checkpoint,
+        directory.resolve("scratch"),
+        StoreFixture.TINY,
+        InstantSource.system());
   }
 }

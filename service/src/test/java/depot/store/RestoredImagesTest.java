@@ -1,7 +1,5 @@
 package depot.store;
 
-import depot.plan.ShardId;
-import depot.shard.ShardState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +8,8 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.load.Load;
 import depot.load.LoadManifest;
+import depot.plan.ShardId;
+import depot.shard.ShardState;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -168,7 +168,8 @@ class RestoredImagesTest {
   private SortedMap<String, byte[]> build(int partition, Space space, int rowsSeed)
       throws Exception {
     var files = new TreeMap<String, ByteArrayOutputStream>();
-    try (var builder = new ImageBuilder(ShardId.root(partition), space, RESTORE, new Digest(1, 1), rig.root)) {
+    try (var builder =
+        new ImageBuilder(ShardId.root(partition), space, RESTORE, new Digest(1, 1), rig.root)) {
       for (int index = 0; index < BATCHES; index++) {
         builder.addDrops(drops(space, rowsSeed * BATCHES + index));
       }

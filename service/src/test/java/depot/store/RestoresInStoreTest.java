@@ -139,7 +139,8 @@ class RestoresInStoreTest {
             0,
             List.of(),
             now.state(),
-            now.walks(), now.lastRemoval());
+            now.walks(),
+            now.lastRemoval());
     Files.write(checkpoint.resolve(StoreManifest.FILE_NAME), before.encode());
 
     fresh.restore(checkpoint);

@@ -1,14 +1,5 @@
 package depot.cli.drops;
 
-import depot.plan.Coverage;
-import depot.index.Segment;
-import depot.runtime.PeriodicTask;
-import depot.runtime.Threads;
-import java.time.Duration;
-import java.util.OptionalLong;
-import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.function.Consumer;
-import depot.plan.ShardId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
@@ -26,7 +17,11 @@ import depot.formats.DraftFile;
 import depot.formats.LoadJson;
 import depot.formats.OutputFile;
 import depot.geometry.Space;
+import depot.index.Segment;
 import depot.load.Load;
+import depot.plan.Coverage;
+import depot.runtime.PeriodicTask;
+import depot.runtime.Threads;
 import depot.store.BackupReceipt;
 import depot.store.Digest;
 import depot.store.DurableFiles;
@@ -41,16 +36,20 @@ import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -265,10 +264,19 @@ public final class BackupCommand implements Callable<Integer> {
     for (Coverage.Entry shard : export.shards()) {
       Path receipts = BackupManifest.receiptsOf(directory, shard.shard());
       boolean erased =
-          copyPages(after -> loads.receipts(shard.shard(), shard.version(), after), receipts, ErasureHistory.MARK);
+          copyPages(
+              after -> loads.receipts(shard.shard(), shard.version(), after),
+              receipts,
+              ErasureHistory.MARK);
       String erasures = erased ? copyErasures(loads, shard) : null;
       partial |= erased && erasures == null;
-      shards.add(new BackupManifest.Shard(shard.shard().number(), shard.version(), shard.drops(), BackupManifest.sha256(receipts), erasures));
+      shards.add(
+          new BackupManifest.Shard(
+              shard.shard().number(),
+              shard.version(),
+              shard.drops(),
+              BackupManifest.sha256(receipts),
+              erasures));
     }
     var part =
         new BackupManifest.Part(
@@ -315,20 +323,30 @@ public final class BackupCommand implements Callable<Integer> {
       var client = new PartitionClient(connection);
       OptionalLong version = client.exportUnlessSplit(partition, pages, () -> unchecked.set(true));
       if (version.isPresent()) {
-        return new Export(List.of(new Coverage.Entry(partition, version.getAsLong(), drops.sum())), layout, unchecked.get());
+        return new Export(
+            List.of(new Coverage.Entry(partition, version.getAsLong(), drops.sum())),
+            layout,
+            unchecked.get());
       }
       List<Coverage.Entry> cut = client.shardCut(partition, () -> unchecked.set(true));
       var waiting = new ConcurrentLinkedDeque<>(cut);
       waiting.removeIf(shard -> shard.drops() == 0);
-      try (var _ = PeriodicTask.withFixedDelay(Threads.virtual("backup-renewal"), RENEWAL_DELAY, RENEWAL_DELAY, () -> {
-        for (Coverage.Entry shard : waiting) {
-          client.renew(shard);
-        }
-      })) {
+      try (var _ =
+          PeriodicTask.withFixedDelay(
+              Threads.virtual("backup-renewal"),
+              RENEWAL_DELAY,
+              RENEWAL_DELAY,
+              () -> {
+                for (Coverage.Entry shard : waiting) {
+                  client.renew(shard);
+                }
+              })) {
         for (Coverage.Entry shard = waiting.poll(); shard != null; shard = waiting.poll()) {
           client.exportPages(shard, pages);
           if (drops.sumThenReset() != shard.drops()) {
-            throw new IOException("partition %s did not send its %s drops; take the backup again".formatted(shard.shard(), shard.drops()));
+            throw new IOException(
+                "partition %s did not send its %s drops; take the backup again"
+                    .formatted(shard.shard(), shard.drops()));
           }
         }
       }
@@ -348,9 +366,13 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   /// Returns the hash of the file, or null if there is none because the history was not whole.
-  private @Nullable String copyErasures(LoadClient client, Coverage.Entry shard) throws IOException {
+  private @Nullable String copyErasures(LoadClient client, Coverage.Entry shard)
+      throws IOException {
     Path file = BackupManifest.erasuresOf(directory, shard.shard());
-    if (copyPages(after -> client.erasures(shard.shard(), shard.version(), after), file, ErasureHistory.END)) {
+    if (copyPages(
+        after -> client.erasures(shard.shard(), shard.version(), after),
+        file,
+        ErasureHistory.END)) {
       return BackupManifest.sha256(file);
     }
     Files.delete(file);

@@ -1,10 +1,5 @@
 package depot.cli.drops;
 
-import depot.plan.ShardId;
-import depot.shard.ShardTree;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -12,6 +7,8 @@ import depot.cli.common.BackupRows;
 import depot.geometry.Days;
 import depot.geometry.Space;
 import depot.load.LoadManifest;
+import depot.plan.ShardId;
+import depot.shard.ShardTree;
 import depot.store.BackupReceipt;
 import depot.store.Digest;
 import depot.store.DurableFiles;
@@ -30,15 +27,19 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
 /// `backup.json`, which describes the files beside it: `17.csv` has partition 17's drops, one to a
 /// row; `17.receipts` its batch ids; and `17.loads` its loads, as a line of JSON each. If drops
-/// were erased there, `17.erasures` has its `ErasureHistory`. If the partition has split, `17.csv` has one shard's drops after another's, and `17.3.receipts` and `17.3.erasures` are those of shard 3. The manifest is written last, so a
-/// directory that has it is complete.
+/// were erased there, `17.erasures` has its `ErasureHistory`. If the partition has split, `17.csv`
+/// has one shard's drops after another's, and `17.3.receipts` and `17.3.erasures` are those of
+/// shard 3. The manifest is written last, so a directory that has it is complete.
 ///
 /// @param sha256 of the space and the parts; null in a backup from before format level 3
 /// @param roadsSha256 see [RoadMapBackup#sha256]
@@ -87,9 +88,11 @@ record BackupManifest(
       shards = List.copyOf(Objects.requireNonNullElse(shards, List.of()));
       var splits = new TreeMap<Integer, ShardTree.Split>();
       shards.forEach(it -> splits.put(ShardTree.parentOf(it.shard()), new ShardTree.Split(0)));
-      if (!new ShardTree(splits, false).shards().stream().skip(1).toList().equals(shards.stream().map(Shard::shard).toList())
+      if (!new ShardTree(splits, false)
+              .shards().stream().skip(1).toList().equals(shards.stream().map(Shard::shard).toList())
           || shards.stream().mapToLong(Shard::drops).sum() > Math.max(0, drops)) {
-        throw new IllegalArgumentException("the shards of partition %s do not add up to it".formatted(partition));
+        throw new IllegalArgumentException(
+            "the shards of partition %s do not add up to it".formatted(partition));
       }
     }
 
@@ -132,7 +135,8 @@ record BackupManifest(
           allShards().stream()
               .map(it -> Objects.requireNonNullElse(it.receiptsSha256(), EMPTY_SHA256))
               .collect(Collectors.joining());
-      return new LoadManifest(RestoreId.of(sha256, receipts), rows, LoadManifest.MAX_BATCH_ROWS, sha256, true);
+      return new LoadManifest(
+          RestoreId.of(sha256, receipts), rows, LoadManifest.MAX_BATCH_ROWS, sha256, true);
     }
   }
 
@@ -170,7 +174,8 @@ record BackupManifest(
     }
   }
 
-  /// Of a line with the space, and a line for each partition and further shard with its fields, separated by spaces.
+  /// Of a line with the space, and a line for each partition and further shard with its fields,
+  /// separated by spaces.
   private static String checksum(String space, List<Part> partitions) {
     var text = new StringBuilder(space).append('\n');
     for (Part part :
@@ -186,7 +191,14 @@ record BackupManifest(
                   part.loadsSha256(),
                   part.erasuresSha256() == null ? "" : " " + part.erasuresSha256()));
       for (Shard shard : part.shards()) {
-        text.append("shard %s %s %s %s %s\n".formatted(shard.shard(), shard.version(), shard.drops(), shard.receiptsSha256(), shard.erasuresSha256()));
+        text.append(
+            "shard %s %s %s %s %s\n"
+                .formatted(
+                    shard.shard(),
+                    shard.version(),
+                    shard.drops(),
+                    shard.receiptsSha256(),
+                    shard.erasuresSha256()));
       }
     }
     return HexFormat.of().formatHex(Digest.sha256().digest(text.toString().getBytes(US_ASCII)));
@@ -280,7 +292,9 @@ record BackupManifest(
       inAll =
           Math.min(
               inAll,
-              part.hasIds() ? latestExpiryIn(receiptsOf(directory, ShardId.root(part.partition()))) : Days.NONE);
+              part.hasIds()
+                  ? latestExpiryIn(receiptsOf(directory, ShardId.root(part.partition())))
+                  : Days.NONE);
     }
     return partitions.isEmpty() ? Days.NONE : inAll;
   }

@@ -1,20 +1,14 @@
 package depot.cli.drops;
 
-import depot.plan.ShardId;
-import depot.shard.ShardTree;
-import depot.shard.ShardState;
-import java.util.TreeMap;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.function.IntFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.cli.common.BackupRows;
 import depot.formats.LoadJson;
 import depot.load.Load;
 import depot.load.LoadManifest;
+import depot.plan.ShardId;
+import depot.shard.ShardState;
+import depot.shard.ShardTree;
 import depot.store.BackupReceipt;
 import depot.store.Digest;
 import depot.store.ImageBuilder;
@@ -26,7 +20,13 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import tools.jackson.databind.json.JsonMapper;
@@ -44,7 +44,8 @@ record BackupPartition(Path directory, BackupManifest.Part part, BackupRows layo
   }
 
   private Digest seedOf(int shard) {
-    String cut = "%s %s %s".formatted(new ShardId(part.partition(), shard), part.version(), part.drops());
+    String cut =
+        "%s %s %s".formatted(new ShardId(part.partition(), shard), part.version(), part.drops());
     return Digest.of(List.of(cut.getBytes(UTF_8)));
   }
 
@@ -56,12 +57,15 @@ record BackupPartition(Path directory, BackupManifest.Part part, BackupRows layo
     ShardTree tree = tree();
     List<Load> loads = loads();
     var lineages = new HashMap<>(Map.of(ShardTree.ROOT, ShardState.NO_ANCESTORS));
-    try (BufferedReader rows = Files.newBufferedReader(BackupManifest.fileOf(directory, part.partition()))) {
+    try (BufferedReader rows =
+        Files.newBufferedReader(BackupManifest.fileOf(directory, part.partition()))) {
       var _ = rows.readLine();
       for (BackupManifest.Shard shard : part.allShards()) {
         var id = new ShardId(part.partition(), shard.shard());
         long lineage = Objects.requireNonNull(lineages.get(id.number()));
-        try (var builder = new ImageBuilder(id, layout.space(), part.loadWith(shard.drops()), seedOf(id.number()), scratch)) {
+        try (var builder =
+            new ImageBuilder(
+                id, layout.space(), part.loadWith(shard.drops()), seedOf(id.number()), scratch)) {
           addDrops(builder, part.loadWith(shard.drops()), rows, meter);
           if (part.hasIds()) {
             addReceipts(builder, BackupManifest.receiptsOf(directory, id));
@@ -76,9 +80,15 @@ record BackupPartition(Path directory, BackupManifest.Part part, BackupRows layo
               builder.addLoad(load);
             }
           }
-          Optional<ShardTree.Split> split = Optional.ofNullable(tree.splitByParent().get(id.number()));
+          Optional<ShardTree.Split> split =
+              Optional.ofNullable(tree.splitByParent().get(id.number()));
           try (PartitionImage image = builder.finish(lineage, split)) {
-            image.shardState().seal().ifPresent(seal -> ShardTree.childrenOf(id.number()).forEach(child -> lineages.put(child, seal.extend(lineage))));
+            image
+                .shardState()
+                .seal()
+                .ifPresent(seal ->
+                    ShardTree.childrenOf(id.number())
+                        .forEach(child -> lineages.put(child, seal.extend(lineage))));
             image.sendTo(receivers.apply(id.number()));
           }
         }
@@ -95,7 +105,9 @@ record BackupPartition(Path directory, BackupManifest.Part part, BackupRows layo
     }
   }
 
-  private void addDrops(ImageBuilder builder, LoadManifest restore, BufferedReader rows, LongConsumer meter) throws IOException {
+  private void addDrops(
+      ImageBuilder builder, LoadManifest restore, BufferedReader rows, LongConsumer meter)
+      throws IOException {
     for (int index = 0; index < restore.batches(); index++) {
       builder.addDrops(layout.read(rows, restore.rowsOfBatch(index)));
       meter.accept(restore.rowsOfBatch(index));

@@ -1,15 +1,15 @@
 package depot.cli.drops;
 
-import depot.shard.ShardTree;
-import java.util.HexFormat;
 import depot.client.ApiRequest;
 import depot.client.ClusterConnection;
 import depot.formats.LoadJson;
 import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.runtime.Timing;
+import depot.shard.ShardTree;
 import depot.store.ImageChunk;
 import java.io.IOException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import tools.jackson.databind.json.JsonMapper;
@@ -35,7 +35,9 @@ record RestoreClient(ClusterConnection connection) {
   void openShards(Load restore, ShardTree tree) throws IOException {
     List<Map<String, Object>> splits =
         tree.splitByParent().entrySet().stream()
-            .map(it -> Map.<String, Object>of("shard", it.getKey(), "id", HexFormat.of().toHexDigits(it.getValue().id())))
+            .map(it ->
+                Map.<String, Object>of(
+                    "shard", it.getKey(), "id", HexFormat.of().toHexDigits(it.getValue().id())))
             .toList();
     byte[] body = JsonMapper.shared().writeValueAsBytes(Map.of("splits", splits));
     ClusterConnection.json(

@@ -2,7 +2,6 @@ package depot.cluster.archive;
 
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PartitionReply;
-import depot.plan.Coverage;
 import depot.plan.ShardId;
 import depot.runtime.Timing;
 import depot.store.RestoreGap;

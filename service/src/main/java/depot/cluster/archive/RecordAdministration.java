@@ -6,7 +6,6 @@ import depot.cluster.partition.Marks;
 import depot.cluster.partition.Marks.Mark;
 import depot.cluster.partition.PartitionHost;
 import depot.plan.Coverage;
-import depot.plan.ShardId;
 import depot.runtime.Timing;
 import depot.store.Digest;
 import java.util.ArrayList;

@@ -1,17 +1,12 @@
 package depot.cluster.archive;
 
-import java.util.Map;
-import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import depot.plan.Coverage;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PartitionReply;
-import depot.plan.OpenLoad;
-import depot.plan.ShardId;
-import depot.runtime.Timing;
-import java.util.Comparator;
-import java.util.Set;
+import depot.plan.Coverage;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /// Leaves each partition of a restore that is given up either whole or empty, so that whatever is
 /// sent again counts once. A load is closed last, so after a failure its restore is still
@@ -33,7 +28,9 @@ record RestoreAbandonment(RecordCheck records, PartitionHost partitions, Compari
       if (partition == 0) {
         lostIds.noteInOthers();
       }
-      requireDone(partition, partitions.restores().abandon(partition, restore.getValue(), dropsToDelete(partition)));
+      requireDone(
+          partition,
+          partitions.restores().abandon(partition, restore.getValue(), dropsToDelete(partition)));
       if (partition == 0) {
         lostIds.mark();
       }

@@ -1,6 +1,5 @@
 package depot.cluster.backup;
 
-import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.cluster.archive.RecordAdministration;
@@ -27,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /// Brings one backup into a new cluster. Every step is safe to repeat, and to run on two nodes at
@@ -132,14 +132,26 @@ final class ClusterRestore {
   private void openShards(int partition) throws IOException, InterruptedException {
     var _ =
         PartitionTransfers.requireDone(
-            cluster.partitions().restores().openShards(partition, loadOf(partition).id(), contents.partitions().get(partition).tree(), cluster.catalog()::split));
+            cluster
+                .partitions()
+                .restores()
+                .openShards(
+                    partition,
+                    loadOf(partition).id(),
+                    contents.partitions().get(partition).tree(),
+                    cluster.catalog()::split));
   }
 
   private void restoreShards(int partition) throws IOException, InterruptedException {
     String id = loadOf(partition).id();
     InParallel.forEach(
         List.copyOf(contents.partitions().get(partition).shards().entrySet()),
-        shard -> cluster.transfers().download(new PartitionTransfers.Download(new ShardId(partition, shard.getKey()), id, shard.getValue())));
+        shard ->
+            cluster
+                .transfers()
+                .download(
+                    new PartitionTransfers.Download(
+                        new ShardId(partition, shard.getKey()), id, shard.getValue())));
     var _ = PartitionTransfers.requireDone(cluster.partitions().restores().install(partition, id));
   }
 
@@ -200,7 +212,9 @@ final class ClusterRestore {
   private LoadManifest loadOf(int partition, String prefix) {
     String image =
         contents.partitions().get(partition).shards().values().stream()
-            .map(it -> it.manifest().key() + it.emptyRemovals().map(later -> later.manifest().key()).orElse(""))
+            .map(it ->
+                it.manifest().key()
+                    + it.emptyRemovals().map(later -> later.manifest().key()).orElse(""))
             .collect(Collectors.joining(" ", prefix + entry.summary().id() + " ", ""));
     String sha256 = HexFormat.of().formatHex(Digest.sha256().digest(image.getBytes(UTF_8)));
     return new LoadManifest(RestoreId.of(sha256, sha256), 0, 1, sha256, true);

@@ -1,16 +1,16 @@
 package depot.cluster.backup;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
-import depot.cluster.partition.PartitionHost;
-import depot.cluster.partition.PartitionRestores;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.objectstore.ObjectStore;
 import depot.cluster.partition.Marks;
+import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PartitionImages;
 import depot.cluster.partition.PartitionReply;
+import depot.cluster.partition.PartitionRestores;
 import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.ReplicaSelector;
@@ -28,8 +28,8 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 
-/// Moves shards to and from the store, each on one of its replicas' nodes, and on another if
-/// that one fails. From any node.
+/// Moves shards to and from the store, each on one of its replicas' nodes, and on another if that
+/// one fails. From any node.
 final class PartitionTransfers {
   private static final RpcMethod<Upload, TaskState> UPLOAD =
       RpcMethod.of("backup.upload", Upload.class, TaskState.class);
@@ -64,7 +64,8 @@ final class PartitionTransfers {
       @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> logIndex) {}
 
   /// @param image of that shard alone
-  record Download(@JsonProperty("partition") ShardId shard, String restoreId, StoredPartition image) {}
+  record Download(
+      @JsonProperty("partition") ShardId shard, String restoreId, StoredPartition image) {}
 
   private final String identity;
   private final Topology topology;
@@ -87,9 +88,7 @@ final class PartitionTransfers {
     peers.serve(RETRACTED_LOADS, (partition, _) -> images.retractedLoads(ShardId.root(partition)));
     peers.serve(HAS_PARTED, (mark, _) -> images.hasPartedFrom(mark));
     peers.serve(
-        READ_INDEX,
-        (shard, _) ->
-            images.readIndex(shard, BackupTiming.POLL_TIMEOUT).orElse(-1L));
+        READ_INDEX, (shard, _) -> images.readIndex(shard, BackupTiming.POLL_TIMEOUT).orElse(-1L));
     var tasks = new PolledTasks("backup-transfer", StoredFile.AT_ONCE);
     peers.serve(
         UPLOAD,
@@ -243,7 +242,8 @@ final class PartitionTransfers {
           chunk -> {
             task.requireCaller();
             return requireDone(
-                    restores.stage(request.shard(), request.restoreId(), chunk, Timing.CLIENT_COMMIT))
+                    restores.stage(
+                        request.shard(), request.restoreId(), chunk, Timing.CLIENT_COMMIT))
                 .drops();
           });
     }

@@ -28,21 +28,26 @@ record PartitionUpload(
   }
 
   /// @param lineage that of its ancestors' images
-  private StoredPartition upload(ShardId shard, long lineage) throws IOException, InterruptedException {
+  private StoredPartition upload(ShardId shard, long lineage)
+      throws IOException, InterruptedException {
     Marks.Mark mark = pinned.entryOf(shard).map(Marks.Mark::of).orElse(new Marks.Mark(shard, 0, 0));
     StoredPartition image =
         cluster.transfers().upload(claim, mark, Optional.ofNullable(earlier.get(shard.number())));
     if (image.lineage().orElse(lineage) != lineage) {
-      throw new IOException("an ancestor of partition %s has lost changes; see 'depot status'".formatted(shard));
+      throw new IOException(
+          "an ancestor of partition %s has lost changes; see 'depot status'".formatted(shard));
     } else if (image.split().isEmpty()) {
       return image;
     }
     ShardState.Seal seal = image.split().get().seal();
     if (!isOpen(shard, seal) && !(cluster.topology().confirmPartitions() && isOpen(shard, seal))) {
-      throw new IOException("the catalog does not list the children of partition %s; see 'depot status'".formatted(shard));
+      throw new IOException(
+          "the catalog does not list the children of partition %s; see 'depot status'"
+              .formatted(shard));
     }
     var children = new ConcurrentSkipListMap<ShardId, StoredPartition>();
-    InParallel.forEach(shard.children(), child -> children.put(child, upload(child, seal.extend(lineage))));
+    InParallel.forEach(
+        shard.children(), child -> children.put(child, upload(child, seal.extend(lineage))));
     return image.withChildren(List.copyOf(children.values()));
   }
 

@@ -1,22 +1,20 @@
 package depot.cluster.backup;
 
 import depot.cluster.backup.ShardRemovals.Gap;
+import depot.cluster.objectstore.ObjectStore;
 import depot.shard.ShardTree;
 import depot.store.BatchKey;
 import depot.store.Digest;
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import depot.cluster.objectstore.ObjectStore;
-import depot.store.BackupReceipt;
 import depot.store.ImageManifest;
 import java.io.IOException;
-import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
-/// Decides how each backup of one partition gets the removals of that partition's present image.
-/// A stored partition stays or is replaced with all its shards. For one thread.
+/// Decides how each backup of one partition gets the removals of that partition's present image. A
+/// stored partition stays or is replaced with all its shards. For one thread.
 final class RemovalPropagation {
   sealed interface Outcome {
     /// It has every erasure and retraction.
@@ -67,7 +65,8 @@ final class RemovalPropagation {
       boolean hasRemovals =
           hasLoads
               && files
-                  .tryRead(_ -> hasRemovals(past, (own, old) -> own.areIn(new StoredHistory(store, old))))
+                  .tryRead(_ ->
+                      hasRemovals(past, (own, old) -> own.areIn(new StoredHistory(store, old))))
                   .orElse(false);
       if ((renew || !hasRemovals) && files.tryRead(_ -> hasEveryChangeOf(past)).orElse(false)) {
         return new Outcome.Becomes(image);
@@ -81,9 +80,12 @@ final class RemovalPropagation {
 
   /// An erasure's receipt says whether it went on to the children. So receipts are appended only
   /// under the same seals, and only once the erasure has reached every shard.
-  private Outcome outcomeInSameHistory(StoredPartition stored, OnEmptyRemovals onEmpty) throws IOException {
+  private Outcome outcomeInSameHistory(StoredPartition stored, OnEmptyRemovals onEmpty)
+      throws IOException {
     boolean appends =
-        onEmpty == OnEmptyRemovals.APPEND && stored.tree().equals(image.tree()) && !root.hasUnfinishedErasure();
+        onEmpty == OnEmptyRemovals.APPEND
+            && stored.tree().equals(image.tree())
+            && !root.hasUnfinishedErasure();
     SortedMap<Integer, StoredPartition> shards = stored.shards();
     boolean stays = true;
     for (Map.Entry<Integer, ShardRemovals> shard : present.entrySet()) {
@@ -106,7 +108,9 @@ final class RemovalPropagation {
         stays = false;
       }
     }
-    return stays ? new Outcome.Stays() : new Outcome.Becomes(StoredPartition.joining(shards, ShardTree.ROOT));
+    return stays
+        ? new Outcome.Stays()
+        : new Outcome.Becomes(StoredPartition.joining(shards, ShardTree.ROOT));
   }
 
   private interface ShardTest {
@@ -114,7 +118,8 @@ final class RemovalPropagation {
   }
 
   /// A shard that the backup lacks must have had none.
-  private boolean hasRemovals(Map<Integer, StoredPartition> past, ShardTest test) throws IOException {
+  private boolean hasRemovals(Map<Integer, StoredPartition> past, ShardTest test)
+      throws IOException {
     for (Map.Entry<Integer, ShardRemovals> shard : present.entrySet()) {
       StoredPartition old = past.get(shard.getKey());
       if (old == null ? shard.getValue().any() : !test.holds(shard.getValue(), old)) {
@@ -127,7 +132,8 @@ final class RemovalPropagation {
   private boolean descendsFrom(Map<Integer, StoredPartition> past) throws IOException {
     for (Map.Entry<Integer, StoredPartition> old : past.entrySet()) {
       ShardRemovals own = present.get(old.getKey());
-      if (own == null || !own.history().descendsFrom(old.getValue().version(), old.getValue().digest())) {
+      if (own == null
+          || !own.history().descendsFrom(old.getValue().version(), old.getValue().digest())) {
         return false;
       }
     }
@@ -143,9 +149,12 @@ final class RemovalPropagation {
       ShardRemovals own = present.get(number);
       long version = shard.getValue().version();
       Map<Digest, BatchKey> lacking =
-          own == null ? old.changesBetween(0, version) : own.history().changesLackedOf(old, version);
+          own == null
+              ? old.changesBetween(0, version)
+              : own.history().changesLackedOf(old, version);
       for (Map.Entry<Integer, ShardRemovals> other : present.entrySet()) {
-        if (!lacking.isEmpty() && isAbove(Math.min(number, other.getKey()), Math.max(number, other.getKey()))) {
+        if (!lacking.isEmpty()
+            && isAbove(Math.min(number, other.getKey()), Math.max(number, other.getKey()))) {
           other.getValue().history().strikeOffChangesAfter(0, lacking);
         }
       }
@@ -157,7 +166,8 @@ final class RemovalPropagation {
   }
 
   private static boolean isAbove(int ancestor, int shard) {
-    return shard > ancestor && (ShardTree.parentOf(shard) == ancestor || isAbove(ancestor, ShardTree.parentOf(shard)));
+    return shard > ancestor
+        && (ShardTree.parentOf(shard) == ancestor || isAbove(ancestor, ShardTree.parentOf(shard)));
   }
 
   private boolean hasRetractedLoads(StoredPartition stored) throws IOException {

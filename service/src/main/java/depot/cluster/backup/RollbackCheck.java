@@ -1,20 +1,19 @@
 package depot.cluster.backup;
 
-import depot.plan.ShardId;
-import depot.shard.ShardTree;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.Objects;
-import java.util.ArrayList;
 import depot.cluster.catalog.BackupStoreMark;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.partition.Marks;
+import depot.plan.ShardId;
 import depot.runtime.Timing;
+import depot.shard.ShardTree;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.TreeMap;
 
 /// Compares the partitions with whatever the newest backup has gained beyond the catalog's
 /// [BackupStoreMark], and then advances that. On three machines the catalog's records go back with
@@ -144,12 +143,14 @@ final class RollbackCheck implements BackupSchedule.Duty {
     Map<Integer, ShardTree.Split> then = stored.tree().splitByParent();
     Map<Integer, ShardTree.Split> now = cluster.topology().map().tree(partition).splitByParent();
     var shards = new TreeMap<ShardId, StoredPartition>();
-    stored.shards().forEach((number, image) -> {
-      int parent = ShardTree.parentOf(number);
-      if (number == ShardTree.ROOT || Objects.equals(then.get(parent), now.get(parent))) {
-        shards.put(new ShardId(partition, number), image);
-      }
-    });
+    stored
+        .shards()
+        .forEach((number, image) -> {
+          int parent = ShardTree.parentOf(number);
+          if (number == ShardTree.ROOT || Objects.equals(then.get(parent), now.get(parent))) {
+            shards.put(new ShardId(partition, number), image);
+          }
+        });
     return shards;
   }
 

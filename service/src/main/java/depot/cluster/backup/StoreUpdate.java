@@ -1,14 +1,11 @@
 package depot.cluster.backup;
 
-import depot.query.CoveredResult;
-import java.util.TreeMap;
 import depot.cluster.archive.ArchiveBackup;
 import depot.cluster.archive.PlanListing;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.objectstore.ObjectStore;
-import depot.cluster.partition.Marks;
 import depot.plan.Coverage;
-import depot.plan.ShardId;
+import depot.query.CoveredResult;
 import depot.runtime.Timing;
 import java.io.IOException;
 import java.time.Instant;
@@ -21,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -82,7 +79,8 @@ final class StoreUpdate {
         List.copyOf(cut.entrySet()),
         pinned -> {
           int partition = pinned.getKey();
-          images.put(partition, upload(pinned.getValue(), earlier.flatMap(it -> it.partition(partition))));
+          images.put(
+              partition, upload(pinned.getValue(), earlier.flatMap(it -> it.partition(partition))));
           counter.run();
         });
     List<StoredRoadMap> maps = earlier.map(BackupContents::roadMaps).orElse(List.of());
@@ -115,7 +113,9 @@ final class StoreUpdate {
         asked,
         partition -> {
           try {
-            images.put(partition, upload(pinSound(partition), Optional.ofNullable(earlier.get(partition))));
+            images.put(
+                partition,
+                upload(pinSound(partition), Optional.ofNullable(earlier.get(partition))));
           } catch (IOException | BackupRefusedException failure) {
             failures.put(partition, failure);
           }
@@ -188,7 +188,9 @@ final class StoreUpdate {
 
   private StoredPartition upload(Coverage pinned, Optional<StoredPartition> earlier)
       throws IOException, InterruptedException {
-    return new PartitionUpload(cluster, claim, pinned, earlier.map(StoredPartition::shards).orElseGet(TreeMap::new)).run();
+    return new PartitionUpload(
+            cluster, claim, pinned, earlier.map(StoredPartition::shards).orElseGet(TreeMap::new))
+        .run();
   }
 
   /// Refuses a partition that is being restored, or has lost changes.
@@ -198,7 +200,9 @@ final class StoreUpdate {
             .records()
             .pinPartition(partition, Timing.CLIENT_COMMIT)
             .map(CoveredResult::coverage)
-            .orElseThrow(() -> new IOException("partition %s is unavailable; see 'depot status'".formatted(partition)));
+            .orElseThrow(() ->
+                new IOException(
+                    "partition %s is unavailable; see 'depot status'".formatted(partition)));
     var unchecked = new AtomicBoolean();
     Optional<String> objection = cluster.records().objectionTo(pinned, () -> unchecked.set(true));
     if (objection.isPresent()) {

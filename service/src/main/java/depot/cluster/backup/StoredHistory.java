@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
-/// The changes that led to one shard of a [StoredPartition], read from the store as they are needed. For one
-/// thread.
+/// The changes that led to one shard of a [StoredPartition], read from the store as they are
+/// needed. For one thread.
 final class StoredHistory {
   private final ObjectStore store;
   private final StoredPartition image;

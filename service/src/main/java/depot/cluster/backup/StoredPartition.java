@@ -1,13 +1,12 @@
 package depot.cluster.backup;
 
-import depot.plan.ShardId;
-import depot.shard.ShardState;
-import depot.shard.ShardTree;
-import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cluster.objectstore.ObjectStore;
 import depot.cluster.partition.Marks;
 import depot.geometry.Space;
+import depot.plan.ShardId;
+import depot.shard.ShardState;
+import depot.shard.ShardTree;
 import depot.store.BackupReceipt;
 import depot.store.ImageManifest;
 import depot.store.PartitionImage;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -57,7 +57,6 @@ record StoredPartition(
       return new ShardState.Seal(id, digest);
     }
   }
-
 
   /// @param to its last version
   /// @param digest of that version
@@ -134,7 +133,10 @@ record StoredPartition(
         lastRemoval,
         manifest,
         runs.stream().map(run -> run.with(Optional.empty())).toList(),
-        emptyRemovals, Optional.empty(), lineage, split);
+        emptyRemovals,
+        Optional.empty(),
+        lineage,
+        split);
   }
 
   /// The most of its first runs that end where one of the image's does, in the same history.
@@ -192,7 +194,9 @@ record StoredPartition(
         manifest,
         runs,
         Optional.of(EmptyRemovals.upTo(later, receipts)),
-        later.removalsDigest, lineage, split);
+        later.removalsDigest,
+        lineage,
+        split);
   }
 
   List<BackupReceipt> laterReceipts() {
@@ -202,17 +206,18 @@ record StoredPartition(
   /// With only each shard's first runs that are sound, for [#of] to share.
   StoredPartition withRunsWhile(Predicate<StoredFile> isSound) {
     return new StoredPartition(
-        cluster,
-        node,
-        version,
-        drops,
-        lastRemoval,
-        manifest,
-        runs.stream().takeWhile(run -> isSound.test(run.file())).toList(),
-        Optional.empty(),
-        Optional.empty(),
-        lineage,
-        split).withChildren(children().stream().map(it -> it.withRunsWhile(isSound)).toList());
+            cluster,
+            node,
+            version,
+            drops,
+            lastRemoval,
+            manifest,
+            runs.stream().takeWhile(run -> isSound.test(run.file())).toList(),
+            Optional.empty(),
+            Optional.empty(),
+            lineage,
+            split)
+        .withChildren(children().stream().map(it -> it.withRunsWhile(isSound)).toList());
   }
 
   List<StoredPartition> children() {
@@ -221,7 +226,17 @@ record StoredPartition(
 
   /// It has no effect unless the shard is sealed.
   StoredPartition withChildren(List<StoredPartition> children) {
-    return new StoredPartition(cluster, node, version, drops, lastRemoval, manifest, runs, emptyRemovals, removalsDigest, lineage,
+    return new StoredPartition(
+        cluster,
+        node,
+        version,
+        drops,
+        lastRemoval,
+        manifest,
+        runs,
+        emptyRemovals,
+        removalsDigest,
+        lineage,
         split.map(it -> new Split(it.id(), it.digest(), children)));
   }
 
@@ -252,7 +267,9 @@ record StoredPartition(
   /// Of shard 0.
   ShardTree tree() {
     var splits = new TreeMap<Integer, ShardTree.Split>();
-    shards().forEach((number, shard) -> shard.split.ifPresent(it -> splits.put(number, new ShardTree.Split(it.id()))));
+    shards()
+        .forEach((number, shard) ->
+            shard.split.ifPresent(it -> splits.put(number, new ShardTree.Split(it.id()))));
     return new ShardTree(splits, false);
   }
 

@@ -1,14 +1,13 @@
 package depot.cluster.backup;
 
-import depot.plan.ShardId;
-import java.util.TreeMap;
 import depot.cluster.partition.Marks;
+import depot.plan.ShardId;
 import depot.store.ImageManifest;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 
@@ -46,7 +45,10 @@ final class UnstoredRemovals implements BackupSchedule.Duty {
         cluster.topology().map().partitions(),
         partition -> {
           Map<Integer, StoredPartition> stored =
-              contents.flatMap(it -> it.partition(partition)).map(StoredPartition::shards).orElseGet(TreeMap::new);
+              contents
+                  .flatMap(it -> it.partition(partition))
+                  .map(StoredPartition::shards)
+                  .orElseGet(TreeMap::new);
           for (ShardId shard : cluster.topology().map().shards(partition)) {
             Marks.Mark mark =
                 Optional.ofNullable(stored.get(shard.number()))
@@ -68,7 +70,9 @@ final class UnstoredRemovals implements BackupSchedule.Duty {
         });
     return found.isEmpty()
         ? Optional.empty()
-        : Optional.of(new BackupJob.StoreRemovals(found.keySet().stream().map(ShardId::partition).distinct().toList()));
+        : Optional.of(
+            new BackupJob.StoreRemovals(
+                found.keySet().stream().map(ShardId::partition).distinct().toList()));
   }
 
   /// 0 if the partition is absent or damaged.

@@ -5,8 +5,6 @@ import depot.plan.ShardId;
 import depot.raft.RaftReply;
 import depot.raft.Replica;
 import depot.raft.ReplicaStatus;
-import depot.runtime.Timing;
-import depot.store.ImageChunk;
 import depot.store.PartitionImage;
 import depot.store.PartitionStore;
 import depot.store.RestoreGap;
@@ -45,7 +43,8 @@ public final class PartitionImages {
             here.use(
                 mark.version(),
                 store -> {
-                  if (store.isRestoring() || !store.digestAt(mark.version()).equals(Optional.of(mark.digest()))) {
+                  if (store.isRestoring()
+                      || !store.digestAt(mark.version()).equals(Optional.of(mark.digest()))) {
                     return Optional.empty();
                   }
                   try (PartitionImage image = store.image()) {

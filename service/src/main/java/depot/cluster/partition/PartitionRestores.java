@@ -30,38 +30,48 @@ import java.util.concurrent.ConcurrentHashMap;
 /// 3. Each shard's image is [staged][#stage].
 /// 4. [#install] checks them all, and then installs shard 0. That entry decides: before it an
 ///    [abandonment][#abandon] empties every shard, and after it one goes on with the restore.
-/// 5. It installs the children, finishes any erasure, recounts the loads, and closes shard 0's load.
+/// 5. It installs the children, finishes any erasure, recounts the loads, and closes shard 0's
+///    load.
 ///
 /// See journal/decisions/backups-of-shards.md.
 public record PartitionRestores(Topology topology, PartitionLeaders leaders) {
   private static final PartitionReply DONE = PartitionReply.of(List.of());
-  private static final PartitionReply NO_CATALOG = PartitionReply.of(Kind.UNKNOWN, "the catalog does not answer");
+  private static final PartitionReply NO_CATALOG =
+      PartitionReply.of(Kind.UNKNOWN, "the catalog does not answer");
 
   /// See [CatalogClient#split].
   public interface Splitter {
-    CatalogClient.Outcome split(int partition, ShardTree tree, Duration timeout) throws InterruptedException;
+    CatalogClient.Outcome split(int partition, ShardTree tree, Duration timeout)
+        throws InterruptedException;
   }
 
   private interface Step {
     PartitionReply on(ShardId shard) throws InterruptedException;
   }
 
-  public PartitionReply openShards(int partition, String restoreId, ShardTree tree, Splitter catalog)
+  public PartitionReply openShards(
+      int partition, String restoreId, ShardTree tree, Splitter catalog)
       throws InterruptedException {
     if (tree.splitByParent().isEmpty()) {
       return DONE;
     }
-    return whileOpen(partition, restoreId, _ ->
-        switch (catalog.split(partition, tree, Timing.CLIENT_COMMIT.multipliedBy(2))) {
-          case CatalogClient.Outcome.Accepted _ -> {
-            List<ShardId> children = tree.shards().stream().skip(1).map(it -> new ShardId(partition, it)).toList();
-            PartitionReply opened = onEach(children, child -> open(child, restoreId));
-            // An abandonment may have ended before it knew of these shards.
-            yield whileOpen(partition, restoreId, _ -> opened);
-          }
-          case CatalogClient.Outcome.Refused(String reason) -> PartitionReply.of(Kind.REJECTED, reason);
-          case CatalogClient.Outcome.Unknown _ -> PartitionReply.of(Kind.UNKNOWN, "its shards are still being opened");
-        });
+    return whileOpen(
+        partition,
+        restoreId,
+        _ ->
+            switch (catalog.split(partition, tree, Timing.CLIENT_COMMIT.multipliedBy(2))) {
+              case CatalogClient.Outcome.Accepted _ -> {
+                List<ShardId> children =
+                    tree.shards().stream().skip(1).map(it -> new ShardId(partition, it)).toList();
+                PartitionReply opened = onEach(children, child -> open(child, restoreId));
+                // An abandonment may have ended before it knew of these shards.
+                yield whileOpen(partition, restoreId, _ -> opened);
+              }
+              case CatalogClient.Outcome.Refused(String reason) ->
+                  PartitionReply.of(Kind.REJECTED, reason);
+              case CatalogClient.Outcome.Unknown _ ->
+                  PartitionReply.of(Kind.UNKNOWN, "its shards are still being opened");
+            });
   }
 
   /// A child's load declares no count.
@@ -73,7 +83,8 @@ public record PartitionRestores(Topology topology, PartitionLeaders leaders) {
   /// See [RestoreCommand.StageImage].
   public PartitionReply stage(ShardId shard, String restoreId, ImageChunk chunk, Duration timeout)
       throws InterruptedException {
-    return leaders.submitDespiteBusy(new RestoreCommand.StageImage(shard, restoreId, chunk), Timeouts.after(timeout));
+    return leaders.submitDespiteBusy(
+        new RestoreCommand.StageImage(shard, restoreId, chunk), Timeouts.after(timeout));
   }
 
   /// See [RestoreCommand.CheckImage].
@@ -82,7 +93,8 @@ public record PartitionRestores(Topology topology, PartitionLeaders leaders) {
   }
 
   /// Files that the leader rejects are deleted, so that they can be sent again.
-  private PartitionReply readingImage(RestoreCommand command, String restoreId) throws InterruptedException {
+  private PartitionReply readingImage(RestoreCommand command, String restoreId)
+      throws InterruptedException {
     PartitionReply reply = leaders.submitDespiteBusy(command, Timeouts.after(Timing.IMAGE_CHECK));
     if (reply.kind() == Kind.REJECTED) {
       // If this fails, the next attempt is rejected too, and tries again.
@@ -93,36 +105,45 @@ public record PartitionRestores(Topology topology, PartitionLeaders leaders) {
 
   /// Returns [Kind#DONE] once the restore has ended, also if it was abandoned.
   public PartitionReply install(int partition, String restoreId) throws InterruptedException {
-    return whileOpen(partition, restoreId, root -> {
-      var sealed = new ArrayList<ShardId>();
-      PartitionReply reply = checkAll(root, restoreId, sealed);
-      if (reply.kind() == Kind.DONE) {
-        reply = installImage(root, restoreId);
-      }
-      if (reply.kind() != Kind.DONE || sealed.isEmpty()) {
-        return reply;
-      }
-      // If an abandonment has closed the load, nothing was installed.
-      List<ShardId> children = sealed.stream().flatMap(it -> it.children().stream()).toList();
-      return whileOpen(partition, restoreId, _ -> finish(root, restoreId, children, child -> installImage(child, restoreId)));
-    });
+    return whileOpen(
+        partition,
+        restoreId,
+        root -> {
+          var sealed = new ArrayList<ShardId>();
+          PartitionReply reply = checkAll(root, restoreId, sealed);
+          if (reply.kind() == Kind.DONE) {
+            reply = installImage(root, restoreId);
+          }
+          if (reply.kind() != Kind.DONE || sealed.isEmpty()) {
+            return reply;
+          }
+          // If an abandonment has closed the load, nothing was installed.
+          List<ShardId> children = sealed.stream().flatMap(it -> it.children().stream()).toList();
+          return whileOpen(
+              partition,
+              restoreId,
+              _ -> finish(root, restoreId, children, child -> installImage(child, restoreId)));
+        });
   }
 
   /// Follows the images' seals down. Each must be of the catalog's split, and each lineage that of
   /// the seals above it.
   ///
   /// @param sealed gets those shards
-  private PartitionReply checkAll(ShardId root, String restoreId, List<ShardId> sealed) throws InterruptedException {
+  private PartitionReply checkAll(ShardId root, String restoreId, List<ShardId> sealed)
+      throws InterruptedException {
     Map<ShardId, Long> level = Map.of(root, ShardState.NO_ANCESTORS);
     while (!level.isEmpty()) {
       var states = new ConcurrentHashMap<ShardId, ShardState>();
       List<ShardId> shards = level.keySet().stream().sorted().toList();
       PartitionReply checked =
-          onEach(shards, shard -> {
-            PartitionReply reply = check(shard, restoreId);
-            states.put(shard, reply.state());
-            return reply;
-          });
+          onEach(
+              shards,
+              shard -> {
+                PartitionReply reply = check(shard, restoreId);
+                states.put(shard, reply.state());
+                return reply;
+              });
       if (checked.kind() != Kind.DONE) {
         return checked;
       }
@@ -133,13 +154,17 @@ public record PartitionRestores(Topology topology, PartitionLeaders leaders) {
         if (state.isSealed() && shard.isRoot() && !topology.confirmPartitions()) {
           return NO_CATALOG;
         } else if (state.lineage().orElse(lineage) != lineage || !hasItsSplit(shard, state)) {
-          return PartitionReply.of(Kind.REJECTED,
-              "what partition %s was sent belongs to another tree of shards, so nothing was installed".formatted(shard));
+          return PartitionReply.of(
+              Kind.REJECTED,
+              "what partition %s was sent belongs to another tree of shards, so nothing was installed"
+                  .formatted(shard));
         }
-        state.seal().ifPresent(seal -> {
-          sealed.add(shard);
-          shard.children().forEach(child -> next.put(child, seal.extend(lineage)));
-        });
+        state
+            .seal()
+            .ifPresent(seal -> {
+              sealed.add(shard);
+              shard.children().forEach(child -> next.put(child, seal.extend(lineage)));
+            });
       }
       level = next;
     }
@@ -147,7 +172,8 @@ public record PartitionRestores(Topology topology, PartitionLeaders leaders) {
   }
 
   private boolean hasItsSplit(ShardId shard, ShardState state) {
-    ShardTree.Split split = topology.map().tree(shard.partition()).splitByParent().get(shard.number());
+    ShardTree.Split split =
+        topology.map().tree(shard.partition()).splitByParent().get(shard.number());
     return state.seal().map(seal -> new ShardTree.Split(seal.split()).equals(split)).orElse(true);
   }
 
@@ -156,20 +182,24 @@ public record PartitionRestores(Topology topology, PartitionLeaders leaders) {
   }
 
   /// Once shard 0 has been installed.
-  private PartitionReply finish(ShardId root, String restoreId, List<ShardId> children, Step install)
+  private PartitionReply finish(
+      ShardId root, String restoreId, List<ShardId> children, Step install)
       throws InterruptedException {
     PartitionReply reply = onEach(children, install);
     if (reply.kind() == Kind.DONE) {
       reply = leaders.walks().recover(root.partition(), Timing.IMAGE_CHECK);
     }
-    return reply.kind() == Kind.DONE ? submit(new RestoreCommand.EndRestore(root, restoreId, true)) : reply;
+    return reply.kind() == Kind.DONE
+        ? submit(new RestoreCommand.EndRestore(root, restoreId, true))
+        : reply;
   }
 
   /// Ends a restore with the partition empty, or whole if shard 0 has been installed. Its load
   /// there is closed last, so after a failure the restore is still unfinished.
   ///
   /// @param savedDrops see [RestoreCommand.ClearRestore]
-  public PartitionReply abandon(int partition, String restoreId, long savedDrops) throws InterruptedException {
+  public PartitionReply abandon(int partition, String restoreId, long savedDrops)
+      throws InterruptedException {
     var root = ShardId.root(partition);
     if (!topology.confirmPartitions()) {
       return NO_CATALOG;
@@ -182,7 +212,10 @@ public record PartitionRestores(Topology topology, PartitionLeaders leaders) {
         reply = submit(new RestoreCommand.CheckImage(root, restoreId));
       }
       if (reply.kind() == Kind.DONE) {
-        return whileOpen(partition, restoreId, _ -> finish(root, restoreId, children, child -> installOrEmpty(child, restoreId)));
+        return whileOpen(
+            partition,
+            restoreId,
+            _ -> finish(root, restoreId, children, child -> installOrEmpty(child, restoreId)));
       } else if (reply.kind() == Kind.REJECTED) {
         reply = onEach(children, child -> emptyChild(child, restoreId));
       }
@@ -194,7 +227,8 @@ public record PartitionRestores(Topology topology, PartitionLeaders leaders) {
   }
 
   /// Files that have been damaged since their check are a loss of that shard alone.
-  private PartitionReply installOrEmpty(ShardId child, String restoreId) throws InterruptedException {
+  private PartitionReply installOrEmpty(ShardId child, String restoreId)
+      throws InterruptedException {
     PartitionReply reply = installImage(child, restoreId);
     return reply.kind() == Kind.REJECTED ? emptyChild(child, restoreId) : reply;
   }
@@ -210,26 +244,33 @@ public record PartitionRestores(Topology topology, PartitionLeaders leaders) {
     };
   }
 
-  private PartitionReply empty(ShardId shard, String restoreId, long savedDrops) throws InterruptedException {
+  private PartitionReply empty(ShardId shard, String restoreId, long savedDrops)
+      throws InterruptedException {
     PartitionReply cleared = submit(new RestoreCommand.ClearRestore(shard, restoreId, savedDrops));
-    return cleared.kind() == Kind.DONE ? submit(new RestoreCommand.EndRestore(shard, restoreId, false)) : cleared;
+    return cleared.kind() == Kind.DONE
+        ? submit(new RestoreCommand.EndRestore(shard, restoreId, false))
+        : cleared;
   }
 
   /// Runs a step on shard 0 if the restore is open there. If it has ended, so must it in every
   /// child.
-  private PartitionReply whileOpen(int partition, String restoreId, Step step) throws InterruptedException {
+  private PartitionReply whileOpen(int partition, String restoreId, Step step)
+      throws InterruptedException {
     PartitionReply found = find(ShardId.root(partition), restoreId);
     if (found.kind() != Kind.DONE) {
       return found;
     } else if (found.loads().isEmpty()) {
-      return PartitionReply.of(Kind.REJECTED, "partition %s has no load '%s'".formatted(partition, restoreId));
+      return PartitionReply.of(
+          Kind.REJECTED, "partition %s has no load '%s'".formatted(partition, restoreId));
     } else if (found.loads().getFirst().isOpen()) {
       return step.on(ShardId.root(partition));
     }
-    return onEach(childrenOf(partition), child -> {
-      PartitionReply own = find(child, restoreId);
-      return own.loads().stream().anyMatch(Load::isOpen) ? empty(child, restoreId, 0) : own;
-    });
+    return onEach(
+        childrenOf(partition),
+        child -> {
+          PartitionReply own = find(child, restoreId);
+          return own.loads().stream().anyMatch(Load::isOpen) ? empty(child, restoreId, 0) : own;
+        });
   }
 
   private PartitionReply find(ShardId shard, String restoreId) throws InterruptedException {
@@ -246,14 +287,16 @@ public record PartitionRestores(Topology topology, PartitionLeaders leaders) {
 
   /// The first answer that is not [Kind#DONE], if there is one.
   private static PartitionReply onEach(List<ShardId> shards, Step step) {
-    return BoundedFanOut.map(shards, shard -> {
-          try {
-            return step.on(shard);
-          } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-            return PartitionReply.of(Kind.UNKNOWN, "it was interrupted");
-          }
-        })
+    return BoundedFanOut.map(
+            shards,
+            shard -> {
+              try {
+                return step.on(shard);
+              } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+                return PartitionReply.of(Kind.UNKNOWN, "it was interrupted");
+              }
+            })
         .stream()
         .filter(reply -> reply.kind() != Kind.DONE)
         .findFirst()

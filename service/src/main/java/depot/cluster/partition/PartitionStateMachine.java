@@ -1,6 +1,5 @@
 package depot.cluster.partition;
 
-import depot.store.LiveRuns;
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.formats.DropBinary;
 import depot.geometry.Drops;
@@ -14,6 +13,7 @@ import depot.shard.Lookup;
 import depot.shard.ShardState;
 import depot.store.DurableFiles;
 import depot.store.EntryRules;
+import depot.store.LiveRuns;
 import depot.store.LoadQuery;
 import depot.store.PartitionStore;
 import depot.store.RefusedException;
@@ -134,10 +134,11 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   /// command must not be logged.
   PartitionReply rehearse(PartitionCommand command) {
     try {
-      return use(current -> Optional.of(
-              command instanceof RestoreCommand.CheckImage(ShardId _, String id)
-                  ? PartitionReply.of(List.of()).withState(current.checkImage(id))
-                  : withState(command, rehearse(current, command), current)))
+      return use(current ->
+              Optional.of(
+                  command instanceof RestoreCommand.CheckImage(ShardId _, String id)
+                      ? PartitionReply.of(List.of()).withState(current.checkImage(id))
+                      : withState(command, rehearse(current, command), current)))
           .orElseThrow(this::unusable);
     } catch (RefusedException refusal) {
       return refused(refusal);

@@ -65,7 +65,8 @@ sealed interface RestoreCommand extends PartitionCommand {
   record EndRestore(ShardId shard, String restoreId, boolean sealed) implements RestoreCommand {
     @Override
     public byte[] encode() {
-      return command(shard, 'w', LoadFormat.encode(restoreId), new byte[] {CommandFormat.flag(sealed)});
+      return command(
+          shard, 'w', LoadFormat.encode(restoreId), new byte[] {CommandFormat.flag(sealed)});
     }
 
     @Override

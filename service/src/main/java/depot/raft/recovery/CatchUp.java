@@ -1,6 +1,5 @@
 package depot.raft.recovery;
 
-import java.util.ArrayList;
 import depot.raft.StateMachine;
 import depot.raft.storage.AppliedVersion;
 import depot.raft.storage.Checkpoint;
@@ -26,6 +25,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,7 +36,6 @@ import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 
 /// Brings a stopped replica's disk up to a peer's: the missing entries if the peer still has them
 /// and they are few, else its checkpoint first. That peer, the *source*, need not lead or even run.
@@ -80,8 +79,8 @@ public final class CatchUp {
 
   /// @param onProgress is run whenever entries or a manifest have arrived
   /// @param yieldPoint is run before each piece of a large file, and may block
-  /// @param urgent whether the group takes no writes until a copy has ended. It then leaves out what
-  ///   only old versions need. Any other copy keeps that, or a series of moves would lose it
+  /// @param urgent whether the group takes no writes until a copy has ended. It then leaves out
+  ///   what only old versions need. Any other copy keeps that, or a series of moves would lose it
   public CatchUp(
       ReplicationClient peerClient,
       TransferLimit transfers,
@@ -89,7 +88,8 @@ public final class CatchUp {
       StateMachine machine,
       String source,
       Runnable onProgress,
-      Runnable yieldPoint, boolean urgent) {
+      Runnable yieldPoint,
+      boolean urgent) {
     this.urgent = urgent;
     this.yieldPoint = yieldPoint;
     this.onProgress = onProgress;
@@ -231,7 +231,9 @@ public final class CatchUp {
       Path localCopy = local.get(item.digest());
       Files.createLink(
           files.resolve(item.name()),
-          localCopy != null && item.describes(localCopy) ? localCopy : download(item, pieces, yieldPoint));
+          localCopy != null && item.describes(localCopy)
+              ? localCopy
+              : download(item, pieces, yieldPoint));
     }
     if (manifest.items().size() < offered.items().size()) {
       manifest = withoutSkipped(files, manifest);
@@ -251,14 +253,19 @@ public final class CatchUp {
       return offered;
     }
     Set<String> skipped =
-        machine.dispensableAmong(offered.items().stream().map(CheckpointManifest.Item::name).toList());
-    Set<String> held = stored.items().stream().map(CheckpointManifest.Item::digest).collect(Collectors.toSet());
+        machine.dispensableAmong(
+            offered.items().stream().map(CheckpointManifest.Item::name).toList());
+    Set<String> held =
+        stored.items().stream().map(CheckpointManifest.Item::digest).collect(Collectors.toSet());
     return offered.with(
-        offered.items().stream().filter(it -> !skipped.contains(it.name()) || held.contains(it.digest())).toList());
+        offered.items().stream()
+            .filter(it -> !skipped.contains(it.name()) || held.contains(it.digest()))
+            .toList());
   }
 
   /// Has the state machine make a whole checkpoint of the files that were copied.
-  private CheckpointManifest withoutSkipped(Path files, CheckpointManifest copied) throws IOException {
+  private CheckpointManifest withoutSkipped(Path files, CheckpointManifest copied)
+      throws IOException {
     Set<String> replaced = machine.forgetAbsent(files);
     var items = new ArrayList<CheckpointManifest.Item>();
     for (CheckpointManifest.Item item : copied.items()) {
@@ -275,7 +282,9 @@ public final class CatchUp {
     var byDigest = new LinkedHashMap<String, Callable<Path>>();
     for (CheckpointManifest.Item item : manifest.items()) {
       if (item.bytes() <= CatchUpSource.PIECE_BYTES && !heldDigests.contains(item.digest())) {
-        byDigest.put(item.digest(), () -> download(item, new PieceStream(transfers, group, source), () -> {}));
+        byDigest.put(
+            item.digest(),
+            () -> download(item, new PieceStream(transfers, group, source), () -> {}));
       }
     }
     Threads.runAll("copy-" + group, SMALL_FILES_AT_ONCE, IOException.class, byDigest.values());
@@ -331,8 +340,15 @@ public final class CatchUp {
     try (var out =
         FileChannel.open(partial, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
       pieces.copy(
-          offset -> ask(ReplicationMethod.FILE, new ReplicationMethod.FileRange(group, item.digest(), offset)).getValue(),
-          out.size(), item.bytes(), Channels.newOutputStream(out), beforePiece);
+          offset ->
+              ask(
+                      ReplicationMethod.FILE,
+                      new ReplicationMethod.FileRange(group, item.digest(), offset))
+                  .getValue(),
+          out.size(),
+          item.bytes(),
+          Channels.newOutputStream(out),
+          beforePiece);
       Files.move(partial, syncing, StandardCopyOption.ATOMIC_MOVE);
       out.force(true);
     }

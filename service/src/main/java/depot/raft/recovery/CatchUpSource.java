@@ -48,7 +48,8 @@ public final class CatchUpSource {
   /// By digest: the files of the manifests that have been served recently.
   private final Map<String, Offer> offered = new ConcurrentHashMap<>();
 
-  /// By digest. A copy that is resumed after a pause has none, and is checked by the receiver alone.
+  /// By digest. A copy that is resumed after a pause has none, and is checked by the receiver
+  /// alone.
   private final Map<String, RunningHash> hashes = new ConcurrentHashMap<>();
 
   /// Hashes a file as far as it has been served. Its pieces may be asked for in any order, and by

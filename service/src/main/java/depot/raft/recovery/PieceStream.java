@@ -92,7 +92,6 @@ final class PieceStream {
               .formatted(peer, piece.bytes().size(), request.offset(), end));
     }
     piece.bytes().newInput().transferTo(out);
-    window =
-        Math.clamp(piece.quick() ? window + 1 : window / 2, 1, TransferLimit.MAX_READ_AHEAD);
+    window = Math.clamp(piece.quick() ? window + 1 : window / 2, 1, TransferLimit.MAX_READ_AHEAD);
   }
 }

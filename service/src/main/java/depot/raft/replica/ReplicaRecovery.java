@@ -417,7 +417,8 @@ final class ReplicaRecovery {
                   machine,
                   source,
                   () -> handle.show(copying),
-                  yieldPoint(gate), isUrgent(gate))
+                  yieldPoint(gate),
+                  isUrgent(gate))
               .reach(theirs);
         } catch (CatchUp.SourceException e) {
           refusals.add(e.getMessage());
@@ -452,7 +453,9 @@ final class ReplicaRecovery {
 
   /// Only a newcomer gives way to other work, and only while two replicas run.
   private Runnable yieldPoint(RestartGate gate) {
-    return isUrgent(gate) || gate.members().includes(self) ? () -> {} : ratisServer.yieldPoints.get();
+    return isUrgent(gate) || gate.members().includes(self)
+        ? () -> {}
+        : ratisServer.yieldPoints.get();
   }
 
   private static boolean isUrgent(RestartGate gate) {

@@ -134,7 +134,8 @@ public record Checkpoint(Path directory, long serial, LogPosition position) {
   }
 
   /// The same for one file that the state machine has written.
-  public static CheckpointManifest.Item describeNew(Path file, StateMachine machine) throws IOException {
+  public static CheckpointManifest.Item describeNew(Path file, StateMachine machine)
+      throws IOException {
     var item = CheckpointManifest.Item.describe(file, _ -> {});
     machine.verify(file);
     DurableFiles.sync(file);

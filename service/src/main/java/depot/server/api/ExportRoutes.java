@@ -1,7 +1,5 @@
 package depot.server.api;
 
-import depot.cluster.partition.ShardStates;
-import java.util.Map;
 import depot.client.PartitionClient;
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.PlannedCuts;
@@ -10,6 +8,7 @@ import depot.cluster.catalog.Topology;
 import depot.cluster.partition.DropExporter;
 import depot.cluster.partition.PartitionLeaders;
 import depot.cluster.partition.PartitionReply;
+import depot.cluster.partition.ShardStates;
 import depot.index.Segment;
 import depot.index.SkippedDrops;
 import depot.plan.Coverage;
@@ -25,6 +24,7 @@ import depot.store.LoadQuery;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -39,7 +39,11 @@ public final class ExportRoutes {
 
   private record ShardVersion(int shard, long version, long drops, String digest) {
     ShardVersion(Coverage.Entry entry) {
-      this(entry.shard().number(), entry.version(), entry.drops(), HexFormat.of().toHexDigits(entry.digest()));
+      this(
+          entry.shard().number(),
+          entry.version(),
+          entry.drops(),
+          HexFormat.of().toHexDigits(entry.digest()));
     }
   }
 
@@ -290,17 +294,32 @@ public final class ExportRoutes {
       Coverage cut = pinWhole(call, partition, unchecked);
       for (int attempt = 0; attempt < MAX_CUTS; attempt++) {
         long before = cut.versionOf(root);
-        boolean finished = leaders.walks().finish(partition, Timing.CLIENT_READ).kind() == PartitionReply.Kind.DONE;
+        boolean finished =
+            leaders.walks().finish(partition, Timing.CLIENT_READ).kind()
+                == PartitionReply.Kind.DONE;
         cut = pinWhole(call, partition, unchecked);
-        if (cut.entries().size() == 1 || (cut.versionOf(root) == before && (finished || unchecked.get()))) {
-          HttpReply reply = HttpReply.json(200, Map.of("partition", partition, "shards", cut.entries().stream().map(ShardVersion::new).toList()));
-          return unchecked.get() ? reply.withHeader(PartitionClient.UNCHECKED_HEADER, "true") : reply;
+        if (cut.entries().size() == 1
+            || (cut.versionOf(root) == before && (finished || unchecked.get()))) {
+          HttpReply reply =
+              HttpReply.json(
+                  200,
+                  Map.of(
+                      "partition",
+                      partition,
+                      "shards",
+                      cut.entries().stream().map(ShardVersion::new).toList()));
+          return unchecked.get()
+              ? reply.withHeader(PartitionClient.UNCHECKED_HEADER, "true")
+              : reply;
         }
       }
     } catch (ArchiveUnavailableException e) {
       throw new ProblemException(503, String.valueOf(e.getMessage()));
     }
-    throw new ProblemException(503, "partition %s is splitting, or an erasure is under way there; it is safe to ask again".formatted(partition));
+    throw new ProblemException(
+        503,
+        "partition %s is splitting, or an erasure is under way there; it is safe to ask again"
+            .formatted(partition));
   }
 
   private Optional<Coverage> unconfirmedCut(int partition) {

@@ -1,14 +1,10 @@
 package depot.server.api;
 
-import depot.cluster.catalog.CatalogClient;
-import depot.shard.ShardTree;
-import java.util.TreeMap;
-import java.util.HexFormat;
-import tools.jackson.databind.JsonNode;
 import static depot.server.api.PlanRoutes.orUnavailable;
 
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.RecordAdministration;
+import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionHost;
@@ -22,17 +18,21 @@ import depot.server.http.HttpCall;
 import depot.server.http.HttpReply;
 import depot.server.http.ProblemException;
 import depot.server.http.Router;
+import depot.shard.ShardTree;
 import depot.store.ImageChunk;
 import depot.store.LoadQuery;
 import depot.store.PartitionImage;
 import depot.store.RestoreId;
 import java.nio.ByteBuffer;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/// Takes each shard's [PartitionImage] from `depot restore`, and installs the partition whole. Each step is
-/// safe to repeat, and does nothing once that restore has ended.
+/// Takes each shard's [PartitionImage] from `depot restore`, and installs the partition whole. Each
+/// step is safe to repeat, and does nothing once that restore has ended.
 public record RestoreRoutes(
     Topology topology,
     CatalogClient catalog,
@@ -79,7 +79,9 @@ public record RestoreRoutes(
     String id = restoreId(call);
     byte[] body = call.body(MAX_TREE_BYTES);
     ShardTree tree = LoadRoutes.parse(() -> treeIn(partition, JsonMapper.shared().readTree(body)));
-    var _ = LoadRoutes.loads(partition, partitions.restores().openShards(partition, id, tree, catalog::split));
+    var _ =
+        LoadRoutes.loads(
+            partition, partitions.restores().openShards(partition, id, tree, catalog::split));
     return HttpReply.json(200, Map.of("partition", partition, "shards", tree.shards().size()));
   }
 
@@ -93,8 +95,12 @@ public record RestoreRoutes(
       if (!split.path("shard").isInt()
           || !new ShardId(partition, split.path("shard").intValue()).mayHaveChildren()
           || !id.matches("[0-9a-f]{16}")
-          || splits.put(split.path("shard").intValue(), new ShardTree.Split(HexFormat.fromHexDigitsToLong(id))) != null) {
-        throw new IllegalArgumentException("each split has a \"shard\" of its own, and an \"id\" of 16 hexadecimal digits");
+          || splits.put(
+                  split.path("shard").intValue(),
+                  new ShardTree.Split(HexFormat.fromHexDigitsToLong(id)))
+              != null) {
+        throw new IllegalArgumentException(
+            "each split has a \"shard\" of its own, and an \"id\" of 16 hexadecimal digits");
       }
     }
     return new ShardTree(splits, false);
@@ -104,8 +110,12 @@ public record RestoreRoutes(
     long number = call.query("shard").isEmpty() ? ShardTree.ROOT : count(call, "shard");
     if (number > ShardId.MAX_NUMBER
         || !(topology.map().tree(partition).has((int) number)
-            || (topology.confirmPartitions() && topology.map().tree(partition).has((int) number)))) {
-      throw new ProblemException(409, "partition %s has no shard %s; open the backup's shards first".formatted(partition, number));
+            || (topology.confirmPartitions()
+                && topology.map().tree(partition).has((int) number)))) {
+      throw new ProblemException(
+          409,
+          "partition %s has no shard %s; open the backup's shards first"
+              .formatted(partition, number));
     }
     return new ShardId(partition, (int) number);
   }

@@ -1,9 +1,9 @@
 package depot.cli.drops;
 
-import depot.plan.ShardId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import depot.plan.ShardId;
 import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,7 +22,8 @@ class BackupManifestTest {
   @BeforeEach
   void writeFiles() throws IOException {
     Path drops = Files.writeString(BackupManifest.fileOf(directory, 0), "x,y\n1.0,2.0\n3.0,4.0\n");
-    Path receipts = Files.write(BackupManifest.receiptsOf(directory, ShardId.root(0)), new byte[36]);
+    Path receipts =
+        Files.write(BackupManifest.receiptsOf(directory, ShardId.root(0)), new byte[36]);
     Path loads = Files.createFile(BackupManifest.loadsOf(directory, 0));
     part =
         new BackupManifest.Part(

@@ -280,12 +280,13 @@ class BackupRestoreIT {
           .sendImages(
               directory,
               _ -> {},
-              shard -> chunk -> {
-                if (chunk.fileBytes() > 100_000) {
-                  chunk.bytes().put(0, (byte) ~chunk.bytes().get(0));
-                }
-                return restores.stage(restore, shard, chunk);
-              });
+              shard ->
+                  chunk -> {
+                    if (chunk.fileBytes() > 100_000) {
+                      chunk.bytes().put(0, (byte) ~chunk.bytes().get(0));
+                    }
+                    return restores.stage(restore, shard, chunk);
+                  });
 
       assertThat(
               CommandRun.depot("restore", backup, "--url", fresh.url(), "--resume").exits(1).err())

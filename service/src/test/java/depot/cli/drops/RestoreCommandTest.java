@@ -1,6 +1,5 @@
 package depot.cli.drops;
 
-import depot.plan.ShardId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +11,7 @@ import depot.formats.LoadJson;
 import depot.geometry.Space;
 import depot.load.Load;
 import depot.load.LoadManifest;
+import depot.plan.ShardId;
 import depot.store.BackupReceipt;
 import depot.store.BatchKey;
 import depot.store.Digest;
@@ -45,7 +45,8 @@ class RestoreCommandTest {
     Path drops = Files.writeString(BackupManifest.fileOf(directory, 0), "x,y\n");
     Path receipts = Files.write(BackupManifest.receiptsOf(directory, ShardId.root(0)), records(1));
     Path loads = Files.createFile(BackupManifest.loadsOf(directory, 0));
-    Path erasures = Files.write(BackupManifest.erasuresOf(directory, ShardId.root(0)), records(2, 3));
+    Path erasures =
+        Files.write(BackupManifest.erasuresOf(directory, ShardId.root(0)), records(2, 3));
     part =
         new BackupManifest.Part(
             0,
@@ -54,7 +55,8 @@ class RestoreCommandTest {
             BackupManifest.sha256(drops),
             BackupManifest.sha256(receipts),
             BackupManifest.sha256(loads),
-            BackupManifest.sha256(erasures), List.of());
+            BackupManifest.sha256(erasures),
+            List.of());
     new BackupManifest("euclidean:2", List.of(part)).write(directory);
   }
 
@@ -94,7 +96,8 @@ class RestoreCommandTest {
             part.sha256(),
             part.receiptsSha256(),
             BackupManifest.sha256(loads),
-            part.erasuresSha256(), List.of());
+            part.erasuresSha256(),
+            List.of());
     new BackupManifest("euclidean:2", List.of(part)).write(directory);
 
     assertThat(run(FormatLevels.RELEASE_0_2).exits(1).err()).contains("lacks", "'monday'");

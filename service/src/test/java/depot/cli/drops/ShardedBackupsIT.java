@@ -1,23 +1,23 @@
 package depot.cli.drops;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import org.junit.jupiter.params.provider.ValueSource;
-import depot.store.DurableFiles;
-import depot.cli.CommandRun;import depot.formats.PlanFiles;
+import depot.cli.CommandRun;
 import depot.client.ClusterConnection;
 import depot.client.LoadClient;
 import depot.client.PartitionClient;
 import depot.cluster.TestCluster;
 import depot.formats.DropCsv;
+import depot.formats.PlanFiles;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.raft.TestGroup;
+import depot.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +35,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Backups of both kinds, of a partition whose shards split at 64 kB.
 @Execution(ExecutionMode.CONCURRENT)
@@ -97,12 +98,15 @@ class ShardedBackupsIT {
       // These come while the shards are installed, and wait for all of them.
       Future<?> early =
           threads.submit(() -> {
-            await().atMost(TestCluster.TIMEOUT).ignoreExceptionsInstanceOf(IOException.class).until(() -> {
-              try (ClusterConnection connection = cluster.connect()) {
-                send(connection, 0, acknowledged);
-                return true;
-              }
-            });
+            await()
+                .atMost(TestCluster.TIMEOUT)
+                .ignoreExceptionsInstanceOf(IOException.class)
+                .until(() -> {
+                  try (ClusterConnection connection = cluster.connect()) {
+                    send(connection, 0, acknowledged);
+                    return true;
+                  }
+                });
           });
       cluster.kill("node-02");
       var _ = restore.get();
@@ -112,7 +116,8 @@ class ShardedBackupsIT {
       cluster.awaitHealthy();
 
       long inLoads = 2L * LOAD_BATCHES * ROWS + 3_000;
-      assertThat(plannedDrops(cluster)).isGreaterThanOrEqualTo(inLoads + (long) acknowledged * ROWS);
+      assertThat(plannedDrops(cluster))
+          .isGreaterThanOrEqualTo(inLoads + (long) acknowledged * ROWS);
       try (ClusterConnection connection = cluster.connect()) {
         var loads = new LoadClient(connection);
         assertThat(List.of("whole", "open", "closed"))
@@ -125,11 +130,13 @@ class ShardedBackupsIT {
         sendPrivate(connection, "early");
         sendPrivate(connection, "late");
       }
-      assertThat(depot(cluster, "ingest", file, "--load=file").exits(0).out()).contains("No row was new");
+      assertThat(depot(cluster, "ingest", file, "--load=file").exits(0).out())
+          .contains("No row was new");
       depot(cluster, "retract", file, "--load=file").exits(0);
       depot(cluster, "erase", "--within", area(), "--id=first");
 
-      assertThat(plannedDrops(cluster)).isEqualTo(((long) sent.get() + 5 * LOAD_BATCHES / 2) * ROWS + 8);
+      assertThat(plannedDrops(cluster))
+          .isEqualTo(((long) sent.get() + 5 * LOAD_BATCHES / 2) * ROWS + 8);
       depot(cluster, "verify", directory.resolve("plan")).exits(0);
     }
   }
@@ -186,11 +193,23 @@ class ShardedBackupsIT {
       backUp(cluster, Kind.STORE).exits(0);
 
       String rows = new String(DropCsv.write(rows("batch-1", ROWS)), UTF_8);
-      assertThat(cluster.send("node-00", "POST", "/v1/partitions/0/batches/batch-1/retract", rows, "Content-Type", "text/csv").statusCode())
+      assertThat(
+              cluster
+                  .send(
+                      "node-00",
+                      "POST",
+                      "/v1/partitions/0/batches/batch-1/retract",
+                      rows,
+                      "Content-Type",
+                      "text/csv")
+                  .statusCode())
           .isEqualTo(200);
 
-      await().atMost(TestCluster.TIMEOUT).untilAsserted(() ->
-          assertThat(cluster.send("node-00", "GET", "/v1/admin/backups", "").body()).contains("\"drops\":" + ROWS + ","));
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .untilAsserted(() ->
+              assertThat(cluster.send("node-00", "GET", "/v1/admin/backups", "").body())
+                  .contains("\"drops\":" + ROWS + ","));
     }
   }
 
@@ -249,14 +268,20 @@ class ShardedBackupsIT {
         restores.begin(List.of(0));
         Load restore = restores.open(0, part.load());
         restores.openShards(restore, files.tree());
-        files.sendImages(directory, _ -> {}, shard -> chunk -> shard == 6 ? chunk.fileBytes() : restores.stage(restore, shard, chunk));
-        assertThatThrownBy(() -> restores.install(restore)).hasMessageContaining("have not arrived");
+        files.sendImages(
+            directory,
+            _ -> {},
+            shard ->
+                chunk -> shard == 6 ? chunk.fileBytes() : restores.stage(restore, shard, chunk));
+        assertThatThrownBy(() -> restores.install(restore))
+            .hasMessageContaining("have not arrived");
         assertThat(cluster.status().drops()).isZero();
 
         depot(cluster, "admin", "abandon-restore", "--accept-risk").exits(0);
 
         restores.openShards(restore, files.tree());
-        files.sendImages(directory, _ -> {}, shard -> chunk -> restores.stage(restore, shard, chunk));
+        files.sendImages(
+            directory, _ -> {}, shard -> chunk -> restores.stage(restore, shard, chunk));
         assertThatThrownBy(() -> restores.install(restore)).hasMessageContaining("was abandoned");
         depot(cluster, "admin", "accept-loss", "--accept-risk").exits(0);
         assertThat(cluster.status().drops()).isZero();
@@ -271,7 +296,8 @@ class ShardedBackupsIT {
   private TestCluster up(int nodes, String... more) throws IOException {
     Path store = Files.createDirectory(directory.resolve("store"));
     var options = new ArrayList<>(List.of(more));
-    options.addAll(List.of("--split-at=64kB", "--", "--backup-store=" + store, "--backup-every-hours=0"));
+    options.addAll(
+        List.of("--split-at=64kB", "--", "--backup-store=" + store, "--backup-every-hours=0"));
     return TestCluster.up(directory.resolve("cluster"), nodes, 1, options.toArray(String[]::new));
   }
 
@@ -294,11 +320,14 @@ class ShardedBackupsIT {
   }
 
   private Path area() throws IOException {
-    return Files.writeString(directory.resolve("area.geojson"), "{\"type\":\"Polygon\",\"coordinates\":[[[1,1],[2,1],[2,2],[1,2],[1,1]]]}");
+    return Files.writeString(
+        directory.resolve("area.geojson"),
+        "{\"type\":\"Polygon\",\"coordinates\":[[[1,1],[2,1],[2,2],[1,2],[1,1]]]}");
   }
 
   private static Points rows(String id, int count) {
-    return Points.of(Space.GEO, new SplittableRandom(id.hashCode()).doubles(2L * count, 10, 60).toArray());
+    return Points.of(
+        Space.GEO, new SplittableRandom(id.hashCode()).doubles(2L * count, 10, 60).toArray());
   }
 
   private static void send(ClusterConnection connection, int from, int to) throws IOException {
@@ -315,14 +344,18 @@ class ShardedBackupsIT {
   }
 
   private static void sendLoad(LoadClient loads, String id, int batches) throws IOException {
-    loads.open(0, new LoadManifest(id, (long) LOAD_BATCHES * ROWS, ROWS, "%064x".formatted(id.hashCode()), false));
+    loads.open(
+        0,
+        new LoadManifest(
+            id, (long) LOAD_BATCHES * ROWS, ROWS, "%064x".formatted(id.hashCode()), false));
     for (int index = 0; index < batches; index++) {
       loads.save(0, id, index, rows(id + index, ROWS));
     }
   }
 
   private static void awaitShards(TestCluster cluster, int count) {
-    cluster.awaitStatus(status -> assertThat(status.partitions().getFirst().raftGroups()).hasSizeGreaterThanOrEqualTo(count));
+    cluster.awaitStatus(status ->
+        assertThat(status.partitions().getFirst().raftGroups()).hasSizeGreaterThanOrEqualTo(count));
   }
 
   private long plannedDrops(TestCluster cluster) throws IOException {
@@ -344,6 +377,7 @@ class ShardedBackupsIT {
   }
 
   private static CommandRun depot(TestCluster cluster, Object... arguments) {
-    return CommandRun.depot(Stream.concat(Stream.of(arguments), Stream.of("--url", cluster.url())).toArray());
+    return CommandRun.depot(
+        Stream.concat(Stream.of(arguments), Stream.of("--url", cluster.url())).toArray());
   }
 }

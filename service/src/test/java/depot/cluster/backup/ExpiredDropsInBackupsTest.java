@@ -1,16 +1,16 @@
 package depot.cluster.backup;
 
-import depot.store.Salt;
-import depot.geometry.Points;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.geometry.Days;
 import depot.geometry.Drops;
+import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.store.Digest;
 import depot.store.EntryRules;
 import depot.store.PartitionStore;
+import depot.store.Salt;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -108,14 +108,22 @@ class ExpiredDropsInBackupsTest {
       partition().endPurge(partition().sealRemovedPlaces());
     } else {
       for (int erasure = 0; erasure < 6; erasure++) {
-        partition().erase(new Digest(erasure, 2), List.of(circleAround(20 + 3 * erasure)), false, EntryRules.ORDERED);
+        partition()
+            .erase(
+                new Digest(erasure, 2),
+                List.of(circleAround(20 + 3 * erasure)),
+                false,
+                EntryRules.ORDERED);
       }
       cluster.storeRemovals();
     }
     long newest = cluster.take(8).id();
     long before = purge ? 1 : newest;
     BackupIndex.Entry backup = cluster.entry(before);
-    partition().withSalt(new Salt(7, new Digest(7, 7)), () -> partition().expire(Days.monthOf(dayIn(2)), false, EntryRules.ORDERED));
+    partition()
+        .withSalt(
+            new Salt(7, new Digest(7, 7)),
+            () -> partition().expire(Days.monthOf(dayIn(2)), false, EntryRules.ORDERED));
     save(4);
 
     restartIf(true);

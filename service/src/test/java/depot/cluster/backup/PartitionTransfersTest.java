@@ -42,8 +42,7 @@ class PartitionTransfersTest {
       Peers peers = network.peersOf(node);
       PartitionHost host = group.host(topology, peers, root);
       hosts.add(host);
-      transfers.add(
-          new PartitionTransfers("cluster", topology, peers, host, Optional.of(store)));
+      transfers.add(new PartitionTransfers("cluster", topology, peers, host, Optional.of(store)));
     }
   }
 

@@ -37,7 +37,9 @@ class StoredHistoryTest {
                   new StoredPartition.Run(
                       run.name(), versions, run.digest(), false, run.file(), Optional.empty())),
               Optional.empty(),
-              Optional.empty(), Optional.empty(), Optional.empty());
+              Optional.empty(),
+              Optional.empty(),
+              Optional.empty());
       var history = new StoredHistory(cluster.objects, stretched);
 
       assertThat(run.to()).isGreaterThan(BATCHES / 2);

@@ -170,7 +170,13 @@ class StoredShardsTest {
 
   private void retract(int x) throws IOException {
     BatchPart batch = LocalPartitions.part("batch " + x);
-    shardOf(batch).retract(batch, Optional.empty(), Drops.of(Points.of(Space.EUCLIDEAN_2, x, 1)), false, EntryRules.ORDERED);
+    shardOf(batch)
+        .retract(
+            batch,
+            Optional.empty(),
+            Drops.of(Points.of(Space.EUCLIDEAN_2, x, 1)),
+            false,
+            EntryRules.ORDERED);
   }
 
   private void erase(int x) throws IOException {
@@ -182,19 +188,32 @@ class StoredShardsTest {
 
   private void eraseIn(int number, int x) throws IOException {
     shard(number).recordRemovedPlaces();
-    shard(number).erase(new Digest(x, 1), List.of(Polygon.rectangle(x - 0.1, 0, x + 0.1, 2)), false, EntryRules.ORDERED);
+    shard(number)
+        .erase(
+            new Digest(x, 1),
+            List.of(Polygon.rectangle(x - 0.1, 0, x + 0.1, 2)),
+            false,
+            EntryRules.ORDERED);
   }
 
   private StoredBackups claim() throws IOException {
-    return new StoredBackups(objects, identity, () -> FormatLevels.RELEASE_0_4, FileCheck.Senders.NONE);
+    return new StoredBackups(
+        objects, identity, () -> FormatLevels.RELEASE_0_4, FileCheck.Senders.NONE);
   }
 
   private StoredPartition upload(StoredBackups backups) throws IOException {
     var images = new TreeMap<Integer, StoredPartition>();
     for (int number : shards.keySet()) {
       try (PartitionImage image = shard(number).image()) {
-        images.put(number, StoredPartition.of(image, identity, "node", Optional.empty(), objects,
-            content -> StoredFile.write(objects, backups.claim(), content, () -> {})));
+        images.put(
+            number,
+            StoredPartition.of(
+                image,
+                identity,
+                "node",
+                Optional.empty(),
+                objects,
+                content -> StoredFile.write(objects, backups.claim(), content, () -> {})));
       }
     }
     return StoredPartition.joining(images, ShardTree.ROOT);
@@ -203,8 +222,13 @@ class StoredShardsTest {
   private void take() throws IOException {
     StoredBackups backups = claim();
     var contents =
-        new BackupContents(FormatLevels.RELEASE_0_4, List.of(upload(backups)), List.of(),
-            new ArchiveBackup.Ids(0, 0, Map.of(), Optional.empty()), List.of(), Optional.empty());
+        new BackupContents(
+            FormatLevels.RELEASE_0_4,
+            List.of(upload(backups)),
+            List.of(),
+            new ArchiveBackup.Ids(0, 0, Map.of(), Optional.empty()),
+            List.of(),
+            Optional.empty());
     backups.add(contents, Instant.EPOCH, "euclidean:2", 8);
     backups.commit(identity, Optional.empty());
   }
@@ -225,7 +249,10 @@ class StoredShardsTest {
   }
 
   private BackupIndex.Entry entry(long id) throws IOException {
-    return Claim.readIndex(objects).backups().stream().filter(it -> it.summary().id() == id).findAny().orElseThrow();
+    return Claim.readIndex(objects).backups().stream()
+        .filter(it -> it.summary().id() == id)
+        .findAny()
+        .orElseThrow();
   }
 
   private StoredPartition stored(long id) throws IOException {
@@ -243,7 +270,8 @@ class StoredShardsTest {
       try (SnapshotHandle handle = store.read(store.version()).orElseThrow()) {
         for (var segment : handle.snapshot().segments()) {
           Points places = segment.toDrops().places();
-          IntStream.range(0, places.size()).forEach(row -> drops.add((int) places.coordinate(row, 0)));
+          IntStream.range(0, places.size())
+              .forEach(row -> drops.add((int) places.coordinate(row, 0)));
         }
       }
     }
@@ -259,7 +287,9 @@ class StoredShardsTest {
     for (var shard : partition.shards().entrySet()) {
       Path checkpoint = newDirectory();
       for (var file : shard.getValue().restoredFiles(objects, Space.EUCLIDEAN_2).entrySet()) {
-        Files.write(checkpoint.resolve(file.getKey()), file.getValue().content().read(0, (int) file.getValue().bytes()));
+        Files.write(
+            checkpoint.resolve(file.getKey()),
+            file.getValue().content().read(0, (int) file.getValue().bytes()));
       }
       stores.put(shard.getKey(), open(shard.getKey(), checkpoint));
     }
@@ -267,7 +297,14 @@ class StoredShardsTest {
   }
 
   private PartitionStore open(int number, Path checkpoint) throws IOException {
-    opened.add(new PartitionStore(new ShardId(0, number), Space.EUCLIDEAN_2, checkpoint, directory.resolve("scratch"), StoreSettings.DEFAULT, InstantSource.fixed(Instant.EPOCH)));
+    opened.add(
+        new PartitionStore(
+            new ShardId(0, number),
+            Space.EUCLIDEAN_2,
+            checkpoint,
+            directory.resolve("scratch"),
+            StoreSettings.DEFAULT,
+            InstantSource.fixed(Instant.EPOCH)));
     return opened.getLast();
   }
 

@@ -17,12 +17,12 @@ import depot.store.RestoreId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
-import java.util.HashSet;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -70,7 +70,8 @@ class PartitionRestoresTest {
     beforeEachStep(
         fresh -> {
           for (int batch = 0; batch < BATCHES; batch++) {
-            PartitionReply reply = fresh.leaders.save(0, FakeShards.batch("b" + batch, batch), BRIEFLY);
+            PartitionReply reply =
+                fresh.leaders.save(0, FakeShards.batch("b" + batch, batch), BRIEFLY);
             assertThat(reply.kind() == Kind.REFUSED || reply.replayed()).as("%s", reply).isTrue();
           }
         },
@@ -132,7 +133,9 @@ class PartitionRestoresTest {
       done(restore(fresh));
 
       assertThat(fresh.store(0).unfinishedWalks().erasure()).isEmpty();
-      assertThat(fresh.load("load")).matches(Load::isOpen).returns(10L * BATCH_ROWS, Load::savedRows);
+      assertThat(fresh.load("load"))
+          .matches(Load::isOpen)
+          .returns(10L * BATCH_ROWS, Load::savedRows);
       long restored = fresh.drops();
       assertThat(restored).isLessThan(old.drops());
       fresh.saveAll("load", 0, 12);
@@ -172,10 +175,14 @@ class PartitionRestoresTest {
       for (int step = 0; reached; step++) {
         try (FakeShards fresh = begin()) {
           AtomicBoolean ran =
-              before(fresh, shard, step, () -> {
-                meanwhile.run(fresh);
-                return fresh;
-              });
+              before(
+                  fresh,
+                  shard,
+                  step,
+                  () -> {
+                    meanwhile.run(fresh);
+                    return fresh;
+                  });
           var _ = restore(fresh);
           reached = ran.get();
           fresh.group(shard).before.clear();
@@ -185,13 +192,16 @@ class PartitionRestoresTest {
     }
   }
 
-  private static AtomicBoolean before(FakeShards fresh, int shard, int step, Callable<?> meanwhile) {
+  private static AtomicBoolean before(
+      FakeShards fresh, int shard, int step, Callable<?> meanwhile) {
     var ran = new AtomicBoolean();
     IntStream.range(0, step).forEach(_ -> fresh.beforeNextIn(shard, () -> fresh));
-    fresh.beforeNextIn(shard, () -> {
-      ran.set(true);
-      return meanwhile.call();
-    });
+    fresh.beforeNextIn(
+        shard,
+        () -> {
+          ran.set(true);
+          return meanwhile.call();
+        });
     return ran;
   }
 
@@ -204,11 +214,17 @@ class PartitionRestoresTest {
   }
 
   private static PartitionReply open(FakeShards fresh) throws InterruptedException {
-    return fresh.host.restores().openShards(0, ID, TREE,
-        (partition, tree, _) -> {
-          fresh.network.trees.put(partition, tree);
-          return new CatalogClient.Outcome.Accepted();
-        });
+    return fresh
+        .host
+        .restores()
+        .openShards(
+            0,
+            ID,
+            TREE,
+            (partition, tree, _) -> {
+              fresh.network.trees.put(partition, tree);
+              return new CatalogClient.Outcome.Accepted();
+            });
   }
 
   /// It goes on whatever the answers, as late requests do.
@@ -216,7 +232,10 @@ class PartitionRestoresTest {
     PartitionRestores restores = fresh.host.restores();
     var _ = open(fresh);
     for (var image : images.entrySet()) {
-      image.getValue().sendTo(chunk -> restores.stage(new ShardId(0, image.getKey()), ID, chunk, TIMEOUT).drops());
+      image
+          .getValue()
+          .sendTo(
+              chunk -> restores.stage(new ShardId(0, image.getKey()), ID, chunk, TIMEOUT).drops());
     }
     return restores.install(0, ID);
   }

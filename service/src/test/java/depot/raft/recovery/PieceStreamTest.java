@@ -35,7 +35,9 @@ class PieceStreamTest {
         0,
         file.length,
         copy,
-        () -> mostInFlight.accumulateAndGet(asked.incrementAndGet() - copy.size() / PIECE_BYTES, Math::max));
+        () ->
+            mostInFlight.accumulateAndGet(
+                asked.incrementAndGet() - copy.size() / PIECE_BYTES, Math::max));
 
     assertThat(Arrays.mismatch(copy.toByteArray(), file)).isEqualTo(-1);
     assertThat(mostInFlight).hasValueBetween(8, TransferLimit.MAX_READ_AHEAD);
@@ -56,13 +58,15 @@ class PieceStreamTest {
     assertThat(copy.size()).isEqualTo(20 * PIECE_BYTES);
 
     // With no turn for reading ahead left, it goes on piece by piece.
-    assertThat(Stream.generate(transfers::tryReadAhead).limit(TransferLimit.MAX_READ_AHEAD).toList())
+    assertThat(
+            Stream.generate(transfers::tryReadAhead).limit(TransferLimit.MAX_READ_AHEAD).toList())
         .allMatch(turn -> turn.isPresent());
     pieces.copy(this::pieceAt, copy.size(), file.length, copy, () -> {});
     assertThat(Arrays.mismatch(copy.toByteArray(), file)).isEqualTo(-1);
   }
 
   private ByteString pieceAt(long offset) {
-    return ByteString.copyFrom(file, (int) offset, (int) Math.min(PIECE_BYTES, file.length - offset));
+    return ByteString.copyFrom(
+        file, (int) offset, (int) Math.min(PIECE_BYTES, file.length - offset));
   }
 }
