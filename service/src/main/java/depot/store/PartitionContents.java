@@ -109,7 +109,7 @@ final class PartitionContents {
     this.pins = new PinnedVersions(settings.maxPins(), manifest.pins(), nowMillis);
     this.loads =
         new LoadTable(
-            shard.partition(), () -> !shard.isRoot() || state.isSealed(), manifest.loads());
+            shard.partition(), () -> !shard.isRoot() || state.isSealed(), manifest.loads(), directory);
     this.walks = manifest.walks();
     this.removals = new RemovalTable(manifest.removals());
     removals.noteForgottenErasure(manifest.forgottenErasure());
@@ -205,7 +205,7 @@ final class PartitionContents {
   /// The runs that, with the memtable, have every batch up to a version. Empty if it has not been
   /// reached, or has been merged away.
   Optional<RunSet.Cover> coverOf(long version) {
-    return version < 0 || version > version()
+    return version < removals.firstReadableVersion() || version > version()
         ? Optional.empty()
         : Optional.of(runs.cover(version))
             .filter(it ->
@@ -236,11 +236,7 @@ final class PartitionContents {
       if (inLoad.isPresent() && earlier.get().batch().matches(batch) && has(RestoreGap.LOADS)) {
         countRestoredBatch(inLoad.get());
       }
-      // The opening of a load has vouched for its rows, and it must be able to finish.
-      return earlier.get().batch().isForgotten()
-              && inLoad.filter(position -> loads.hasHash(position.loadId())).isPresent()
-          ? new SaveResult.Saved(earlier.get().version(), earlier.get().drops())
-          : earlier.get().answer(batch);
+      return earlier.get().answer(batch);
     }
     loads.admit(inLoad);
     inLoad.ifPresent(position -> loads.requireInPeriod(position.loadId(), drops));
@@ -508,7 +504,7 @@ final class PartitionContents {
         names,
         pendingParts.parts(),
         pins.usedAtMillis(),
-        List.copyOf(loads.all()),
+        loads.all(),
         removals.pruned(runs.all()),
         unpurged,
         removals.forgottenErasure(),
@@ -545,6 +541,11 @@ final class PartitionContents {
         .map(pin -> upTo(purging, runs.cover(pin).whole()))
         .filter(removals::anyPendingIn)
         .findFirst();
+  }
+
+  /// Whether a purge or a reader waits for a pending removal.
+  boolean awaitsRemoval() {
+    return removals.anyPendingIn(upTo(purging, runs.live())) || removals.blocksReading(runs.live());
   }
 
   private static List<SortedRun> upTo(long version, List<SortedRun> runs) {
