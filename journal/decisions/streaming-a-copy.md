@@ -18,9 +18,16 @@ After the loss of a machine and a zone, a partition's one survivor takes no writ
 Pieces beyond a copy's first take turns from a pool of their own, for which nobody waits. So no copy can hold another up, and a node has 18 MB in flight at most. The connection's window for replies was 4 MB, and is now 32.
 The source still finds its own damage: its running hash reads ahead to a piece that has overtaken others.
 
-MEASURED
+One file of 240 MB between two replicas in one process, through a relay with a round trip of 50 ms, on a crowded machine. The runs alternate. The time is from the start of the copy until the replica runs, so it includes the sync and the check.
+
+| Window | Seconds | MB/s |
+|---|---|---|
+| 1, as before | 15.4, 14.1, 13.8 | 16 to 17 |
+| Up to 12 | 2.6, 2.3, 2.2 | 92 to 109 |
+
+Twelve pieces allow 250 MB/s on that link. The window's growth, the sync and the second reading are serial, and were not timed apart. A real link also needs the kernel's TCP buffers to hold a round trip, and none was tried.
 
 ## The runs
 
 A copy that leaves out the runs of pinned versions cannot serve those versions. If every copy did, three moves in a row would end a running plan, or a verification.
-So only a copy for which writes wait leaves them out; its source keeps them. The receiver rewrites the store's manifest, so the checkpoint is whole for any release.
+So only a copy for which writes wait leaves them out; its source keeps them. The receiver rewrites the store's manifest, so the checkpoint is whole for any release. In the run of 81 s that would have been a quarter of the bytes; this gain was not measured by itself.
