@@ -254,6 +254,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The library trusted an earlier plan of other drops](bugs/earlier-plan-of-other-drops.md) | PL1 |
 | [Directories of early development builds were opened, and then failed](bugs/early-builds.md) | KL29 |
 | [An edge at longitude 180 missed the drops at -180](bugs/edge-at-longitude-180.md) | K28 |
+| [An emptied file went unnoticed among the parts of one load](bugs/emptied-part-of-a-load.md) | A3 |
 | [After a restore, an erasure that had taken nothing took later drops](bugs/empty-erasures-in-backups.md) | K3 |
 | [An empty key replayed an old plan](bugs/empty-key.md) | Empty key |
 | [A few connections with no token silenced a node](bugs/endless-input.md) | KL27 |
@@ -299,6 +300,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A foreign log file was believed (KL2)](bugs/foreign-log-file.md) | KL2 |
 | [A restore took any receipts, from the ingest token, for ever](bugs/forged-receipts.md) | SE2, ST6, KN2 |
 | [More ways in which a deleted replica revived an old list of members (no id)](bugs/forgetting-a-group.md) | no id |
+| [After a purge, other rows under a load's small batch were acknowledged](bugs/forgotten-batch-of-a-load.md) | A5 |
 | [A map that the catalog has forgotten spreads to every node](bugs/forgotten-map.md) | JB3, WF4 |
 | [A forgotten change of members (RB1)](bugs/forgotten-members.md) | RB1 |
 | [Nobody asked a newcomer that the map had forgotten (no id)](bugs/forgotten-newcomer.md) | no id |
@@ -510,6 +512,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [`up` from another directory read other files (TL5)](bugs/relative-node-options.md) | TL5 |
 | [A removal was confirmed while the only node with the store was down](bugs/removal-without-the-store.md) | K13 |
 | [The schedule left removals out of the store](bugs/removals-behind-a-failing-backup.md) | BA3, TB3 |
+| [In mid-upgrade, a removal had no guard, and an expiry rewrote the backups](bugs/removals-in-mid-upgrade.md) | A1, A2 |
 | [Removals that the backups lacked](bugs/removals-that-backups-lacked.md) |  |
 | [A repair went on though its node had returned](bugs/repair-of-returned-node.md) | KN1 |
 | [A repeated erasure exited with 0, and left the address](bugs/repeated-erasure-left-drops.md) | VO8 |

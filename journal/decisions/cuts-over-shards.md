@@ -40,7 +40,7 @@ A program of 0.3.0 asks for a plan's `version`, which is now a sum. No shard's v
 
 ## Accepting a loss
 
-A broken lineage is not recorded: each survey of the leaders finds it again. The acceptance seals every parent, compares ids, and gives each descendant its new lineage at the version that was compared.
+A broken lineage is not recorded: each survey of the leaders finds it again. So it finds a sealed shard whose split the catalog has lost. The acceptance opens empty children for that one, seals every parent, compares ids, and gives each descendant its new lineage at the version that was compared.
 
 **The model was wrong about the store.** It lets a child give up the ids that an ancestor has too. Runs do not say which batch a drop came from, so that needs the batch's rows, which only its sender has.
 
@@ -50,7 +50,7 @@ A broken lineage is not recorded: each survey of the leaders finds it again. The
 | Take the batch from the ancestor, as the difference of two versions | They are soon merged |
 | Accept it, and report the double count | A plan would be wrong |
 
-So that acceptance is refused, and names the shards and the count. It takes two faulty disks, and a batch that is sent again before the parent is sealed again. The partition then stays missing, and each shard can still be exported at its version.
+So that acceptance is refused, and names the shards and the count. It takes two faulty disks, a leader whose map lacks the split (any other seals first), and a batch that is sent again just then. The partition then stays missing, and each shard can still be exported at its version.
 
 ## Wrong guesses
 

@@ -65,4 +65,4 @@ After each random schedule, sealing and accepting must make a cut possible again
 - **Whole nodes.** The simulation runs real nodes, so it can meet splits only once they run them.
 - Batches in parts, purges, placement, partial plans and `openLoads`.
 - After two faulty disks, only that no cut counts a batch twice or omits one that a disk still has, and that a later erasure or expiry reaches every shard. A late erasure may then take later drops, and a removal may be lost.
-- The recovery of a catalog that has lost a split. The partition stays missing.
+- The recovery of a catalog that has lost a split. [Accepting that loss](cuts-over-shards.md#accepting-a-loss) opens empty children.

@@ -49,6 +49,7 @@ import depot.plan.RowBoxes;
 import depot.plan.Scope;
 import depot.plan.ServiceRule;
 import depot.plan.ServiceRules;
+import depot.plan.ShardId;
 import depot.plan.Siting;
 import depot.plan.SolidDiscs;
 import depot.plan.SuspectSite;
@@ -370,6 +371,7 @@ class LayersTest {
                 Plan.class,
                 SuspectSite.class,
                 Coverage.class,
+                ShardId.class,
                 Question.class,
                 Scope.class,
                 DateWindow.class,

@@ -120,6 +120,9 @@ public record Comparison(PartitionRecords.Snapshot records, Coverage compared, M
   private String describeLacking(Mark mark) {
     if (mark.equals(Mark.ofAbandonedRestore(mark.partition()))) {
       return "the restore of partition %s was abandoned".formatted(mark.partition());
+    } else if (mark.standsForLoss() && !mark.shard().isRoot()) {
+      return "shard %s of partition %s, an ancestor of it or the catalog went on from a replica that was behind"
+          .formatted(mark.shard().number(), mark.partition());
     } else if (mark.standsForLoss()) {
       return "partition %s went on from a replica that was behind".formatted(mark.shard());
     }

@@ -9,6 +9,7 @@ import depot.plan.ShardId;
 import depot.query.CoveredResult;
 import depot.runtime.Timing;
 import depot.shard.CutRules;
+import depot.shard.ShardState;
 import depot.shard.ShardTree;
 import depot.store.BackupReceipt;
 import depot.store.Digest;
@@ -22,18 +23,22 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/// Makes the shards of a partition agree again, as part of accepting a loss. Each that has children
-/// is sealed, and their descendants take the new lineages. It is safe to repeat. See
-/// journal/decisions/cuts-over-shards.md.
+/// Makes the shards of a partition agree again, as part of accepting a loss. Each that is sealed
+/// gets children, each that has children is sealed, and their descendants take the new lineages. It
+/// is safe to repeat. See journal/decisions/cuts-over-shards.md.
 record LineageRepair(RecordCheck records, PartitionHost partitions) {
 
   /// @throws RecordAdministration.SavedTwiceException if any drops would then count twice
   void run(int partition) throws ArchiveUnavailableException, InterruptedException {
-    ShardTree tree = records.map().tree(partition);
+    ShardStates states =
+        records
+            .statesOf(partition)
+            .orElseThrow(() -> RecordAdministration.unavailable("partition " + partition));
+    ShardTree tree = withLostSplits(partition, states);
     if (tree.splitByParent().isEmpty()) {
       return;
     }
-    for (ShardId parent : lostSeals(partition, tree)) {
+    for (ShardId parent : lostSeals(partition, tree, states)) {
       long split = Objects.requireNonNull(tree.splitByParent().get(parent.number())).id();
       require(
           partitions.leaders().seal(parent, split, Timing.CLIENT_COMMIT).state().isSealed(),
@@ -55,9 +60,25 @@ record LineageRepair(RecordCheck records, PartitionHost partitions) {
     require(walked.kind() == PartitionReply.Kind.DONE, ShardId.root(partition));
   }
 
-  private List<ShardId> lostSeals(int partition, ShardTree tree)
-      throws ArchiveUnavailableException {
-    ShardStates states = pin(partition).result();
+  /// A split that the catalog has lost opens again under the seal's id, with empty children.
+  private ShardTree withLostSplits(int partition, ShardStates states)
+      throws ArchiveUnavailableException, InterruptedException {
+    ShardTree known = records.map().tree(partition);
+    ShardTree all = known;
+    for (ShardId shard : states.byShard().keySet()) {
+      ShardState.Seal seal = states.get(shard).seal().orElse(null);
+      if (seal != null && !known.isSplit(shard.number())) {
+        all = all.with(shard.number(), new ShardTree.Split(seal.split()));
+      }
+    }
+    require(
+        all.equals(known)
+            || records.chain().catalog().openSplits(partition, all, Timing.CLIENT_COMMIT),
+        ShardId.root(partition));
+    return all;
+  }
+
+  private static List<ShardId> lostSeals(int partition, ShardTree tree, ShardStates states) {
     return tree.splitByParent().keySet().stream()
         .map(number -> new ShardId(partition, number))
         .filter(parent -> !states.get(parent).isSealed())

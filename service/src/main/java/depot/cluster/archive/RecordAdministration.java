@@ -57,13 +57,14 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
     expected.require(
         revisionOf(recorded.restrictedTo(lost).plus(found.lacking().outside(recorded.shards()))),
         false);
-    Marks gone = records.ofShardsThatAreGone(found.lacking());
-    Marks lacking = found.lacking().outside(gone.shards());
-    Marks disowned = records.lostVersions(lacking);
     var repair = new LineageRepair(records, partitions);
     for (int partition : lost) {
       repair.run(partition);
     }
+    Marks gone = records.ofShardsThatAreGone(found.lacking());
+    Marks lacking = found.lacking().outside(gone.shards());
+    Marks disowned = records.lostVersions(lacking);
+
     List<Optional<Coverage>> skipped =
         BoundedFanOut.map(
             List.copyOf(lacking.shards()),

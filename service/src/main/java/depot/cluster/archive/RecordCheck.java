@@ -10,6 +10,7 @@ import depot.cluster.partition.ShardStates;
 import depot.cluster.rpc.Timeouts;
 import depot.cluster.tree.AggregationTree;
 import depot.cluster.tree.AggregationTree.PinOrder;
+import depot.cluster.tree.Findings;
 import depot.cut.Cut;
 import depot.plan.Coverage;
 import depot.plan.ShardId;
@@ -210,10 +211,16 @@ public final class RecordCheck implements CompleteCuts {
   Comparison survey(SortedSet<Integer> partitions, Duration timeout)
       throws ArchiveUnavailableException {
     Snapshot records = read(timeout);
-    CoveredResult<Marks> answer =
+    CoveredResult<Findings> answer =
         tree.surveyLeaders(partitions, records.marks(), Timeouts.after(timeout));
-    Marks gone = ofShardsThatAreGone(records.marks().restrictedTo(partitions));
-    return new Comparison(records, answer.coverage(), answer.result().plus(gone));
+    ShardStates states = answer.result().states();
+    Marks gone =
+        ofShardsThatAreGone(
+            records.marks().restrictedTo(partitions).plus(states.childrenOfSeals()));
+    return new Comparison(
+        records,
+        answer.coverage(),
+        answer.result().lacking().plus(states.brokenLineages(answer.coverage())).plus(gone));
   }
 
   SortedSet<Integer> partitions(IntPredicate wanted) {
@@ -251,6 +258,15 @@ public final class RecordCheck implements CompleteCuts {
         compare(pinned, leaders.records(), Timeouts.after(Timing.CLIENT_READ)), unusable, drops);
     Deadline queries = Timeouts.after(queryTimeout);
     return new Cut(drops, pinned, queries, queries.secondsLeft());
+  }
+
+  /// The states of a partition's open shards, as their leaders have them.
+  Optional<ShardStates> statesOf(int partition) {
+    return Optional.of(
+            tree.surveyLeaders(
+                new TreeSet<>(Set.of(partition)), Marks.NONE, Timeouts.after(Timing.CLIENT_COMMIT)))
+        .filter(found -> !found.coverage().entries().isEmpty())
+        .map(found -> found.result().states());
   }
 
   /// A cut of one partition, with each shard's seal and lineage. Empty unless all its shards

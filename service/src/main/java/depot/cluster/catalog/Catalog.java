@@ -1,5 +1,6 @@
 package depot.cluster.catalog;
 
+import depot.shard.ShardTree;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -18,4 +19,10 @@ public interface Catalog {
   /// time. That member may have been deposed, and then [LeaderTime#since] relates its time to no
   /// later entry's.
   Optional<LeaderTime> leaderTime(Duration timeout);
+
+  /// Gives a partition these splits, and returns whether this node's map now has them all open.
+  default boolean openSplits(int partition, ShardTree tree, Duration timeout)
+      throws InterruptedException {
+    return false;
+  }
 }

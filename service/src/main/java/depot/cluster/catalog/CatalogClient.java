@@ -203,6 +203,12 @@ public final class CatalogClient implements Catalog {
         .orElse(new Outcome.Accepted());
   }
 
+  @Override
+  public boolean openSplits(int partition, ShardTree tree, Duration timeout)
+      throws InterruptedException {
+    return split(partition, tree, timeout) instanceof Outcome.Accepted;
+  }
+
   /// Gives a partition these splits, as a restore does, and waits until this node's map has them
   /// all open. It may be repeated.
   public Outcome split(int partition, ShardTree tree, Duration timeout)

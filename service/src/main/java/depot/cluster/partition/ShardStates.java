@@ -8,6 +8,7 @@ import depot.store.ShardStateFormat;
 import java.io.ByteArrayOutputStream;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Map;
 import java.util.SortedMap;
@@ -62,6 +63,31 @@ public record ShardStates(SortedMap<ShardId, ShardState> byShard) {
     var all = new TreeMap<>(byShard);
     covered.entries().forEach(entry -> all.put(entry.shard(), others.get(entry.shard())));
     return new ShardStates(all);
+  }
+
+  /// A [mark of a loss][Marks.Mark#ofLoss] for each shard of a cut whose ancestors have been sealed
+  /// again since its first batch.
+  public Marks brokenLineages(Coverage cut) {
+    var broken = new ArrayList<Marks.Mark>();
+    for (int partition : cut.partitions()) {
+      CutRules.brokenLineages(pinsOf(partition, cut))
+          .forEach((shard, lineage) ->
+              broken.add(Marks.Mark.ofLoss(new ShardId(partition, shard), 0, lineage)));
+    }
+    return new Marks(broken);
+  }
+
+  /// One for each child of a sealed shard, which is lost if the catalog does not have it.
+  public Marks childrenOfSeals() {
+    var children = new ArrayList<Marks.Mark>();
+    byShard.forEach((shard, state) ->
+        state
+            .seal()
+            .ifPresent(seal ->
+                shard
+                    .children()
+                    .forEach(child -> children.add(Marks.Mark.ofLoss(child, 0, seal.split())))));
+    return new Marks(children);
   }
 
   /// A partition of a cut, as the [CutRules] see it.

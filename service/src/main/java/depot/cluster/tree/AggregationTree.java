@@ -19,7 +19,6 @@ import depot.query.PartitionQuery;
 import depot.query.WeightedQuery;
 import depot.runtime.Timing;
 import depot.search.Deadline;
-import depot.shard.CutRules;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -196,23 +195,13 @@ public final class AggregationTree {
   /// The same with no pin, on the partitions' leaders.
   public CoveredResult<Marks> compareLeaders(
       SortedSet<Integer> partitions, Marks marks, Deadline deadline) {
-    return lackingOf(
-        compare(TreeOperation.Kind.COMPARE_LEADERS, unpinned(partitions), marks, deadline));
+    return lackingOf(surveyLeaders(partitions, marks, deadline));
   }
 
-  /// The same, and a [mark of a loss][Marks.Mark#ofLoss] is lacking too for each shard whose
-  /// ancestors have lost their seals.
-  public CoveredResult<Marks> surveyLeaders(
+  /// The same, with each leader's seal and lineage.
+  public CoveredResult<Findings> surveyLeaders(
       SortedSet<Integer> partitions, Marks marks, Deadline deadline) {
-    CoveredResult<Findings> found =
-        compare(TreeOperation.Kind.COMPARE_LEADERS, unpinned(partitions), marks, deadline);
-    var lacking = new ArrayList<>(found.result().lacking().list());
-    for (int partition : found.coverage().partitions()) {
-      CutRules.brokenLineages(found.result().states().pinsOf(partition, found.coverage()))
-          .forEach((shard, lineage) ->
-              lacking.add(Marks.Mark.ofLoss(new ShardId(partition, shard), 0, lineage)));
-    }
-    return new CoveredResult<>(found.coverage(), new Marks(lacking));
+    return compare(TreeOperation.Kind.COMPARE_LEADERS, unpinned(partitions), marks, deadline);
   }
 
   private static CoveredResult<Marks> lackingOf(CoveredResult<Findings> found) {

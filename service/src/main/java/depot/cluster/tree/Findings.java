@@ -11,7 +11,7 @@ import java.nio.ByteBuffer;
 /// ```
 ///
 /// @param states given only by leaders
-record Findings(Marks lacking, ShardStates states) {
+public record Findings(Marks lacking, ShardStates states) {
   /// No shard has this code.
   private static final int WITH_STATES = -1;
 

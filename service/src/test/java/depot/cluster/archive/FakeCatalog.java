@@ -3,10 +3,12 @@ package depot.cluster.archive;
 import depot.cluster.catalog.Catalog;
 import depot.cluster.catalog.ClusterMap;
 import depot.cluster.catalog.LeaderTime;
+import depot.shard.ShardTree;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 
 /// The plan chain under the worst conditions: every command applies twice, to a state that has been
 /// through a checkpoint in between. Its leader's clock moves a microsecond with each command, and
@@ -20,6 +22,7 @@ public final class FakeCatalog implements Catalog {
   private long term = 1;
   private String process = "leader";
   private long nanos;
+  public volatile BiConsumer<Integer, ShardTree> onSplit = (_, _) -> {};
   private int grownTo;
   private Optional<ClusterMap> map = Optional.empty();
   private Instant timeOfDay = Instant.parse("2027-01-04T02:00:00Z");
@@ -40,6 +43,12 @@ public final class FakeCatalog implements Catalog {
   public synchronized Optional<LeaderTime> leaderTime(Duration timeout) {
     advance(Duration.ofNanos(1_000));
     return Optional.of(now());
+  }
+
+  @Override
+  public boolean openSplits(int partition, ShardTree tree, Duration timeout) {
+    onSplit.accept(partition, tree);
+    return true;
   }
 
   /// A catalog with this one's clock, whose commands go to `log`.

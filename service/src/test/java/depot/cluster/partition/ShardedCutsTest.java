@@ -43,6 +43,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -220,7 +221,7 @@ class ShardedCutsTest {
   void aLostSealThatNoRecordShowsIsMissingUntilItIsAccepted() throws Exception {
     loseSealAfterSaving(3);
     assertThat(pin(IN_VAIN).partitions()).doesNotContain(0);
-    save(0, 4);
+    saveInRootByAnOldMap("new", 4);
     seal();
 
     assertThat(pin(IN_VAIN).partitions()).doesNotContain(0);
@@ -252,7 +253,7 @@ class ShardedCutsTest {
   @Test
   void aBatchThatWasSavedTwiceIsNeverAccepted() throws Exception {
     loseSealAfterSaving(3);
-    assertThat(leaders().save(0, batch(idFor(1, 3), 3), TIMEOUT).shard()).isZero();
+    saveInRootByAnOldMap(idFor(1, 3), 3);
     seal();
 
     assertThatThrownBy(this::acceptLoss)
@@ -277,6 +278,39 @@ class ShardedCutsTest {
     assertThat(acceptLoss()).containsExactly(0);
 
     assertThat(plan(QUESTION).coverage().drops()).isEqualTo(1 + 2);
+  }
+
+  @Test
+  void aSplitThatTheCatalogHasLostIsMissingUntilItIsAccepted() throws Exception {
+    seal();
+    assertThat(pin(IN_VAIN).partitions()).doesNotContain(0);
+    assertThat(records().missing(_ -> true))
+        .singleElement()
+        .returns(List.of(0), MissingPartitions::partitions);
+    catalog.onSplit = network.trees::put;
+
+    assertThat(acceptLoss()).containsExactly(0);
+
+    assertThat(network.tree(0)).isEqualTo(SPLIT);
+    save(1, 3);
+    assertThat(plan(QUESTION).coverage().drops()).isEqualTo(1 + 2 + 3);
+  }
+
+  @Test
+  void aSealThatOnlyThisNodesMapLacksIsNoLoss() throws Exception {
+    split();
+    network.trees.clear();
+
+    assertThat(records().missing(_ -> true)).isEmpty();
+  }
+
+  /// A leader that knows of the children would seal first.
+  private void saveInRootByAnOldMap(String id, int drops) throws InterruptedException {
+    List.of(network.trees, network.treesInCatalog).forEach(Map::clear);
+    assertThat(leaders().save(0, batch(id, drops), TIMEOUT))
+        .returns(PartitionReply.Kind.DONE, PartitionReply::kind)
+        .returns(0, PartitionReply::shard);
+    List.of(network.trees, network.treesInCatalog).forEach(it -> it.put(0, SPLIT));
   }
 
   private void loseSealAfterSaving(int drops) throws Exception {
@@ -371,7 +405,6 @@ class ShardedCutsTest {
   }
 
   private static Batch batch(String id, int drops) {
-
     var batch = new Batch.Builder(Space.EUCLIDEAN_2);
     batch.add(
         Drops.of(
