@@ -3,6 +3,7 @@ package depot.store;
 import depot.geometry.Space;
 import depot.load.Load;
 import depot.plan.ShardId;
+import depot.shard.ShardState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
@@ -15,8 +16,9 @@ final class ImageCheck {
   private ImageCheck() {}
 
   /// @param restore the open load that it is to complete
+  /// @return its seal and its lineage
   /// @throws IllegalArgumentException or [DamagedSegmentException] if it is not sound
-  static void requireSound(Path image, ShardId shard, Space space, Load restore, Path scratch)
+  static ShardState requireSound(Path image, ShardId shard, Space space, Load restore, Path scratch)
       throws IOException {
     int partition = restore.partition();
     StoreManifest manifest = StoreManifest.read(shard, image);
@@ -36,9 +38,11 @@ final class ImageCheck {
         new PartitionStore(
             shard, space, image, scratch, StoreSettings.DEFAULT, InstantSource.system())) {
       require(
-          store.openLoads().stream().noneMatch(load -> load.manifest().restore()),
+          store.openLoads().stream()
+              .noneMatch(load -> load.manifest().restore() && !load.id().equals(restore.id())),
           "it has an unfinished restore");
     }
+    return manifest.state();
   }
 
   private static void requireSoundRun(Path file) throws IOException {

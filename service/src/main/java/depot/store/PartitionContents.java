@@ -12,6 +12,7 @@ import depot.index.DatedSegments;
 import depot.index.Segment;
 import depot.load.Load;
 import depot.load.LoadManifest;
+import depot.load.LoadShare;
 import depot.plan.ShardId;
 import depot.shard.ShardState;
 import java.io.IOException;
@@ -21,8 +22,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -68,9 +71,12 @@ final class PartitionContents {
   int expiredBefore;
 
   /// No later version is an erasure or a retraction, not even one that took nothing; 0 if none is.
-  /// It is that of the latest, unless a checkpoint had kept only a bound. Expiries do not count,
-  /// since backups need not get them.
+  /// It is that of the latest, unless a checkpoint from before format level 7 had kept only a
+  /// bound. Expiries do not count, since backups need not get them.
   long lastRemoval;
+
+  /// Whether it has applied an entry of format level 7, so that a manifest may have [#lastRemoval].
+  boolean keepsLastRemoval;
 
   /// The same for erasures alone.
   long lastErasure;
@@ -103,7 +109,7 @@ final class PartitionContents {
     this.pins = new PinnedVersions(settings.maxPins(), manifest.pins(), nowMillis);
     this.loads =
         new LoadTable(
-            shard.partition(), () -> !shard.isRoot() || state.isSealed(), manifest.loads());
+            shard.partition(), () -> !shard.isRoot() || state.isSealed(), manifest.loads(), directory);
     this.walks = manifest.walks();
     this.removals = new RemovalTable(manifest.removals());
     removals.noteForgottenErasure(manifest.forgottenErasure());
@@ -114,7 +120,8 @@ final class PartitionContents {
     try {
       openCheckpoint(manifest, checkpoint);
       expiredBefore = runs.live().stream().mapToInt(Expiry::latestIn).max().orElse(Days.NONE);
-      lastRemoval = lastRemovalInCheckpoint();
+      keepsLastRemoval = manifest.lastRemoval().isPresent();
+      lastRemoval = manifest.lastRemoval().orElseGet(this::lastRemovalInCheckpoint);
       lastErasure = lastRemoval;
       if (loads.anyRestore()) {
         new RetractionRepair(space, runs, removals, directory).limitPendingRetractions();
@@ -125,7 +132,14 @@ final class PartitionContents {
     }
   }
 
-  /// A retraction that took nothing is passed over: it would take nothing if it came again.
+  private OptionalLong lastRemovalToKeep() {
+    return (keepsLastRemoval || state.isSealed()) && lastRemoval != lastRemovalInCheckpoint()
+        ? OptionalLong.of(lastRemoval)
+        : OptionalLong.empty();
+  }
+
+  /// What the rest of a manifest says of it. A retraction that took nothing is passed over: it
+  /// would take nothing if it came again.
   private long lastRemovalInCheckpoint() {
     Set<Long> expiries =
         runs.live().stream()
@@ -191,7 +205,7 @@ final class PartitionContents {
   /// The runs that, with the memtable, have every batch up to a version. Empty if it has not been
   /// reached, or has been merged away.
   Optional<RunSet.Cover> coverOf(long version) {
-    return version < 0 || version > version()
+    return version < removals.firstReadableVersion() || version > version()
         ? Optional.empty()
         : Optional.of(runs.cover(version))
             .filter(it ->
@@ -321,6 +335,30 @@ final class PartitionContents {
             .mapToObj(index -> LoadBatch.batchId(manifest.id(), index))
             .anyMatch(id -> find(Remover.retractionId(id)).isPresent());
     loads.restore(load, savedRowsOf(manifest), anyRetracted, rules);
+  }
+
+  /// The same in a partition that has split. Shard 0 keeps the load as it was listed, and each
+  /// shard counts its own rows. The recount at the end of the restore then compares them.
+  void restoreShareOf(Load listed) {
+    LoadManifest manifest = listed.manifest();
+    long own = savedRowsOf(manifest);
+    var share = new LoadShare(own, new LinkedHashMap<>());
+    if (shard.isRoot()) {
+      var _ =
+          loads.put(
+              listed.withRows(
+                  new LoadShare(listed.savedRows(), new LinkedHashMap<>()), Optional.of(share)));
+    } else if (IntStream.range(0, manifest.batches())
+        .anyMatch(index -> find(LoadBatch.batchId(manifest.id(), index)).isPresent())) {
+      var _ =
+          loads.put(
+              new Load(
+                  listed.partition(),
+                  manifest.withoutFingerprints(),
+                  listed.state(),
+                  own,
+                  new LinkedHashMap<>()));
+    }
   }
 
   /// By the receipts of its batches.
@@ -466,13 +504,14 @@ final class PartitionContents {
         names,
         pendingParts.parts(),
         pins.usedAtMillis(),
-        List.copyOf(loads.all()),
+        loads.all(),
         removals.pruned(runs.all()),
         unpurged,
         removals.forgottenErasure(),
         masks.all(),
         state,
-        walks);
+        walks,
+        lastRemovalToKeep());
   }
 
   /// Deletes the runs that no version needs.
@@ -502,6 +541,11 @@ final class PartitionContents {
         .map(pin -> upTo(purging, runs.cover(pin).whole()))
         .filter(removals::anyPendingIn)
         .findFirst();
+  }
+
+  /// Whether a purge or a reader waits for a pending removal.
+  boolean awaitsRemoval() {
+    return removals.anyPendingIn(upTo(purging, runs.live())) || removals.blocksReading(runs.live());
   }
 
   private static List<SortedRun> upTo(long version, List<SortedRun> runs) {

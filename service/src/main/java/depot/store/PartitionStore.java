@@ -23,7 +23,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -132,6 +131,7 @@ public final class PartitionStore implements AutoCloseable {
   public synchronized <R> R withSalt(Salt salt, Change<R> change)
       throws IOException, InterruptedException {
     contents.salt = Optional.of(salt);
+    contents.keepsLastRemoval = true;
     try {
       return change.make();
     } finally {
@@ -436,8 +436,10 @@ public final class PartitionStore implements AutoCloseable {
   public synchronized void endPurge(long seal) throws IOException {
     requireOpen();
     notifyAll();
+    contents.keepsLastRemoval = true;
     forgetRemovedPlaces(seal);
     remover.forgetUpTo(seal);
+    contents.loads.rewrite();
     long expiry = remover.lastUnrecordedExpiry();
     if (expiry > 0 && expiry <= seal) {
       contents.notePurgedExpiry(expiry);
@@ -487,7 +489,15 @@ public final class PartitionStore implements AutoCloseable {
           "partition %s kept the drops of an abandoned restore, but not their loads. If these rows are not among them, give a new id with --load"
               .formatted(partition));
     }
+    requireCountedLoads(manifest.restore());
     return contents.loads.open(manifest, contents.version(), rules);
+  }
+
+  /// A sealed root has its backup's loads before they have been counted again.
+  private void requireCountedLoads(boolean forRestore) {
+    if (isSealed() && !forRestore) {
+      contents.loads.requireNoRestore();
+    }
   }
 
   Load openLoad(LoadManifest manifest) {
@@ -498,6 +508,7 @@ public final class PartitionStore implements AutoCloseable {
   ///
   /// @throws RefusedException if there is no such load, or it is an unfinished restore
   public synchronized Load closeLoad(String id, EntryRules rules) {
+    requireCountedLoads(false);
     return contents.loads.close(id, rules);
   }
 
@@ -505,6 +516,10 @@ public final class PartitionStore implements AutoCloseable {
   ///
   /// @param purged see [ShardLoads#apply]
   public synchronized List<Load> applyToLoads(LoadStep step, List<Load> loads, long purged) {
+    if (!shard.isRoot()) {
+      // Its shares are still to come, and no count may pass over them.
+      contents.loads.requireNoRestore();
+    }
     return shares.apply(step, loads, purged);
   }
 
@@ -580,6 +595,11 @@ public final class PartitionStore implements AutoCloseable {
     restore(restoreId, receipts, loads, EntryRules.STRICT);
   }
 
+  /// For an [ImageBuilder]; see [PartitionContents#restoreShareOf].
+  synchronized void restoreShareOf(Load listed) {
+    contents.restoreShareOf(listed);
+  }
+
   /// Ends a restore. This makes no new version.
   ///
   /// @param version the one that was found complete
@@ -615,14 +635,15 @@ public final class PartitionStore implements AutoCloseable {
   }
 
   /// Takes back all that an open restore has brought: staged files, and from before format level 7
-  /// also drops, receipts and loads. It stays open. One that has ended is left as it is.
+  /// also drops, receipts and loads. It stays open. One that has ended, or whose image is
+  /// installed, is left as it is.
   ///
   /// @param savedDrops how many drops the caller has a copy of
   /// @throws RefusedException if there is no such restore, or it has more drops
   public synchronized void clearRestore(String restoreId, long savedDrops) throws IOException {
     requireOpen();
     Load load = contents.loads.require(restoreId);
-    if (!load.manifest().restore() || !load.isOpen()) {
+    if (!load.manifest().restore() || !load.isOpen() || isSealed()) {
       return;
     } else if (contents.drops() > savedDrops) {
       throw new RefusedException(
@@ -674,41 +695,49 @@ public final class PartitionStore implements AutoCloseable {
     return awaitsImage(restoreId) ? staged.append(chunk) : chunk.fileBytes();
   }
 
-  /// A checkpoint of the staged image, in which the restore is complete. It lasts until this store
-  /// is closed. Empty if the restore has ended.
+  /// A checkpoint of the staged image, in which the restore is complete, or else is still open for
+  /// the children of a sealed root. It lasts until this store is closed. Empty if it awaits none.
   ///
   /// @throws RefusedException if there is no such restore, or some of the image is missing
   public synchronized Optional<Path> assembleImage(String restoreId) throws IOException {
     requireOpen();
-    if (!awaitsImage(restoreId)) {
-      return Optional.empty();
-    }
-    LoadManifest restore = contents.loads.require(restoreId).manifest();
-    return Optional.of(
-        staged.assemble(
-            shard,
-            new Load(
-                partition, restore, Load.State.COMPLETE, restore.rows(), new LinkedHashMap<>())));
+    return awaitsImage(restoreId)
+        ? Optional.of(staged.assemble(shard, contents.loads.require(restoreId).manifest()))
+        : Optional.empty();
   }
 
-  /// Reads the whole staged image, without holding anything up. See [ImageCheck].
+  /// Reads the whole staged image, once, without holding anything up. See [ImageCheck].
   ///
+  /// @return its state, or the shard's own if it awaits none
   /// @throws RefusedException as [#assembleImage] does, and if the image is not sound
-  public void checkImage(String restoreId) throws IOException {
+  public ShardState checkImage(String restoreId) throws IOException {
     try {
-      Optional<Path> image = assembleImage(restoreId);
-      if (image.isPresent()) {
-        Load restore = loads(new LoadQuery("", restoreId, "", "")).getFirst();
-        ImageCheck.requireSound(image.get(), shard, space, restore, directory);
-        DurableFiles.deleteTree(image.get());
+      Optional<Path> image;
+      StagedImage.Check check;
+      Load restore;
+      synchronized (this) {
+        requireOpen();
+        check = staged.check();
+        if (!awaitsImage(restoreId)) {
+          return shardState();
+        } else if (check.passed().isPresent()) {
+          return check.passed().get();
+        }
+        image = assembleImage(restoreId);
+        restore = contents.loads.require(restoreId);
       }
+      ShardState state =
+          ImageCheck.requireSound(image.orElseThrow(), shard, space, restore, directory);
+      DurableFiles.deleteTree(image.get());
+      check.pass(state);
+      return state;
     } catch (RefusedException | UncheckedIOException other) {
       throw other;
     } catch (RuntimeException | InternalError fault) {
       // Whatever these files cause is no damage of this replica.
       throw new RefusedException(
           "what partition %s was sent is not a sound image, so none of it was installed: %s. Run the restore again"
-              .formatted(partition, fault.getMessage()));
+              .formatted(shard, fault.getMessage()));
     }
   }
 
@@ -716,12 +745,29 @@ public final class PartitionStore implements AutoCloseable {
     Load load = contents.loads.require(restoreId);
     if (!load.manifest().restore()) {
       throw new RefusedException("load '%s' is not a restore".formatted(restoreId));
+    } else if (isSealed()) {
+      return false;
     } else if (load.isOpen() && contents.version() > 0) {
       throw new RefusedException(
-          "an earlier release left the restore of partition %s half done, and it cannot go on; restore into a new cluster, or see 'depot admin abandon-restore'"
+          "the restore of partition %s is being abandoned, or an earlier release left it half done, and it cannot go on; restore into a new cluster, or see 'depot admin abandon-restore'"
               .formatted(partition));
     }
     return load.isOpen();
+  }
+
+  /// Ends a restore as it stands, unless it has ended. This makes no new version.
+  ///
+  /// @param sealed whether the caller has found a sealed image installed
+  /// @throws RefusedException if it is no restore, or that is not so
+  public synchronized Load endRestore(String restoreId, boolean sealed) {
+    if (contents.loads.require(restoreId).isOpen() && sealed != isSealed()) {
+      throw new RefusedException("its restore has gone on meanwhile", true);
+    }
+    return finishRestore(restoreId, contents.version());
+  }
+
+  public synchronized boolean isRestoring() {
+    return contents.loads.isRestoring();
   }
 
   public synchronized long version() {
@@ -892,6 +938,13 @@ public final class PartitionStore implements AutoCloseable {
   /// The size by which a shard splits: its drops and receipts, without old versions.
   public synchronized long bytes() {
     return contents.bytes();
+  }
+
+  /// The free disk that it may need to apply a removal.
+  public synchronized long bytesToRewrite() {
+    return isSealed()
+        ? contents.runs.live().stream().mapToLong(SortedRun::sizeBytes).max().orElse(0)
+        : contents.runs.liveBytes();
   }
 
   /// Does not wait for a batch that is being saved.

@@ -118,7 +118,7 @@ record HostedPartition(
         || (entry instanceof RemovalCommand.Expire expiry && !expiry.dryRun())) {
       return write(encoded, 0, MAX_RUNS, timeout);
     }
-    if (isDryRun(entry)) {
+    if (isDryRun(entry) || entry instanceof RestoreCommand.CheckImage) {
       // Once a pin has been applied here, so has everything that was acknowledged before it.
       PartitionReply pinned = commit(new PartitionCommand.Pin(entry.shard()).encode(), timeout);
       return pinned.kind() == Kind.DONE ? machine.rehearse(command) : pinned;
@@ -153,8 +153,8 @@ record HostedPartition(
     }
     if (entry instanceof RemovalCommand.Retract || entry instanceof RemovalCommand.Erase) {
       // The partition may have to be rewritten. Batches keep half of the runs for themselves.
-      long liveBytes = machine.store().map(store -> store.statistics().liveBytes()).orElse(0L);
-      return write(salted(entry.shard(), encoded), liveBytes, MAX_RUNS / 2, timeout);
+      long neededBytes = machine.store().map(PartitionStore::bytesToRewrite).orElse(0L);
+      return write(salted(entry.shard(), encoded), neededBytes, MAX_RUNS / 2, timeout);
     }
     if (entry instanceof RemovalCommand.Purge) {
       return withAppliedIndex(write(encoded, 0, MAX_RUNS, timeout));
