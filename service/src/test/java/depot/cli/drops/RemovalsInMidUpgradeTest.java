@@ -68,7 +68,8 @@ class RemovalsInMidUpgradeTest {
           .set("Content-Type", known ? "application/json" : "application/problem+json");
       exchange.sendResponseHeaders(known ? 200 : 404, 0);
       String json =
-          "{\"space\": \"geo\", \"partitions\": 1, \"partition\": 0, \"version\": 1, \"removed\": %s}".formatted(drops);
+          "{\"space\": \"geo\", \"partitions\": 1, \"partition\": 0, \"version\": 1, \"removed\": %s}"
+              .formatted(drops);
       exchange.getResponseBody().write(json.getBytes(UTF_8));
     }
   }
