@@ -242,7 +242,8 @@ public record Load(
     boolean closed = ownShare.isPresent() && stage == Stage.LISTED && state != State.RETRACTED;
     long rows = closed && savedRows > 0 ? savedRows : manifest.rows();
     return Optional.of(new OpenLoad(partition, id(), rows, share().rows()))
-        .filter(it -> it.savedRows() > 0 || stage == Stage.LISTED || manifest.restore());
+        .filter(it ->
+            it.savedRows() > 0 || (stage == Stage.LISTED && !hasAllRows()) || manifest.restore());
   }
 
   public OpenLoad asOpenLoad() {

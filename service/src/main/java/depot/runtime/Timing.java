@@ -199,6 +199,10 @@ public final class Timing {
     /// After this long without a checkpoint, far less new log is enough to take one.
     public static final Duration IDLE_INTERVAL = Duration.ofSeconds(20);
 
+    /// After this long, less still is enough, so that a start replays weeks of nightly loads, and
+    /// not years.
+    public static final Duration QUIET_INTERVAL = Duration.ofMinutes(10);
+
     /// For this long after a checkpoint, a follower that is a little behind still finds its
     /// entries.
     public static final Duration TRIM_DELAY = Duration.ofSeconds(10);

@@ -14,6 +14,9 @@ import org.apache.ratis.server.raftlog.RaftLog;
 final class CheckpointPolicy {
   private static final long MIN_IDLE_LOG_BYTES = 1 << 20;
 
+  /// About a hundred small entries. A node may replay so many for each of hundreds of groups.
+  private static final long MIN_QUIET_LOG_BYTES = 128 << 10;
+
   /// A peer's copy or a slow follower holds back trimming, but by no more checkpoints than this.
   private static final int MAX_UNTRIMMED_CHECKPOINTS = 64;
 
@@ -40,9 +43,8 @@ final class CheckpointPolicy {
 
   /// @param trimRequested the checkpoints so far need not wait for [Timing.Checkpoints#TRIM_DELAY]
   void maintain(boolean requested, boolean trimRequested) throws IOException {
-    long bytes = adapter.uncheckpointedBytes();
-    boolean idle = System.nanoTime() - takenAtNanos >= Timing.Checkpoints.IDLE_INTERVAL.toNanos();
-    if (requested || bytes >= (idle ? MIN_IDLE_LOG_BYTES : Checkpoint.MAX_REPLAY_BYTES)) {
+    Duration age = Duration.ofNanos(System.nanoTime() - takenAtNanos);
+    if (requested || adapter.uncheckpointedBytes() >= logBytesWorthACheckpoint(age)) {
       adapter.takeCheckpoint();
       takenAtNanos = System.nanoTime();
       untrimmed.add(new Taken(adapter.checkpoint(), takenAtNanos));
@@ -54,6 +56,16 @@ final class CheckpointPolicy {
       urgent = Math.max(0, urgent - 1);
       trimTo(untrimmed.removeFirst().checkpoint);
     }
+  }
+
+  /// @param age of the last checkpoint
+  static long logBytesWorthACheckpoint(Duration age) {
+    if (age.compareTo(Timing.Checkpoints.QUIET_INTERVAL) >= 0) {
+      return MIN_QUIET_LOG_BYTES;
+    }
+    return age.compareTo(Timing.Checkpoints.IDLE_INTERVAL) >= 0
+        ? MIN_IDLE_LOG_BYTES
+        : Checkpoint.MAX_REPLAY_BYTES;
   }
 
   private boolean mayTrim(Taken oldest) {

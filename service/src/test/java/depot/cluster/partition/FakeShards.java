@@ -34,6 +34,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /// Partition 0 with up to 15 shards, each a [FakeGroup] of one replica on node `n0`. The map shows
 /// no split, as if it were old, so all goes by the seals.
@@ -46,7 +47,7 @@ final class FakeShards implements AutoCloseable {
 
   final FakeNetwork network = new FakeNetwork(3, 1);
   private final Peers peers = network.peersOf("n0");
-  private final Map<Integer, FakeGroup> groups = new TreeMap<>();
+  private final Map<Integer, FakeGroup> groups = new ConcurrentSkipListMap<>();
   private final Path root;
   private int checkpoints;
   final PartitionHost host;
@@ -68,8 +69,8 @@ final class FakeShards implements AutoCloseable {
 
   void open(int shard) {
     var group = new FakeGroup();
-    groups.put(shard, group);
     host.host(new ShardId(0, shard), machine -> group.join("n0", machine, root.resolve("empty")));
+    groups.put(shard, group);
   }
 
   /// Passes over a shard that is not open, or is sealed.
@@ -80,6 +81,15 @@ final class FakeShards implements AutoCloseable {
         done(leaders.seal(new ShardId(0, shard), 7 + shard, TIMEOUT));
       }
     }
+  }
+
+  /// From now on the map shows the splits so far.
+  void updateMap() {
+    var splits = new TreeMap<Integer, ShardTree.Split>();
+    shards().stream()
+        .filter(shard -> store(shard).isSealed())
+        .forEach(shard -> splits.put(shard, new ShardTree.Split(7 + shard)));
+    network.trees.put(0, new ShardTree(splits, false));
   }
 
   FakeGroup group(int shard) {

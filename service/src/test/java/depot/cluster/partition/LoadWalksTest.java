@@ -12,6 +12,7 @@ import depot.cluster.partition.PartitionReply.Kind;
 import depot.load.Load;
 import depot.load.Load.State;
 import depot.load.LoadManifest;
+import depot.load.LoadShares;
 import depot.plan.Coverage;
 import depot.plan.OpenLoad;
 import depot.plan.ShardId;
@@ -19,13 +20,18 @@ import depot.store.LoadQuery;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -86,6 +92,52 @@ class LoadWalksTest {
     assertThat(shards.save("a", batchesThrough(1, "a", 40).getLast()).text())
         .contains("was retracted");
     assertThat(shards.drops()).isEqualTo(36);
+  }
+
+  @RepeatedTest(20)
+  void noBatchFollowsAClosingWhileSendersRaceWithSplits() throws Exception {
+    done(shards.open(manifest("raced", 400)));
+    var next = new AtomicInteger();
+    long closedWith;
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      var tasks = new ArrayList<Future<?>>();
+      for (int sender = 0; sender < 8; sender++) {
+        tasks.add(
+            threads.submit(() -> {
+              while (shards.save("raced", next.getAndIncrement() % 399).kind() == Kind.DONE
+                  && next.get() < 800) {}
+              return null;
+            }));
+      }
+      await().pollInterval(Duration.ofMillis(1)).atMost(TIMEOUT).until(() -> next.get() > 30);
+      tasks.add(
+          threads.submit(() -> {
+            shards.split(1, 2, 3, 4, 5, 6);
+            return null;
+          }));
+      closedWith = done(shards.close("raced", TIMEOUT)).loads().getFirst().savedRows();
+      for (Future<?> task : tasks) {
+        task.get();
+      }
+    }
+
+    assertThat(shards.drops()).isEqualTo(40 + closedWith);
+  }
+
+  @Test
+  void aPlanAfterALoadAsksNoShardForItsCount() throws Exception {
+    shards.saveAll("a", 10, 40);
+    done(shards.open(manifest("one", 1)));
+    shards.saveAll("one", 0, 1);
+    List.of(shards.load("a"), shards.load("one"))
+        .forEach(load -> assertThat(load.stage()).isEqualTo(Load.Stage.LISTED));
+
+    assertThat(
+            LoadShares.sum(
+                shards.pin(shards.shards()).openLoads().stream()
+                    .map(it -> it.heldBy(ShardId.root(0)))
+                    .toList()))
+        .isEmpty();
   }
 
   @Test

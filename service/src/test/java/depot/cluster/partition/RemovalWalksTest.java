@@ -69,6 +69,18 @@ class RemovalWalksTest {
   }
 
   @Test
+  void aShardThatHasLostItsSealHidesNoChildFromAnErasure() throws Exception {
+    Path unsealed = shards.checkpoint(1);
+    shards.split(1);
+    shards.saveAll("a", 20, 40);
+    shards.updateMap();
+    shards.group(1).putBack(unsealed);
+
+    assertThat(shards.eraseRow("e", 0, true, TIMEOUT).drops()).isEqualTo(40);
+    assertThat(shards.eraseRow("e", 0, false, TIMEOUT).drops()).isEqualTo(40);
+  }
+
+  @Test
   void theNextErasureEndsAnUnfinishedOneFirst() throws Exception {
     shards.stop(2);
     assertThat(shards.eraseRow("e", 0, false, BRIEFLY).kind()).isEqualTo(Kind.UNKNOWN);
