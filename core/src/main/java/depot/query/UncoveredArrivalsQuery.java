@@ -3,6 +3,7 @@ package depot.query;
 import depot.coreset.Net;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.plan.ShardId;
 import depot.spatial.NearestNeighbourIndex;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -39,8 +40,8 @@ public record UncoveredArrivalsQuery(Points sites, double radius, NetQuery newer
   }
 
   @Override
-  public UncoveredArrivalsQuery restrictedTo(Set<Integer> partitions) {
-    return new UncoveredArrivalsQuery(sites, radius, newer.restrictedTo(partitions));
+  public UncoveredArrivalsQuery restrictedTo(Set<ShardId> shards) {
+    return new UncoveredArrivalsQuery(sites, radius, newer.restrictedTo(shards));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package depot.store;
 
+import depot.geometry.Days;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,14 @@ public record BackupReceipt(BatchKey batch, int drops) {
   /// [Days#NONE].
   public static int expiredBefore(byte[] encoded) {
     return Expiry.monthOf(Digest.read(ByteBuffer.wrap(encoded)));
+  }
+
+  /// False for the receipts that each shard of a partition makes for itself, under the same ids.
+  public boolean mayBeOfBatch() {
+    Digest id = batch.id();
+    return Expiry.monthOf(id) == Days.NONE
+        && id.high() != Remover.EXEMPTION_ID_PREFIX
+        && !id.equals(ErasureHistory.MARK);
   }
 
   public static byte[] encode(List<BackupReceipt> page) {

@@ -58,6 +58,15 @@ record RunMerge(List<SortedRun> inputs, List<Removal> removals) {
     return new RunMerge(inputs.subList(0, kept), removals);
   }
 
+  /// Of the inputs that add drops. The result is little larger, if at all.
+  long addedBytes() {
+    var table = new RemovalTable(removals);
+    return inputs.stream()
+        .filter(run -> table.pendingIn(run).isEmpty() && run.segment().drops() > 0)
+        .mapToLong(SortedRun::sizeBytes)
+        .sum();
+  }
+
   /// Whether readers may be waiting for it.
   boolean isUrgent() {
     return new RemovalTable(removals).blocksReading(inputs);
@@ -96,7 +105,7 @@ record RunMerge(List<SortedRun> inputs, List<Removal> removals) {
 
   /// An erasure hides its area in every older run, whether that adds drops or retracts them.
   /// Returns how many drops the result must have.
-  private long writeRemaining(RunWriter writer, Runnable progress) {
+  long writeRemaining(RunWriter writer, Runnable progress) {
     Space space = inputs.getFirst().segment().space();
     var table = new RemovalTable(removals);
     var added = new ArrayList<Segment>();

@@ -38,9 +38,11 @@ class TokensIT {
       PUT /v1/partitions/0/loads/l/batches/0 ingest
       POST /v1/partitions/0/loads/l/close ingest
       PUT /v1/admin/partitions/0/restores/r admin
+      PUT /v1/admin/partitions/0/restores/r/shards admin
       PUT /v1/admin/partitions/0/restores/r/files/manifest admin
       POST /v1/admin/partitions/0/restores/r/install admin
       GET /v1/partitions/0/receipts export
+      GET /v1/partitions/0/shards export
       GET /v1/loads ingest,read,plan,export,admin
       GET /v1/partitions/0/drops export
       POST /v1/plans plan,admin
@@ -69,6 +71,7 @@ class TokensIT {
       PUT /v1/road-blocks/0 admin
       GET /v1/roads read,plan,export,admin
       POST /v1/admin/partitions/0/purge admin
+      POST /v1/admin/partitions/0/split admin
       POST /v1/admin/nodes/n/purge admin
       POST /v1/admin/init admin
       POST /v1/admin/nodes/n/drain admin

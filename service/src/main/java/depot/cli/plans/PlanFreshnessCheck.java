@@ -17,6 +17,7 @@ import depot.load.LoadManifest;
 import depot.plan.Coverage;
 import depot.plan.OpenLoad;
 import depot.plan.Plan;
+import depot.plan.ShardId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,16 +45,15 @@ import tools.jackson.databind.node.ObjectNode;
 record PlanFreshnessCheck(List<String> faults, List<String> notes, boolean isArchived) {
   static PlanFreshnessCheck of(Plan plan, ClusterConnection connection, int threads)
       throws IOException {
-    var faultByPartition = new ConcurrentSkipListMap<Integer, String>();
+    var faultByShard = new ConcurrentSkipListMap<ShardId, String>();
     var lagByPartition = new ConcurrentSkipListMap<Integer, Long>();
     var client = new PartitionClient(connection);
     ParallelTasks.forEach(
         plan.coverage().entries(),
         threads,
-        entry -> checkVersion(client, entry, faultByPartition, lagByPartition));
+        entry -> checkVersion(client, entry, faultByShard, lagByPartition));
     var check =
-        new PlanFreshnessCheck(
-            new ArrayList<>(faultByPartition.values()), new ArrayList<>(), false);
+        new PlanFreshnessCheck(new ArrayList<>(faultByShard.values()), new ArrayList<>(), false);
     boolean found = check.compareWithArchive(plan, connection, !lagByPartition.isEmpty());
     check.describeLags(plan, lagByPartition);
     return new PlanFreshnessCheck(check.faults, check.notes, found);
@@ -62,41 +62,41 @@ record PlanFreshnessCheck(List<String> faults, List<String> notes, boolean isArc
   /// For one share: why the partitions that it reads are not those that the plan was made for.
   static List<String> faultsOf(Share share, Plan plan, ClusterConnection connection, int threads)
       throws IOException {
-    var faultByPartition = new ConcurrentSkipListMap<Integer, String>();
+    var faultByShard = new ConcurrentSkipListMap<ShardId, String>();
     var client = new PartitionClient(connection);
-    Set<Integer> own = ClusterDrops.partitionsOf(share, plan);
+    Set<Coverage.Entry> own = ClusterDrops.shardsOf(share, plan);
     ParallelTasks.forEach(
-        plan.coverage().entries().stream().filter(it -> own.contains(it.partition())).toList(),
+        plan.coverage().entries().stream().filter(own::contains).toList(),
         threads,
-        entry -> checkVersion(client, entry, faultByPartition, new HashMap<>()));
-    return List.copyOf(faultByPartition.values());
+        entry -> checkVersion(client, entry, faultByShard, new HashMap<>()));
+    return List.copyOf(faultByShard.values());
   }
 
   private static void checkVersion(
       PartitionClient client,
       Coverage.Entry entry,
-      Map<Integer, String> faults,
+      Map<ShardId, String> faults,
       Map<Integer, Long> lags)
       throws IOException {
     PartitionClient.VersionInfo actual;
     try {
-      actual = client.version(entry.partition(), entry.version());
+      actual = client.version(entry.shard(), entry.version());
     } catch (ClusterException problem) {
       if (problem.status() != 404) {
         throw problem;
       }
-      faults.put(entry.partition(), problem.problem().path("detail").asString());
+      faults.put(entry.shard(), problem.problem().path("detail").asString());
       return;
     }
     String stated = HexFormat.of().toHexDigits(entry.digest());
     if (!actual.digest().equals(stated)) {
       faults.put(
-          entry.partition(),
+          entry.shard(),
           "version %s of partition %s has the digest %s, not %s"
-              .formatted(entry.version(), entry.partition(), actual.digest(), stated));
+              .formatted(entry.version(), entry.shard(), actual.digest(), stated));
     }
     if (actual.currentVersion() > entry.version()) {
-      lags.put(entry.partition(), actual.currentVersion() - entry.version());
+      lags.merge(entry.partition(), actual.currentVersion() - entry.version(), Long::sum);
     }
   }
 
@@ -190,7 +190,8 @@ record PlanFreshnessCheck(List<String> faults, List<String> notes, boolean isArc
     notes.add(
         "Of the plan's %s, %s changed since its cut, and it says nothing of the changes:"
             .formatted(
-                PlanSummaryText.count(plan.coverage().entries().size(), "partition"), lags.size()));
+                PlanSummaryText.count(plan.coverage().partitions().size(), "partition"),
+                lags.size()));
     lags.entrySet().stream()
         .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
         .map(lag ->

@@ -4,9 +4,8 @@ import depot.cluster.archive.ArchiveBackup;
 import depot.cluster.archive.PlanListing;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.objectstore.ObjectStore;
-import depot.cluster.partition.Marks;
 import depot.plan.Coverage;
-import depot.plan.ShardId;
+import depot.query.CoveredResult;
 import depot.runtime.Timing;
 import java.io.IOException;
 import java.time.Instant;
@@ -19,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -47,7 +46,7 @@ final class StoreUpdate {
   /// Adds a backup. The caller commits it.
   BackupSummary take(boolean full, int kept, Instant takenAt) throws IOException {
     try {
-      BackupContents contents = storeCut(full, takenAt);
+      BackupContents contents = storeCut(full, kept, takenAt);
       task.report("reading the new files back");
       return backups.add(contents, takenAt, cluster.topology().map().space().toString(), kept);
     } catch (IOException failure) {
@@ -62,34 +61,28 @@ final class StoreUpdate {
     return today.minusDays(2).datesUntil(today.plusDays(2)).toList();
   }
 
-  private BackupContents storeCut(boolean full, Instant takenAt) throws IOException {
+  private BackupContents storeCut(boolean full, int kept, Instant takenAt) throws IOException {
     // The plans come first, so that none of them is ahead of the drops.
     ArchiveBackup.Listed archive = cluster.archive().list(nightsAround(takenAt));
     int count = cluster.partitionCount();
     // Nothing is sent unless every partition answers, and is whole.
-    var cut = new ConcurrentLinkedQueue<Marks.Mark>();
-    InParallel.forEachBelow(count, partition -> cut.add(requireSound(pin(partition))));
+    var cut = new ConcurrentSkipListMap<Integer, Coverage>();
+    InParallel.forEachBelow(count, partition -> cut.put(partition, pinSound(partition)));
     cluster.records().requireNoneBeyond(count);
 
     task.report("checking the stored files");
-    Optional<BackupContents> earlier = full ? Optional.empty() : backups.shareable();
+    Optional<BackupContents> earlier = full ? Optional.empty() : backups.shareable(kept);
     List<BackupContents.StoredPlan> plans = storePlans(archive.plans(), earlier);
     var images = new ConcurrentSkipListMap<Integer, StoredPartition>();
     Runnable counter = task.counter(count, "partitions");
     InParallel.forEach(
-        List.copyOf(cut),
-        mark -> {
+        List.copyOf(cut.entrySet()),
+        pinned -> {
+          int partition = pinned.getKey();
           images.put(
-              mark.shard().asPartition(),
-              cluster
-                  .transfers()
-                  .upload(
-                      claim,
-                      mark,
-                      earlier.flatMap(it -> it.partition(mark.shard().asPartition()))));
+              partition, upload(pinned.getValue(), earlier.flatMap(it -> it.partition(partition))));
           counter.run();
         });
-
     List<StoredRoadMap> maps = earlier.map(BackupContents::roadMaps).orElse(List.of());
     return new BackupContents(
         cluster.formatLevel(),
@@ -122,12 +115,7 @@ final class StoreUpdate {
           try {
             images.put(
                 partition,
-                cluster
-                    .transfers()
-                    .upload(
-                        claim,
-                        requireSound(pin(partition)),
-                        Optional.ofNullable(earlier.get(partition))));
+                upload(pinSound(partition), Optional.ofNullable(earlier.get(partition))));
           } catch (IOException | BackupRefusedException failure) {
             failures.put(partition, failure);
           }
@@ -198,23 +186,23 @@ final class StoreUpdate {
     return plans;
   }
 
-  private Coverage pin(int partition) throws IOException {
-    return cluster
-        .partitions()
-        .pin(ShardId.only(partition), Timing.CLIENT_COMMIT)
-        .orElseThrow(() -> unavailable(partition));
-  }
-
-  private static IOException unavailable(int partition) {
-    return new IOException("partition %s is unavailable; see 'depot status'".formatted(partition));
-  }
-
-  private static Marks.Mark markOf(Coverage pinned) {
-    return Marks.Mark.of(pinned.entries().getFirst());
+  private StoredPartition upload(Coverage pinned, Optional<StoredPartition> earlier)
+      throws IOException, InterruptedException {
+    return new PartitionUpload(
+            cluster, claim, pinned, earlier.map(StoredPartition::shards).orElseGet(TreeMap::new))
+        .run();
   }
 
   /// Refuses a partition that is being restored, or has lost changes.
-  private Marks.Mark requireSound(Coverage pinned) throws IOException {
+  private Coverage pinSound(int partition) throws IOException {
+    Coverage pinned =
+        cluster
+            .records()
+            .pinPartition(partition, Timing.CLIENT_COMMIT)
+            .map(CoveredResult::coverage)
+            .orElseThrow(() ->
+                new IOException(
+                    "partition %s is unavailable; see 'depot status'".formatted(partition)));
     var unchecked = new AtomicBoolean();
     Optional<String> objection = cluster.records().objectionTo(pinned, () -> unchecked.set(true));
     if (objection.isPresent()) {
@@ -222,6 +210,6 @@ final class StoreUpdate {
     } else if (unchecked.get()) {
       throw new IOException("the catalog does not answer; see 'depot status'");
     }
-    return markOf(pinned);
+    return pinned;
   }
 }

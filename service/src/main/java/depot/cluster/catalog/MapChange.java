@@ -4,10 +4,12 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import depot.cluster.rpc.GroupId;
 import depot.legacy.OldLevels;
+import depot.plan.ShardId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /// A command that changes the [CatalogMap]. Applying one twice is the same as applying it once.
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "change")
@@ -248,7 +250,7 @@ public sealed interface MapChange {
   @JsonTypeName("plan-partitions")
   record PlanPartitions(int partitions) implements MapChange {
     /// Partitions cannot be taken away again, so a mistyped number must not overwhelm the nodes.
-    private static final int MAX_MEAN_REPLICAS_PER_NODE = 2_000;
+    public static final int MAX_MEAN_REPLICAS_PER_NODE = 2_000;
 
     @Override
     public int formatLevel() {
@@ -263,6 +265,12 @@ public sealed interface MapChange {
         throw new IllegalArgumentException(
             "the cluster has or is getting %s partitions, and that number cannot fall to %s"
                 .formatted(map.plannedPartitions(), partitions));
+      } else if (!map.splits().isEmpty()
+          && partitions + 2 * map.splits().size() > ClusterConfig.MAX_GROUPS) {
+        throw new IllegalArgumentException(
+            "splits have added %s shards, so the cluster cannot have over %s partitions"
+                .formatted(
+                    2 * map.splits().size(), ClusterConfig.MAX_GROUPS - 2 * map.splits().size()));
       } else if (!map.formed()) {
         throw new IllegalArgumentException("the cluster is still forming: see 'depot status'");
       }
@@ -299,6 +307,75 @@ public sealed interface MapChange {
               && partitions == map.plannedPartitions()
               && map.unfoundedAdditions().isEmpty();
       return due ? map.with(map.growth().openedAfter(lastPlan)) : map;
+    }
+  }
+
+  /// Plans the children of shards; see [SplitRecord]. A step is skipped if its shard is not
+  /// planned, has a split already, or would take the cluster past [a limit][CatalogMap#splitsLeft].
+  ///
+  /// @param steps each before those of its children
+  @JsonTypeName("split-shards")
+  record SplitShards(List<Split> steps) implements MapChange {
+    public record Split(int partition, int shard, long id, long bytes, long childBytes) {
+      public Split(int partition, int shard, long id) {
+        this(partition, shard, id, 0, 0);
+      }
+
+      public Split {
+        if (partition < 0 || !new ShardId(partition, shard).mayHaveChildren()) {
+          throw new IllegalArgumentException(
+              "shard %s of partition %s cannot split".formatted(shard, partition));
+        }
+      }
+    }
+
+    public SplitShards {
+      steps = List.copyOf(steps);
+    }
+
+    @Override
+    public int formatLevel() {
+      return FormatLevels.RELEASE_0_4;
+    }
+
+    @Override
+    public CatalogMap applyTo(CatalogMap map) {
+      var added = new TreeMap<ShardId, SplitRecord>();
+      for (Split step : steps) {
+        var split =
+            new SplitRecord(
+                step.partition(),
+                step.shard(),
+                step.id(),
+                step.bytes(),
+                step.childBytes(),
+                map.epoch() + 1);
+        ShardId shard = split.parent();
+        if (map.formed()
+            && added.size() < map.splitsLeft()
+            && map.splitOf(shard).isEmpty()
+            && (map.isPlanned(map.groupOf(shard))
+                || (!shard.isRoot() && added.containsKey(shard.parent())))) {
+          added.putIfAbsent(shard, split);
+        }
+      }
+      return map.withSplits(List.copyOf(added.values()));
+    }
+
+    /// Why a step was skipped, if one was.
+    Optional<String> obstacleIn(CatalogMap after) {
+      for (Split step : steps) {
+        var shard = new ShardId(step.partition(), step.shard());
+        Optional<SplitRecord> split = after.splitOf(shard);
+        if (split.isEmpty()) {
+          return Optional.of(
+              "partition %s cannot split: the cluster is still forming, or has %s groups"
+                  .formatted(shard, ClusterConfig.MAX_GROUPS));
+        } else if (split.get().id() != step.id()) {
+          return Optional.of("partition %s has other children already".formatted(shard));
+        }
+      }
+      return Optional.empty();
     }
   }
 

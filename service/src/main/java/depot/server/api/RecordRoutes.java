@@ -66,13 +66,18 @@ public record RecordRoutes(Topology topology, RecordAdministration administratio
         });
   }
 
-  private HttpReply acceptLosses(HttpCall call) throws ArchiveUnavailableException {
+  private HttpReply acceptLosses(HttpCall call)
+      throws ArchiveUnavailableException, InterruptedException {
     Set<Integer> partitions = Set.copyOf(partitionsIn(call));
     call.requireOnlyParameters("acceptRisk");
     requireAcceptedRisk(
         call,
         "plans and backups would take these partitions as they stand, and count as complete without what those lack");
-    return listing(administration.acceptLosses(partitions, Revisions.expectedBy(call)));
+    try {
+      return listing(administration.acceptLosses(partitions, Revisions.expectedBy(call)));
+    } catch (RecordAdministration.SavedTwiceException refusal) {
+      throw new ProblemException(409, String.valueOf(refusal.getMessage()));
+    }
   }
 
   // acceptRisk gains complete plans again; there is no figure for that. Off, because those plans
