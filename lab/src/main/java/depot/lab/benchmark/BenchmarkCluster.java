@@ -122,7 +122,8 @@ final class BenchmarkCluster implements AutoCloseable {
 
   private void connect() throws IOException {
     connection = clusterFile.connect(ClusterConnection.DEFAULT_RETRY_TIMEOUT);
-    newPlaces = new NewPlaceTraffic(new PartitionClient(connection), workload, options.k, seed);
+    newPlaces =
+        new NewPlaceTraffic(new PartitionClient(connection)::save, workload, options.k, seed);
   }
 
   /// Runs `depot generate`, and returns the drops acknowledged for each second that it took.
@@ -220,7 +221,7 @@ final class BenchmarkCluster implements AutoCloseable {
       senders.add(clusterFile.connect(ClusterConnection.DEFAULT_RETRY_TIMEOUT));
       clients.add(new PartitionClient(senders.getLast()));
     } while (clients.size() * MAX_DROPS_PER_SECOND_PER_CLIENT < options.trafficDropsPerSecond);
-    return new LiveTraffic(clients, traffic);
+    return new LiveTraffic(clients.stream().<BatchSaver>map(it -> it::save).toList(), traffic);
   }
 
   /// A plan that starts from no earlier one. If the node that was asked dies, another is.

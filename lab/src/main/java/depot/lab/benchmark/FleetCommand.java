@@ -1,11 +1,12 @@
 package depot.lab.benchmark;
 
 import depot.cli.plans.Share;
-import depot.cluster.rpc.JsonCodec;
+import depot.client.ClusterConnection;
+import depot.client.PartitionClient;
 import depot.formats.PlanFiles;
-import depot.geometry.Points;
-import depot.lab.benchmark.FleetPlansCommand.TrafficRecord;
 import depot.plan.Plan;
+import depot.plan.ShardId;
+import depot.workload.TrafficGenerator;
 import depot.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,32 +16,38 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 
-/// `lab/run fleet`: plans on a cluster of many machines that `depot generate` has filled, and their
-/// check by those machines together. lab/fleet/README.md gives the steps.
+/// `lab/run fleet`: the parts of a run on many machines, which lab/fleet/run puts together.
 @Command(
     name = "fleet",
-    description = "Times plans on many machines, and verifies them there from the seed.",
+    description = "Fills a cluster of many machines, times plans, and verifies them from the seed.",
     mixinStandardHelpOptions = true,
-    subcommands = {FleetPlansCommand.class, FleetShareCommand.class, FleetVerdictCommand.class})
+    subcommands = {
+      FleetFillCommand.class,
+      FleetPlansCommand.class,
+      FleetSettleCommand.class,
+      FleetShareCommand.class,
+      FleetVerdictCommand.class
+    })
 public final class FleetCommand {
   @Option(names = "--workload", scope = ScopeType.INHERIT)
   private String workload = "courier";
 
   @Option(names = "--points", scope = ScopeType.INHERIT)
-  private long points = 12_000_000_000L;
+  private long points = 56_000_000_000L;
 
   @Option(names = "--partitions", scope = ScopeType.INHERIT)
-  private int partitions = 1_000;
+  private int partitions = 600;
 
   @Option(names = "--seed", scope = ScopeType.INHERIT)
   private long seed = 1;
+
+  @Option(names = "--plain", scope = ScopeType.INHERIT, description = "No dates or weights.")
+  private boolean plain;
 
   @Option(
       names = "--record",
@@ -48,54 +55,55 @@ public final class FleetCommand {
       description = "Holds the plans, and what was sent beside them.")
   Path record = Path.of("record");
 
-  Workload workload() {
-    return Workload.named(workload, points, partitions, seed);
+  FleetDrops drops() {
+    return new FleetDrops(Workload.named(workload, points, partitions, seed), plain);
   }
 
-  String workloadName() {
-    return "%s --points %s --partitions %s --seed %s".formatted(workload, points, partitions, seed);
+  /// Holds the number of a share's chunks that were saved, if that is not all of them.
+  Path shortfallFile(Share share) {
+    return record.resolve("%s-of-%s.chunks".formatted(share.number(), share.count()));
   }
 
-  /// Makes one share of the drops again, on all cores, and gives each chunk with its partition.
-  /// Shares are equal however uneven the partitions, and each spans few sites.
-  void forEachChunk(Share share, BiConsumer<Integer, Points> action) {
-    record Chunk(int partition, int number) {}
-    Workload drops = workload();
-    List<Chunk> all =
-        IntStream.range(0, drops.partitions())
-            .boxed()
-            .flatMap(p -> IntStream.range(0, drops.chunkCount(p)).mapToObj(i -> new Chunk(p, i)))
-            .toList();
-    all.subList((int) share.start(all.size()), (int) share.end(all.size())).parallelStream()
-        .forEach(it -> action.accept(it.partition(), drops.chunk(it.partition(), it.number())));
+  /// Holds the Unix time in milliseconds at which a plan was asked for.
+  Path askedFile(Plan plan) {
+    return record.resolve("plan-%s.asked".formatted(plan.id()));
+  }
+
+  TrafficLog openLog(long trafficSeed, ClusterConnection cluster) throws IOException {
+    var client = new PartitionClient(cluster);
+    FleetDrops drops = drops();
+    return new TrafficLog(
+        TrafficLog.file(Files.createDirectories(record), trafficSeed),
+        (partition, id, places) -> client.save(partition, id, drops.arriving(places)));
+  }
+
+  /// Makes a log's batches again. The rate decides when a batch is due, and not what it holds.
+  TrafficGenerator trafficOf(Path log) {
+    return new TrafficGenerator(drops().workload(), 1, TrafficLog.trafficSeed(log));
   }
 
   /// In order of id.
   List<Plan> plans() throws IOException {
     var plans = new ArrayList<Plan>();
-    for (Path file : filesNamed(PlanFiles.PLAN, record)) {
+    for (Path file : filesNamed(PlanFiles.PLAN)) {
       plans.add(PlanFiles.read(file.resolveSibling("")));
     }
     plans.sort(Comparator.comparingLong(Plan::id));
     return plans;
   }
 
-  List<TrafficRecord> trafficRecords() throws IOException {
-    var records = new ArrayList<TrafficRecord>();
-    for (Path file : filesNamed(TrafficRecord.ENDING, record)) {
-      records.add(JsonCodec.decode(Files.readAllBytes(file), TrafficRecord.class));
-    }
-    return records;
-  }
-
-  static Map<Integer, Long> versionsOf(Plan plan) {
-    var versions = new HashMap<Integer, Long>();
-    plan.coverage().entries().forEach(entry -> versions.put(entry.partition(), entry.version()));
+  static Map<ShardId, Long> versionsOf(Plan plan) {
+    var versions = new HashMap<ShardId, Long>();
+    plan.coverage().entries().forEach(entry -> versions.put(entry.shard(), entry.version()));
     return versions;
   }
 
-  static List<Path> filesNamed(String ending, Path directory) throws IOException {
-    try (Stream<Path> files = Files.walk(directory)) {
+  static boolean covers(Map<ShardId, Long> versions, TrafficLog.Batch batch) {
+    return batch.version() <= versions.getOrDefault(ShardId.root(batch.partition()), 0L);
+  }
+
+  List<Path> filesNamed(String ending) throws IOException {
+    try (Stream<Path> files = Files.walk(record)) {
       return files.filter(file -> file.toString().endsWith(ending)).sorted().toList();
     }
   }

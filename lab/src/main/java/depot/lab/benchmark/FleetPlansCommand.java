@@ -3,16 +3,14 @@ package depot.lab.benchmark;
 import depot.cli.common.ClusterOptions;
 import depot.client.ApiRequest;
 import depot.client.ClusterConnection;
-import depot.client.ClusterException;
-import depot.client.PartitionClient;
 import depot.client.PlanClient;
 import depot.cluster.membership.ClusterStatus;
-import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.Timeouts;
 import depot.formats.PlanFiles;
 import depot.plan.Plan;
 import depot.search.Deadline;
 import depot.workload.TrafficGenerator;
+import depot.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -27,8 +25,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,20 +39,10 @@ import tools.jackson.databind.json.JsonMapper;
     description = "Asks for plans while small batches arrive, and records both.",
     mixinStandardHelpOptions = true)
 final class FleetPlansCommand implements Callable<Integer> {
-  /// What one run of this command sent and was told. The times of all runs must be of one clock.
-  ///
-  /// @param askedNanos by the id of the plan
-  record TrafficRecord(
-      long trafficSeed,
-      List<LiveTraffic.Write> writes,
-      List<NewPlaceTraffic.SavedBatch> newPlaces,
-      Map<Long, Long> askedNanos) {
-    static final String ENDING = ".trafficRecord";
-  }
+  private static final int MAX_REFUSALS_IN_A_ROW = 3;
 
-  /// Longer than any outage. A batch that is given up may be saved all the same, and no later plan
-  /// could then be verified from the seed.
-  private static final Duration WRITE_TIMEOUT = Duration.ofMinutes(5);
+  /// How long the batches that are under way at the end may take. `settle` sends the rest again.
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
 
   private static final Duration MAX_OUTAGE = Duration.ofMinutes(4);
 
@@ -66,6 +52,9 @@ final class FleetPlansCommand implements Callable<Integer> {
 
   @Option(names = "--traffic", description = "Drops a second.")
   private double dropsPerSecond = 463;
+
+  @Option(names = "--ramp", description = "Seconds in which the traffic reaches its rate, untimed.")
+  private int rampSeconds;
 
   @Option(names = "--pause", description = "Seconds before each plan.")
   private double pauseSeconds = 1;
@@ -78,76 +67,86 @@ final class FleetPlansCommand implements Callable<Integer> {
       })
   private List<String> plans = List.of("0", "10");
 
-  private final Map<Long, Long> askedNanos = new HashMap<>();
-
   @Override
   public Integer call() throws IOException, InterruptedException {
-    long seed = new Random().nextLong();
-
-    try (var reader = nodes.connect();
-        var writer = nodes.connect(WRITE_TIMEOUT);
-        var traffic =
-            new LiveTraffic(
-                List.of(new PartitionClient(writer)),
-                new TrafficGenerator(fleet.workload(), dropsPerSecond, seed))) {
-      var _ = new PartitionClient(reader).shape();
-      var newPlaces =
-          new NewPlaceTraffic(
-              new PartitionClient(writer), fleet.workload(), fleet.workload().k(), seed);
-      var events = new ArrayList<CompletableFuture<Void>>();
-      for (String plan : plans) {
-        if (plan.startsWith("at:")) {
-          // The pause before the next plan ends then.
-          long dueMillis = (long) (1e3 * (Double.parseDouble(plan.substring(3)) - pauseSeconds));
-          Thread.sleep(Math.max(0, dueMillis - System.currentTimeMillis()));
-        } else if (plan.equals("status")) {
-          timeStatus(reader);
-        } else {
-          Thread.sleep((long) (pauseSeconds * 1e3));
-          events.add(newPlaces.duringPlan(secondsOf(plan)));
-          Deadline patience = Timeouts.after(plan.endsWith(":again") ? MAX_OUTAGE : Duration.ZERO);
-          while (!ask(reader, plan) && !patience.passed()) {
-            Thread.sleep(Duration.ofSeconds(1));
-          }
-        }
+    long seed = new Random().nextLong(Long.MAX_VALUE);
+    Workload workload = fleet.drops().workload();
+    try (var reader = nodes.connect(MAX_OUTAGE);
+        var writer = nodes.connect(MAX_OUTAGE);
+        TrafficLog log = fleet.openLog(seed, writer)) {
+      var newPlaces = new NewPlaceTraffic(log, workload, workload.k(), seed);
+      try (var traffic =
+          new LiveTraffic(List.of(log), new TrafficGenerator(workload, dropsPerSecond, seed))) {
+        traffic.rampUp(rampSeconds);
+        long startNanos = System.nanoTime();
+        boolean answered = askAll(reader, workload.k(), newPlaces);
+        long endNanos = System.nanoTime();
+        int unsaved = traffic.drain(DRAIN_TIMEOUT);
+        print(traffic, startNanos, endNanos, unsaved);
+        return answered ? 0 : 1;
       }
-      try {
-        events.forEach(CompletableFuture::join);
-      } catch (CompletionException failure) {
-        System.out.println("a new place was not saved: " + failure.getCause());
-      }
-      try {
-        var _ = traffic.finish();
-      } catch (IOException failure) {
-        System.out.println(failure.getMessage() + ": " + failure.getCause());
-      }
-      print(traffic.saved());
-      Files.write(
-          Files.createDirectories(fleet.record)
-              .resolve("%x".formatted(seed) + TrafficRecord.ENDING),
-          JsonCodec.encode(
-              new TrafficRecord(seed, traffic.saved(), newPlaces.saved(), askedNanos)));
     }
-    return 0;
   }
 
-  private static void timeStatus(ClusterConnection cluster) throws IOException {
+  /// Returns false if it gave up, since the rest could teach nothing.
+  private boolean askAll(ClusterConnection cluster, int k, NewPlaceTraffic newPlaces)
+      throws IOException, InterruptedException {
+    int refusals = 0;
+    for (String plan : plans) {
+      if (plan.startsWith("at:")) {
+        // The pause before the next plan ends then.
+        long dueMillis = (long) (1e3 * (Double.parseDouble(plan.substring(3)) - pauseSeconds));
+        Thread.sleep(Math.max(0, dueMillis - System.currentTimeMillis()));
+      } else if (plan.equals("status")) {
+        timeStatus(cluster);
+      } else {
+        Thread.sleep((long) (pauseSeconds * 1e3));
+        var _ = newPlaces.duringPlan(secondsOf(plan));
+        Deadline patience = Timeouts.after(plan.endsWith(":again") ? MAX_OUTAGE : Duration.ZERO);
+        boolean answered = ask(cluster, k, plan);
+        while (!answered && !patience.passed()) {
+          Thread.sleep(Duration.ofSeconds(3));
+          answered = ask(cluster, k, plan);
+        }
+        refusals = answered ? 0 : refusals + 1;
+        if (refusals == MAX_REFUSALS_IN_A_ROW || (!answered && plan.endsWith(":again"))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private static void timeStatus(ClusterConnection cluster) {
     long startNanos = System.nanoTime();
-    String state = ClusterStatus.fetch(cluster).state();
-    System.out.printf(
-        Locale.ROOT, "status: %s in %.2f s%n", state, (System.nanoTime() - startNanos) / 1e9);
+    try {
+      ClusterStatus status = ClusterStatus.fetch(cluster);
+      System.out.printf(
+          Locale.ROOT,
+          "status: %s in %.2f s, %,d drops %s%n",
+          status.state(),
+          (System.nanoTime() - startNanos) / 1e9,
+          status.drops(),
+          status.problems().stream().limit(2).toList());
+    } catch (IOException failure) {
+      System.out.println("status: " + failure.getMessage());
+    }
   }
 
   /// Returns whether it got a plan.
-  private boolean ask(ClusterConnection cluster, String asked) throws IOException {
+  private boolean ask(ClusterConnection cluster, int k, String asked) throws IOException {
     double seconds = secondsOf(asked);
     var question =
         new HashMap<String, Object>(
             Map.of(
-                "k", fleet.workload().k(),
-                "seconds", seconds,
-                "fresh", !asked.endsWith(":warm"),
-                "allowPartial", asked.endsWith(":partial")));
+                "k",
+                k,
+                "seconds",
+                seconds,
+                "fresh",
+                !asked.endsWith(":warm"),
+                "allowPartial",
+                asked.endsWith(":partial")));
     Stream.of(asked.split(":", -1))
         .map(word -> word.split("=", 2))
         .filter(field -> field.length == 2)
@@ -163,22 +162,23 @@ final class FleetPlansCommand implements Callable<Integer> {
             .retryingOnly(_ -> false);
     System.out.printf(
         "%s %s: ", LocalTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.SECONDS), asked);
+    long askedMillis = System.currentTimeMillis();
     long startNanos = System.nanoTime();
     try {
       byte[] answer = cluster.send(request).body();
       double waited = (System.nanoTime() - startNanos) / 1e9;
       Plan plan =
           new PlanClient(cluster).get(JsonMapper.shared().readTree(answer).required("id").asLong());
+      Files.writeString(fleet.askedFile(plan), Long.toString(askedMillis));
       PlanFiles.write(plan, fleet.record.resolve("plan-" + plan.id()));
-      askedNanos.put(plan.id(), startNanos);
       print(plan, waited);
       return true;
-    } catch (ClusterException refusal) {
+    } catch (IOException refusal) {
       System.out.printf(
           Locale.ROOT,
           "refused after %.2f s: %s%n",
           (System.nanoTime() - startNanos) / 1e9,
-          refusal.problem());
+          refusal.getMessage());
       return false;
     }
   }
@@ -212,15 +212,26 @@ final class FleetPlansCommand implements Callable<Integer> {
         String.join(", ", steps));
   }
 
-  private static void print(List<LiveTraffic.Write> writes) {
+  /// A batch's wait counts from when it was due.
+  private static void print(LiveTraffic traffic, long startNanos, long endNanos, int unsaved) {
+    List<LiveTraffic.Write> writes = traffic.saved();
+    long drops =
+        writes.stream()
+            .filter(write -> write.savedNanos() >= startNanos && write.savedNanos() < endNanos)
+            .mapToLong(write -> traffic.batch(write).drops().size())
+            .sum();
+    System.out.printf(
+        "%.0f drops a second were saved, and %d batches were not%n",
+        drops * 1e9 / (endNanos - startNanos), unsaved);
     long[] millis =
         writes.stream()
+            .filter(write -> write.dueNanos() >= startNanos)
             .mapToLong(write -> (write.savedNanos() - write.dueNanos()) / 1_000_000)
             .sorted()
             .toArray();
     if (millis.length > 0) {
       System.out.printf(
-          "%d batches saved: median %d ms, p99 %d ms, worst %d ms%n",
+          "%d batches: median %d ms, p99 %d ms, worst %d ms%n",
           millis.length,
           millis[millis.length / 2],
           millis[millis.length * 99 / 100],

@@ -1,8 +1,8 @@
 package depot.lab.benchmark;
 
-import depot.client.PartitionClient;
 import depot.workload.TrafficGenerator;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -26,16 +26,17 @@ final class LiveTraffic implements AutoCloseable {
     }
   }
 
-  private final List<PartitionClient> clients;
+  private final List<BatchSaver> clients;
   private final TrafficGenerator traffic;
   private final Queue<Write> writes = new ConcurrentLinkedQueue<>();
   private final Queue<IOException> failures = new ConcurrentLinkedQueue<>();
   private final ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor();
+  private final Semaphore permits = new Semaphore(MAX_IN_FLIGHT);
   private volatile double pace = 1;
   private volatile boolean stopping;
   private final Thread schedule;
 
-  LiveTraffic(List<PartitionClient> clients, TrafficGenerator traffic) {
+  LiveTraffic(List<BatchSaver> clients, TrafficGenerator traffic) {
     this.clients = clients;
     this.traffic = traffic;
     schedule = Thread.ofPlatform().daemon().start(this::keepSchedule);
@@ -52,6 +53,16 @@ final class LiveTraffic implements AutoCloseable {
       throw new IOException(failures.size() + " writes failed permanently", failures.peek());
     }
     return List.copyOf(writes);
+  }
+
+  /// Sends no more, waits a while for the batches under way, and returns how many are not saved.
+  int drain(Duration timeout) throws InterruptedException {
+    stopping = true;
+    schedule.interrupt();
+    schedule.join();
+    senders.shutdown();
+    var _ = senders.awaitTermination(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    return failures.size() + MAX_IN_FLIGHT - permits.availablePermits();
   }
 
   /// The writes that have been saved so far.
@@ -85,7 +96,6 @@ final class LiveTraffic implements AutoCloseable {
   }
 
   private void keepSchedule() {
-    var permits = new Semaphore(MAX_IN_FLIGHT);
     double paceSoFar = pace;
     long originNanos = System.nanoTime();
     try {
@@ -110,7 +120,7 @@ final class LiveTraffic implements AutoCloseable {
   }
 
   private void send(long number, TrafficGenerator.Batch batch, long dueNanos) {
-    PartitionClient client = clients.get((int) (number % clients.size()));
+    BatchSaver client = clients.get((int) (number % clients.size()));
     try {
       long version = client.save(batch.partition(), batch.id(), batch.drops()).version();
       writes.add(new Write(number, batch.partition(), version, dueNanos, System.nanoTime()));

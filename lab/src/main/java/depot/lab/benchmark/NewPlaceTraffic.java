@@ -1,6 +1,5 @@
 package depot.lab.benchmark;
 
-import depot.client.PartitionClient;
 import depot.geometry.Points;
 import depot.solver.greedy.FarthestFirst;
 import depot.spatial.NearestNeighbourIndex;
@@ -36,7 +35,7 @@ final class NewPlaceTraffic {
   /// A batch that the cluster has acknowledged.
   record SavedBatch(int partition, long version, double[] coordinates) {}
 
-  private final PartitionClient client;
+  private final BatchSaver client;
   private final int partitions;
   private final NewPlaces places;
   private final SplittableRandom random;
@@ -44,7 +43,7 @@ final class NewPlaceTraffic {
   private int searchedPlans;
 
   /// Learns where the drops lie from a sample, so that the cluster is asked for nothing.
-  NewPlaceTraffic(PartitionClient client, Workload workload, int k, long seed) {
+  NewPlaceTraffic(BatchSaver client, Workload workload, int k, long seed) {
     this.client = client;
     this.partitions = workload.partitions();
     this.random = new SplittableRandom(seed);

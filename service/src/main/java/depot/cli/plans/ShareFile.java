@@ -52,11 +52,10 @@ public record ShareFile(Path path, Label label) {
   }
 
   /// Verifies a share, and puts its file in a directory, whole or not at all.
-  public static Path write(Plan plan, Share share, long maxDiscBytes, Pass pass, Path directory)
+  public static Path write(Plan plan, Share share, Verifier verifier, Pass pass, Path directory)
       throws IOException {
     String name = "%s-of-%s%s".formatted(share.number(), share.count(), ENDING);
     Path file = Files.createDirectories(directory).resolve(name);
-    var verifier = new Verifier(plan, maxDiscBytes);
     try (var draft =
         new DraftFile(
             directory.resolve(".%s.%s.draft".formatted(name, ProcessHandle.current().pid())))) {

@@ -168,11 +168,12 @@ public final class VerifyCommand implements Callable<Integer> {
     if (!faults.isEmpty()) {
       return reject(faults, terminal);
     }
+    Plan checked = expected.withRoads(plan);
     Path file =
         ShareFile.write(
-            expected.withRoads(plan),
+            checked,
             own,
-            maxDiscBytes(),
+            new Verifier(checked, maxDiscBytes()),
             pass(plan, own, source, terminal),
             findings);
     terminal.result(

@@ -1,0 +1,8 @@
+# Rehearsing the run on a thousand machines
+
+> One script of steps, a record that survives its sender, and what small fleets settled first
+
+## Questions for separate machines
+
+1. **Does the backfill fit the run?** 56 billion dated, weighted drops in 20 minutes are 47,000 a second for each one-core machine, with TLS, three nodes and a sender on it. A 32-core machine cannot say what those cores, and their network, cost.
+   Smallest fleet: nine data machines, which also show what verifying costs for each drop and plan.
