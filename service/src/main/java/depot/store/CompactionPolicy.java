@@ -12,6 +12,10 @@ final class CompactionPolicy {
   /// Each run is then more than twice the size of all the newer ones together.
   private static final double IDLE_MERGE_RATIO = 0.5;
 
+  /// A backfill then passes over each drop of a shard once while it arrives, and not three times.
+  /// See journal/decisions/backfill-on-one-core.md.
+  private static final int BACKFILL_RATIO_FACTOR = 4;
+
   private static final long MIN_DELETED_BYTES_FOR_CHECKPOINT = 64 << 10;
 
   /// A short disk is worth a checkpoint at once if that frees this part of the partition's size.
@@ -53,7 +57,7 @@ final class CompactionPolicy {
     }
     // A removal may be waiting for disk. The runs after it must not pile up meanwhile.
     List<SortedRun> newer = live.subList(contents.removals.endOfPendingIn(live), live.size());
-    double ratio = isIdle() ? IDLE_MERGE_RATIO : settings.busyMergeRatio();
+    double ratio = isIdle() ? IDLE_MERGE_RATIO : busyRatio(newer);
     return claim(
         RunMerge.choose(newer, ratio, freeBytes)
             .map(chosen -> chosen.excludingPinnedTail(contents.pins.usedAtMillis().keySet())));
@@ -102,6 +106,17 @@ final class CompactionPolicy {
 
   private long deletedSinceCheckpoint() {
     return contents.runs.deletedBytes() - deletedAtCheckpointBytes;
+  }
+
+  /// In a backfill, one of the newest runs has batches that each fill the memtable twice.
+  private double busyRatio(List<SortedRun> runs) {
+    boolean backfill =
+        runs.stream()
+            .skip(Math.max(0, runs.size() - settings.busyMergeRatio()))
+            .anyMatch(run ->
+                run.segment().drops()
+                    >= 2L * settings.memtableDrops() * (run.range().to() - run.range().from()));
+    return settings.busyMergeRatio() * (backfill ? BACKFILL_RATIO_FACTOR : 1);
   }
 
   private boolean isIdle() {

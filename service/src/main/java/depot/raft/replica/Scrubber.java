@@ -10,7 +10,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -23,8 +25,15 @@ final class Scrubber implements AutoCloseable {
   /// For each thread: a terabyte in a day and a half.
   private static final long MAX_BYTES_PER_SECOND = 8 << 20;
 
+  /// A pass over more bytes than this is followed by a rest. Without one, a node with a gigabyte
+  /// would read it from the disk every two minutes, for ever.
+  private static final long MAX_BYTES_WITHOUT_REST = 64 << 20;
+
+  private static final int REST_PER_READING_TIME = 30;
+  private static final Duration MAX_REST = Duration.ofHours(6);
+
   private interface Check {
-    void run(RunningReplica replica) throws IOException, InterruptedException;
+    void run(RunningReplica replica, IntConsumer onRead) throws IOException, InterruptedException;
   }
 
   private final Collection<ReplicaLifecycle> replicas;
@@ -38,17 +47,17 @@ final class Scrubber implements AutoCloseable {
             start(
                 "scrub-names",
                 Timing.Disk.EXISTENCE_SCRUB_DELAY,
-                replica -> replica.diskCheck().checkFilesExist()),
+                (replica, _) -> replica.diskCheck().checkFilesExist()),
             start(
                 "scrub-logs",
                 Timing.Disk.CONTENTS_SCRUB_DELAY,
-                it -> it.diskCheck().checkLogContents(Scrubber::throttle)),
+                (replica, onRead) -> replica.diskCheck().checkLogContents(onRead)),
             start("scrub-state", Timing.Disk.CONTENTS_SCRUB_DELAY, Scrubber::checkState));
   }
 
-  private static void checkState(RunningReplica replica) throws IOException, InterruptedException {
-    replica.diskCheck().checkCheckpointContents(Scrubber::throttle);
-    replica.adapter().machine().scrub(Scrubber::throttle);
+  private static void checkState(RunningReplica replica, IntConsumer onRead) throws IOException, InterruptedException {
+    replica.diskCheck().checkCheckpointContents(onRead);
+    replica.adapter().machine().scrub(onRead);
   }
 
   private static void throttle(int bytes) {
@@ -64,17 +73,29 @@ final class Scrubber implements AutoCloseable {
         delay,
         delay,
         () -> {
+          var read = new LongAdder();
+          IntConsumer onRead =
+              bytes -> {
+                read.add(bytes);
+                throttle(bytes);
+              };
           for (ReplicaLifecycle replica : replicas) {
-            check(replica, check);
+            check(replica, check, onRead);
           }
+          Thread.sleep(restAfter(read.sum()));
         });
   }
 
-  private static void check(ReplicaLifecycle hosted, Check check) throws InterruptedException {
+  static Duration restAfter(long bytesRead) {
+    long seconds = Math.max(0, bytesRead - MAX_BYTES_WITHOUT_REST) / MAX_BYTES_PER_SECOND;
+    return Duration.ofSeconds(Math.min(REST_PER_READING_TIME * seconds, MAX_REST.toSeconds()));
+  }
+
+  private static void check(ReplicaLifecycle hosted, Check check, IntConsumer onRead) throws InterruptedException {
     Optional<RunningReplica> running = hosted.handle().running();
     try {
       if (running.isPresent()) {
-        check.run(running.get());
+        check.run(running.get(), onRead);
       }
     } catch (IOException e) {
       // A replica that has stopped meanwhile may have changed its files.
