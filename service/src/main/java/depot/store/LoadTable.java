@@ -144,7 +144,9 @@ final class LoadTable {
   private void requireNoOverlap(LoadManifest manifest) {
     boolean hasReadings = !manifest.fingerprints().readings().isEmpty();
     for (Load other : (hasReadings ? all : withPeriod).values()) {
-      if (other.claimsRows() && FingerprintRule.refuses(manifest, other)) {
+      if (other.claimsRows()
+          && !other.id().equals(manifest.id())
+          && FingerprintRule.refuses(manifest, other)) {
         refuse(
             "these are the rows of load '%s' of partition %s, so they would count twice. If they are new deliveries, give a new id with --load"
                 .formatted(other.id(), partition));

@@ -81,6 +81,21 @@ class LoadsInStoreTest {
     }
   }
 
+  /// Release 0.3.0 took this opening, and acknowledged the batches after it.
+  @Test
+  void anOldLogMayReopenALoadThatItClosedEarly() throws IOException {
+    LoadManifest load = fingerprinted("1", "e");
+    try (var rig = new StoreFixture(Space.GEO, StoreFixture.TINY)) {
+      rig.store.openLoad(load);
+      save(rig, load, 0);
+      rig.store.closeLoad(load.id(), EntryRules.STRICT);
+
+      assertThat(rig.store.openLoad(load).isOpen()).isTrue();
+      save(rig, load, 1);
+      assertThat(rig.store.statistics().drops()).isEqualTo(2);
+    }
+  }
+
   private static LoadManifest fingerprinted(String digit, String fingerprintDigit) {
     return new LoadManifest(
         digit.repeat(32),

@@ -194,6 +194,18 @@ class PartitionStoreTest {
   }
 
   @Test
+  void aBackfillGathersMoreRunsBeforeItMergesThem() throws IOException {
+    try (var rig = new StoreFixture(Space.GEO, TINY)) {
+      int batches = 0;
+      while (batches < 100 && !rig.store.compact(() -> 1 << 20, () -> {})) {
+        rig.add(rig.draw(random, 2 * TINY.memtableDrops()));
+        batches++;
+      }
+      assertThat(batches).isEqualTo(4 * TINY.busyMergeRatio() + 1);
+    }
+  }
+
+  @Test
   void aMergeWaitsForRoom() throws IOException {
     try (var rig = new StoreFixture(Space.GEO, TINY)) {
       for (int batch = 0; batch < 5; batch++) {

@@ -55,7 +55,8 @@ final class Scrubber implements AutoCloseable {
             start("scrub-state", Timing.Disk.CONTENTS_SCRUB_DELAY, Scrubber::checkState));
   }
 
-  private static void checkState(RunningReplica replica, IntConsumer onRead) throws IOException, InterruptedException {
+  private static void checkState(RunningReplica replica, IntConsumer onRead)
+      throws IOException, InterruptedException {
     replica.diskCheck().checkCheckpointContents(onRead);
     replica.adapter().machine().scrub(onRead);
   }
@@ -91,7 +92,8 @@ final class Scrubber implements AutoCloseable {
     return Duration.ofSeconds(Math.min(REST_PER_READING_TIME * seconds, MAX_REST.toSeconds()));
   }
 
-  private static void check(ReplicaLifecycle hosted, Check check, IntConsumer onRead) throws InterruptedException {
+  private static void check(ReplicaLifecycle hosted, Check check, IntConsumer onRead)
+      throws InterruptedException {
     Optional<RunningReplica> running = hosted.handle().running();
     try {
       if (running.isPresent()) {
