@@ -7,6 +7,7 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.plan.Scope;
+import depot.plan.ShardId;
 import depot.query.AncestryQuery;
 import depot.query.AuditQuery;
 import depot.query.CountQuery;
@@ -89,7 +90,8 @@ public record Cut(
 
   /// The partitions that a complete plan covers and this cut does not.
   public List<Integer> missing() {
-    return absent(drops.partitions(), coverage);
+    SortedSet<Integer> present = coverage.partitions();
+    return drops.partitions().stream().filter(partition -> !present.contains(partition)).toList();
   }
 
   public <R> R ask(PartitionQuery<R> query) {
@@ -103,11 +105,10 @@ public record Cut(
           throw new IllegalStateException(
               "a query covered %s, which is not in its cut".formatted(extra));
         });
-    List<Integer> unanswered = absent(coverage.partitions(), covered.coverage());
+    Set<Integer> unanswered = coverage.partitionsIncompleteIn(covered.coverage());
     if (!unanswered.isEmpty()) {
       throw new UnreachableException(
-          coverage.restrictedTo(Set.copyOf(unanswered)),
-          allowed.fraction() >= OUT_OF_TIME_FRACTION);
+          coverage.restrictedTo(unanswered), allowed.fraction() >= OUT_OF_TIME_FRACTION);
     }
     return covered.result();
   }
@@ -131,14 +132,14 @@ public record Cut(
     return !ancestors(List.of(earlier)).isEmpty();
   }
 
-  /// Those of some earlier cuts whose drops are all in this one. Only the partitions that have
-  /// changed since are asked, and about each earlier cut only once.
+  /// Those of some earlier cuts whose drops are all in this one. Only the shards that have changed
+  /// since are asked, and about each earlier cut only once.
   public List<Coverage> ancestors(List<Coverage> earlier) {
     List<Coverage> candidates = earlier.stream().distinct().filter(coverage::isNotBehind).toList();
     List<Coverage> unknown = candidates.stream().filter(cut -> !ancestry.containsKey(cut)).toList();
     List<Coverage> differences = unknown.stream().map(cut -> cut.differingFrom(coverage)).toList();
-    var changed = new HashSet<Integer>();
-    differences.forEach(difference -> changed.addAll(difference.partitions()));
+    var changed = new HashSet<ShardId>();
+    differences.forEach(difference -> changed.addAll(difference.shards()));
     BitSet diverged =
         changed.isEmpty()
             ? new BitSet()
@@ -178,8 +179,8 @@ public record Cut(
     return new Cut(some, coverage.restrictedTo(some.partitions()), clock, timeoutSeconds);
   }
 
-  Cut restrictedTo(Set<Integer> partitions) {
-    return at(coverage.restrictedTo(partitions));
+  Cut restrictedTo(Set<ShardId> shards) {
+    return at(coverage.restrictedToShards(shards));
   }
 
   /// The coverage, counting only the drops that pass the question's filters.
@@ -242,10 +243,5 @@ public record Cut(
   public AuditFindings audit(Points sites, double beyond) {
     AuditResult result = ask(new AuditQuery(AuditRequest.beyond(sites, beyond)));
     return new AuditFindings(Math.max(beyond, result.radius()), result.drops(drops.space()));
-  }
-
-  private static List<Integer> absent(SortedSet<Integer> expected, Coverage found) {
-    SortedSet<Integer> present = found.partitions();
-    return expected.stream().filter(partition -> !present.contains(partition)).toList();
   }
 }

@@ -2,6 +2,7 @@ package depot.store;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
@@ -11,7 +12,9 @@ import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.plan.Coverage;
 import depot.plan.OpenLoad;
+import depot.plan.ShardId;
 import depot.query.PartitionSnapshot;
+import depot.shard.ShardState;
 import depot.spatial.Area;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -20,7 +23,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -42,6 +44,7 @@ import java.util.function.Supplier;
 /// Safe for any number of threads. Whatever reads a file may throw [DamagedSegmentException].
 public final class PartitionStore implements AutoCloseable {
   /// @param runs the live ones, which every read and every new batch must consult
+  /// @param openLoads shard 0 has those of all the shards, as it last counted them
   public record Statistics(
       long version,
       long drops,
@@ -61,6 +64,7 @@ public final class PartitionStore implements AutoCloseable {
   /// A few seconds of work.
   private static final long MAX_ERASURE_EDGE_TESTS = 200_000_000;
 
+  private final ShardId shard;
   private final int partition;
   private final Space space;
   private final Path directory;
@@ -69,6 +73,7 @@ public final class PartitionStore implements AutoCloseable {
   private final Compactor compaction;
   private final VersionDigests digests;
   private final Remover remover;
+  private final ShardLoads shares;
   private final SnapshotReader snapshots;
   private final StagedImage staged;
   private final Set<PartitionImage> openImages = ConcurrentHashMap.newKeySet();
@@ -76,9 +81,7 @@ public final class PartitionStore implements AutoCloseable {
   private long purgedRemoval;
   private volatile boolean closed;
 
-  /// Opens the state in a checkpoint, which is left as it is. An empty one is version 0.
-  ///
-  /// @param scratch where to make a working directory, on the checkpoints' file system
+  /// Opens a partition's first shard.
   public PartitionStore(
       int partition,
       Space space,
@@ -87,11 +90,27 @@ public final class PartitionStore implements AutoCloseable {
       StoreSettings settings,
       InstantSource clock)
       throws IOException {
-    StoreManifest manifest = StoreManifest.read(partition, checkpoint);
-    this.partition = partition;
+    this(ShardId.root(partition), space, checkpoint, scratch, settings, clock);
+  }
+
+  /// Opens the state in a checkpoint, which is left as it is. An empty one is version 0.
+  ///
+  /// @param scratch where to make a working directory, on the checkpoints' file system
+  public PartitionStore(
+      ShardId shard,
+      Space space,
+      Path checkpoint,
+      Path scratch,
+      StoreSettings settings,
+      InstantSource clock)
+      throws IOException {
+    StoreManifest manifest = StoreManifest.read(shard, checkpoint);
+    this.shard = shard;
+    this.partition = shard.partition();
     this.space = space;
     this.clock = clock;
-    this.directory = Files.createTempDirectory(Files.createDirectories(scratch), partition + "-");
+    this.directory =
+        Files.createTempDirectory(Files.createDirectories(scratch), shard.code() + "-");
     try {
       this.staged = new StagedImage(directory.resolve("staged"), checkpoint);
       this.contents =
@@ -103,14 +122,16 @@ public final class PartitionStore implements AutoCloseable {
     var views = new RemovalViews(settings.heap());
     this.compaction = new Compactor(this, contents, views, directory, settings, clock);
     this.digests = new VersionDigests(this, contents);
-    this.remover = new Remover(contents, space);
-    this.snapshots = new SnapshotReader(partition, contents, digests, views, clock);
+    this.remover = new Remover(contents, space, shard);
+    this.shares = new ShardLoads(contents, remover, shard.isRoot());
+    this.snapshots = new SnapshotReader(shard, contents, digests, views, clock);
   }
 
   /// Makes one change, whose receipt gets a [salt][BatchKey].
   public synchronized <R> R withSalt(Salt salt, Change<R> change)
       throws IOException, InterruptedException {
     contents.salt = Optional.of(salt);
+    contents.keepsLastRemoval = true;
     try {
       return change.make();
     } finally {
@@ -125,11 +146,69 @@ public final class PartitionStore implements AutoCloseable {
 
   /// @throws RefusedException if the load does not take the batch, a restore is under way, or the
   ///   partition would weigh too much
-  public synchronized SaveResult save(BatchPart part, Optional<LoadBatch> inLoad, Drops drops)
+  public SaveResult save(BatchPart part, Optional<LoadBatch> inLoad, Drops drops)
+      throws IOException {
+    return save(part, inLoad, drops, Days.NONE);
+  }
+
+  /// The same in any shard. The caller has checked that the batch [belongs here][WriteRules].
+  ///
+  /// @param expiredAbove the month of the latest expiry in its ancestors
+  public synchronized SaveResult save(
+      BatchPart part, Optional<LoadBatch> inLoad, Drops drops, int expiredAbove)
       throws IOException {
     requireOpen();
     notifyAll();
-    return contents.save(part, inLoad, drops);
+    return contents.save(part, inLoad, drops, expiredAbove);
+  }
+
+  public ShardId shard() {
+    return shard;
+  }
+
+  /// Does not wait for a batch that is being saved.
+  public boolean isSealed() {
+    return contents.state.isSealed();
+  }
+
+  public synchronized ShardState shardState() {
+    return contents.state.withExpiredBefore(contents.expiredBefore);
+  }
+
+  /// The same as a batch sees it. Until a restore has ended, the lack of a receipt proves nothing,
+  /// so no seal shows and no batch passes.
+  public synchronized ShardState shardStateForBatches() {
+    return contents.loads.isRestoring() ? ShardState.OPENED : shardState();
+  }
+
+  public synchronized boolean hasReceipt(Digest id) throws IOException {
+    requireOpen();
+    return contents.find(id).isPresent();
+  }
+
+  /// Takes no new batch id from now on, and deletes the parts of unfinished batches. This makes a
+  /// version, unless it is sealed already.
+  ///
+  /// @param split the id of the catalog's split that has opened its children
+  /// @throws RefusedException if a restore is under way
+  public synchronized void seal(long split) throws IOException {
+    requireOpen();
+    contents.loads.requireNoRestore();
+    if (!contents.state.isSealed()) {
+      notifyAll();
+      contents.seal(split);
+    }
+  }
+
+  public synchronized Optional<Long> versionOfSeal() {
+    return closed ? Optional.empty() : contents.versionOfSeal();
+  }
+
+  /// This makes no version. A root has no ancestors, and records none.
+  public synchronized void recordLineage(long lineage) {
+    if (!shard.isRoot()) {
+      contents.state = contents.state.withLineage(lineage);
+    }
   }
 
   /// Takes a batch back, once all its parts have come again, and ends its load if it has one. A dry
@@ -194,6 +273,22 @@ public final class PartitionStore implements AutoCloseable {
 
   public RemovalResult expire(int before, boolean dryRun) throws IOException {
     return expire(before, dryRun, EntryRules.STRICT);
+  }
+
+  /// Whether an erasure, or its repeat, goes on to the children.
+  public synchronized boolean passesOn(Digest id, List<Polygon> polygons) {
+    return remover.passesOn(id, polygons);
+  }
+
+  /// Does not wait for a batch that is being saved.
+  public UnfinishedWalks unfinishedWalks() {
+    return contents.walks;
+  }
+
+  /// Notes that an erasure, and the expiries up to a month, have reached every leaf. This makes no
+  /// version.
+  public synchronized void finishWalks(Optional<Digest> erasure, int expiredBefore) {
+    contents.walks = contents.walks.without(erasure, expiredBefore);
   }
 
   /// The drops that the erasure with an id has taken; 0 if there is none.
@@ -341,8 +436,10 @@ public final class PartitionStore implements AutoCloseable {
   public synchronized void endPurge(long seal) throws IOException {
     requireOpen();
     notifyAll();
+    contents.keepsLastRemoval = true;
     forgetRemovedPlaces(seal);
     remover.forgetUpTo(seal);
+    contents.loads.rewrite();
     long expiry = remover.lastUnrecordedExpiry();
     if (expiry > 0 && expiry <= seal) {
       contents.notePurgedExpiry(expiry);
@@ -392,7 +489,15 @@ public final class PartitionStore implements AutoCloseable {
           "partition %s kept the drops of an abandoned restore, but not their loads. If these rows are not among them, give a new id with --load"
               .formatted(partition));
     }
+    requireCountedLoads(manifest.restore());
     return contents.loads.open(manifest, contents.version(), rules);
+  }
+
+  /// A sealed root has its backup's loads before they have been counted again.
+  private void requireCountedLoads(boolean forRestore) {
+    if (isSealed() && !forRestore) {
+      contents.loads.requireNoRestore();
+    }
   }
 
   Load openLoad(LoadManifest manifest) {
@@ -403,7 +508,36 @@ public final class PartitionStore implements AutoCloseable {
   ///
   /// @throws RefusedException if there is no such load, or it is an unfinished restore
   public synchronized Load closeLoad(String id, EntryRules rules) {
+    requireCountedLoads(false);
     return contents.loads.close(id, rules);
+  }
+
+  /// Returns the loads of its answer, without their hashes. This makes no new version.
+  ///
+  /// @param purged see [ShardLoads#apply]
+  public synchronized List<Load> applyToLoads(LoadStep step, List<Load> loads, long purged) {
+    if (!shard.isRoot()) {
+      // Its shares are still to come, and no count may pass over them.
+      contents.loads.requireNoRestore();
+    }
+    return shares.apply(step, loads, purged);
+  }
+
+  /// Before a batch of a load, or its retraction: takes over what shard 0 has of that load.
+  public synchronized void followLoad(Load granted) {
+    shares.followGrant(granted);
+  }
+
+  /// Its shares of some loads at a version, however old. Empty if that has not been reached.
+  public synchronized Optional<List<LoadCount>> countLoads(List<String> ids, long version) {
+    return closed || version > contents.version()
+        ? Optional.empty()
+        : Optional.of(shares.count(ids, version));
+  }
+
+  /// The unfinished loads, and those that pins still list.
+  public synchronized List<Load> unsettledLoads() {
+    return contents.loads.unsettled();
   }
 
   /// Adds one to a load's [Load#reopenings].
@@ -461,6 +595,11 @@ public final class PartitionStore implements AutoCloseable {
     restore(restoreId, receipts, loads, EntryRules.STRICT);
   }
 
+  /// For an [ImageBuilder]; see [PartitionContents#restoreShareOf].
+  synchronized void restoreShareOf(Load listed) {
+    contents.restoreShareOf(listed);
+  }
+
   /// Ends a restore. This makes no new version.
   ///
   /// @param version the one that was found complete
@@ -496,14 +635,15 @@ public final class PartitionStore implements AutoCloseable {
   }
 
   /// Takes back all that an open restore has brought: staged files, and from before format level 7
-  /// also drops, receipts and loads. It stays open. One that has ended is left as it is.
+  /// also drops, receipts and loads. It stays open. One that has ended, or whose image is
+  /// installed, is left as it is.
   ///
   /// @param savedDrops how many drops the caller has a copy of
   /// @throws RefusedException if there is no such restore, or it has more drops
   public synchronized void clearRestore(String restoreId, long savedDrops) throws IOException {
     requireOpen();
     Load load = contents.loads.require(restoreId);
-    if (!load.manifest().restore() || !load.isOpen()) {
+    if (!load.manifest().restore() || !load.isOpen() || isSealed()) {
       return;
     } else if (contents.drops() > savedDrops) {
       throw new RefusedException(
@@ -555,40 +695,49 @@ public final class PartitionStore implements AutoCloseable {
     return awaitsImage(restoreId) ? staged.append(chunk) : chunk.fileBytes();
   }
 
-  /// A checkpoint of the staged image, in which the restore is complete. It lasts until this store
-  /// is closed. Empty if the restore has ended.
+  /// A checkpoint of the staged image, in which the restore is complete, or else is still open for
+  /// the children of a sealed root. It lasts until this store is closed. Empty if it awaits none.
   ///
   /// @throws RefusedException if there is no such restore, or some of the image is missing
   public synchronized Optional<Path> assembleImage(String restoreId) throws IOException {
     requireOpen();
-    if (!awaitsImage(restoreId)) {
-      return Optional.empty();
-    }
-    LoadManifest restore = contents.loads.require(restoreId).manifest();
-    return Optional.of(
-        staged.assemble(
-            new Load(
-                partition, restore, Load.State.COMPLETE, restore.rows(), new LinkedHashMap<>())));
+    return awaitsImage(restoreId)
+        ? Optional.of(staged.assemble(shard, contents.loads.require(restoreId).manifest()))
+        : Optional.empty();
   }
 
-  /// Reads the whole staged image, without holding anything up. See [ImageCheck].
+  /// Reads the whole staged image, once, without holding anything up. See [ImageCheck].
   ///
+  /// @return its state, or the shard's own if it awaits none
   /// @throws RefusedException as [#assembleImage] does, and if the image is not sound
-  public void checkImage(String restoreId) throws IOException {
+  public ShardState checkImage(String restoreId) throws IOException {
     try {
-      Optional<Path> image = assembleImage(restoreId);
-      if (image.isPresent()) {
-        Load restore = loads(new LoadQuery("", restoreId, "", "")).getFirst();
-        ImageCheck.requireSound(image.get(), space, restore, directory);
-        DurableFiles.deleteTree(image.get());
+      Optional<Path> image;
+      StagedImage.Check check;
+      Load restore;
+      synchronized (this) {
+        requireOpen();
+        check = staged.check();
+        if (!awaitsImage(restoreId)) {
+          return shardState();
+        } else if (check.passed().isPresent()) {
+          return check.passed().get();
+        }
+        image = assembleImage(restoreId);
+        restore = contents.loads.require(restoreId);
       }
+      ShardState state =
+          ImageCheck.requireSound(image.orElseThrow(), shard, space, restore, directory);
+      DurableFiles.deleteTree(image.get());
+      check.pass(state);
+      return state;
     } catch (RefusedException | UncheckedIOException other) {
       throw other;
     } catch (RuntimeException | InternalError fault) {
       // Whatever these files cause is no damage of this replica.
       throw new RefusedException(
           "what partition %s was sent is not a sound image, so none of it was installed: %s. Run the restore again"
-              .formatted(partition, fault.getMessage()));
+              .formatted(shard, fault.getMessage()));
     }
   }
 
@@ -596,12 +745,29 @@ public final class PartitionStore implements AutoCloseable {
     Load load = contents.loads.require(restoreId);
     if (!load.manifest().restore()) {
       throw new RefusedException("load '%s' is not a restore".formatted(restoreId));
+    } else if (isSealed()) {
+      return false;
     } else if (load.isOpen() && contents.version() > 0) {
       throw new RefusedException(
-          "an earlier release left the restore of partition %s half done, and it cannot go on; restore into a new cluster, or see 'depot admin abandon-restore'"
+          "the restore of partition %s is being abandoned, or an earlier release left it half done, and it cannot go on; restore into a new cluster, or see 'depot admin abandon-restore'"
               .formatted(partition));
     }
     return load.isOpen();
+  }
+
+  /// Ends a restore as it stands, unless it has ended. This makes no new version.
+  ///
+  /// @param sealed whether the caller has found a sealed image installed
+  /// @throws RefusedException if it is no restore, or that is not so
+  public synchronized Load endRestore(String restoreId, boolean sealed) {
+    if (contents.loads.require(restoreId).isOpen() && sealed != isSealed()) {
+      throw new RefusedException("its restore has gone on meanwhile", true);
+    }
+    return finishRestore(restoreId, contents.version());
+  }
+
+  public synchronized boolean isRestoring() {
+    return contents.loads.isRestoring();
   }
 
   public synchronized long version() {
@@ -612,7 +778,7 @@ public final class PartitionStore implements AutoCloseable {
   public synchronized Coverage.Entry pin() {
     contents.pins.use(contents.version(), contents.runs.lastVersion(), clock.millis());
     long digest = digests.remember(contents.version(), contents.digest());
-    return new Coverage.Entry(partition, contents.version(), contents.drops(), digest);
+    return new Coverage.Entry(shard, contents.version(), contents.drops(), digest);
   }
 
   /// Pins a version that can still be read, or renews its pin.
@@ -625,7 +791,7 @@ public final class PartitionStore implements AutoCloseable {
   /// The current version and the loads that are open at it. It pins nothing.
   public synchronized Coverage current() {
     return Coverage.of(
-            new Coverage.Entry(partition, contents.version(), contents.drops(), contents.digest()))
+            new Coverage.Entry(shard, contents.version(), contents.drops(), contents.digest()))
         .withOpenLoads(openLoads().stream().map(Load::asOpenLoad).toList());
   }
 
@@ -665,9 +831,9 @@ public final class PartitionStore implements AutoCloseable {
   }
 
   /// The latest version in a checkpoint that is not above a limit. It only reads.
-  public static VersionDigest latestIn(int partition, Path checkpoint, long limit)
+  public static VersionDigest latestIn(ShardId shard, Path checkpoint, long limit)
       throws IOException {
-    return VersionDigests.latestIn(partition, checkpoint, limit);
+    return VersionDigests.latestIn(shard, checkpoint, limit);
   }
 
   /// Waits until the store has reached a version or is closed, but no longer than `timeout`.
@@ -700,7 +866,7 @@ public final class PartitionStore implements AutoCloseable {
     runs.forEach(SortedRun::retain);
     List<Segment> segments = runs.stream().map(SortedRun::segment).toList();
     return new SnapshotHandle(
-        PartitionSnapshot.of(partition, contents.runs.lastVersion(), segments), runs);
+        PartitionSnapshot.of(shard, contents.runs.lastVersion(), segments), runs);
   }
 
   /// Puts the whole state into an empty directory, as hard links and a manifest. The caller syncs.
@@ -769,6 +935,18 @@ public final class PartitionStore implements AutoCloseable {
     }
   }
 
+  /// The size by which a shard splits: its drops and receipts, without old versions.
+  public synchronized long bytes() {
+    return contents.bytes();
+  }
+
+  /// The free disk that it may need to apply a removal.
+  public synchronized long bytesToRewrite() {
+    return isSealed()
+        ? contents.runs.live().stream().mapToLong(SortedRun::sizeBytes).max().orElse(0)
+        : contents.runs.liveBytes();
+  }
+
   /// Does not wait for a batch that is being saved.
   public int liveRuns() {
     return contents.runs.live().size();
@@ -782,7 +960,10 @@ public final class PartitionStore implements AutoCloseable {
         runs.live().size(),
         runs.liveBytes(),
         runs.retainedBytes(),
-        openLoads().stream().map(Load::asOpenLoad).toList());
+        openLoads().stream()
+            .filter(load -> shard.isRoot() || load.manifest().restore())
+            .map(Load::asOpenLoad)
+            .toList());
   }
 
   /// Deletes the working directory. Open snapshots and checkpoints stay good.

@@ -16,6 +16,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -54,6 +56,23 @@ public final class FleetCommand {
       scope = ScopeType.INHERIT,
       description = "Holds the plans, and what was sent beside them.")
   Path record = Path.of("record");
+
+  @Command(
+      name = "leaves",
+      description = "Prints each number of leaves above 1, and the partitions that need it.")
+  void printLeaves(@Option(names = "--drops-per-leaf", required = true) long dropsPerLeaf) {
+    Workload drops = drops().workload();
+    var byLeaves = new TreeMap<Long, StringJoiner>();
+    for (int partition = 0; partition < partitions; partition++) {
+      long leaves = Math.ceilDiv(drops.drops(partition), dropsPerLeaf);
+      if (leaves > 1) {
+        byLeaves
+            .computeIfAbsent(Long.highestOneBit(2 * leaves - 1), _ -> new StringJoiner(","))
+            .add(Integer.toString(partition));
+      }
+    }
+    byLeaves.forEach((leaves, those) -> System.out.println(leaves + " " + those));
+  }
 
   FleetDrops drops() {
     return new FleetDrops(Workload.named(workload, points, partitions, seed), plain);
@@ -99,7 +118,7 @@ public final class FleetCommand {
   }
 
   static boolean covers(Map<ShardId, Long> versions, TrafficLog.Batch batch) {
-    return batch.version() <= versions.getOrDefault(ShardId.root(batch.partition()), 0L);
+    return batch.version() <= versions.getOrDefault(new ShardId(batch.partition(), batch.shard()), 0L);
   }
 
   List<Path> filesNamed(String ending) throws IOException {

@@ -46,6 +46,9 @@ final class FleetPlansCommand implements Callable<Integer> {
 
   private static final Duration MAX_OUTAGE = Duration.ofMinutes(4);
 
+  /// Beyond its seconds. The cluster promises a plan or a refusal well before that.
+  private static final Duration MAX_PLAN_DELAY = Duration.ofSeconds(30);
+
   @ParentCommand private FleetCommand fleet = new FleetCommand();
 
   @Mixin private ClusterOptions nodes = new ClusterOptions();
@@ -71,7 +74,7 @@ final class FleetPlansCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     long seed = new Random().nextLong(Long.MAX_VALUE);
     Workload workload = fleet.drops().workload();
-    try (var reader = nodes.connect(MAX_OUTAGE);
+    try (var reader = nodes.connect(MAX_PLAN_DELAY);
         var writer = nodes.connect(MAX_OUTAGE);
         TrafficLog log = fleet.openLog(seed, writer)) {
       var newPlaces = new NewPlaceTraffic(log, workload, workload.k(), seed);
@@ -158,7 +161,7 @@ final class FleetPlansCommand implements Callable<Integer> {
                 "application/json",
                 JsonMapper.shared().writeValueAsBytes(question))
             .withHeader("Idempotency-Key", UUID.randomUUID().toString())
-            .withTimeout(Duration.ofMinutes(5).plusSeconds((long) seconds))
+            .withTimeout(MAX_PLAN_DELAY.plusSeconds((long) seconds))
             .retryingOnly(_ -> false);
     System.out.printf(
         "%s %s: ", LocalTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.SECONDS), asked);

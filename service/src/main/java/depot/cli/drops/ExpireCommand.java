@@ -5,6 +5,7 @@ import depot.cli.common.ExitCode;
 import depot.cli.common.Terminal;
 import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
+import depot.client.RemovalClient;
 import depot.formats.ExpectedDrops;
 import depot.geometry.Days;
 import java.io.IOException;
@@ -50,6 +51,9 @@ public final class ExpireCommand implements Callable<Integer> {
     Optional<ExpectedDrops> expected = expect.parse();
     try (Terminal terminal = Terminal.of(spec);
         ClusterConnection connection = cluster.connect()) {
+      if (!dryRun && !new RemovalClient(connection, true).isGuarded()) {
+        throw new IOException(RemovalClient.EXPIRY_AWAITS_UPGRADE);
+      }
       var expiry =
           new RemovalEverywhere(
               connection,

@@ -5,6 +5,7 @@ import depot.cluster.partition.Marks;
 import depot.cluster.partition.Marks.Mark;
 import depot.plan.Coverage;
 import depot.plan.OpenLoad;
+import depot.plan.ShardId;
 import depot.store.RestoreId;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -27,7 +28,7 @@ public record Comparison(PartitionRecords.Snapshot records, Coverage compared, M
   /// covers a restore that the catalog was not told of, as by a client of release 0.1.0.
   SortedSet<Integer> restoring() {
     var restoring = new TreeSet<>(records.restoring());
-    openRestores().forEach(load -> restoring.add(load.partition()));
+    openRestores().forEach(load -> restoring.add(load.holder().partition()));
     return restoring;
   }
 
@@ -42,21 +43,25 @@ public record Comparison(PartitionRecords.Snapshot records, Coverage compared, M
     return missing;
   }
 
-  /// A mark that nothing descends from, for each partition that has lost changes and has none yet.
-  /// A restore has yet to reach the versions of its plans.
+  /// A mark that nothing descends from, for each shard that has lost changes and has none yet. A
+  /// restore has yet to reach the versions of its plans.
   Marks unnotedLosses() {
-    var losses = new TreeMap<Integer, Mark>();
+    var losses = new TreeMap<ShardId, Mark>();
     lacking.list().stream()
         .filter(it -> it.digest() != Mark.ANY_DIGEST)
-        .forEach(it ->
-            losses.put(
-                it.shard().asPartition(), Mark.ofLoss(it.shard().asPartition(), 0, it.digest())));
-    lacking.list().stream()
-        .filter(Mark::standsForLoss)
-        .map(Mark::partition)
-        .forEach(losses::remove);
-    losses.keySet().removeAll(restoring());
+        .forEach(it -> losses.put(it.shard(), Mark.ofLoss(it.shard(), 0, it.digest())));
+    lacking.list().stream().filter(Mark::standsForLoss).map(Mark::shard).forEach(losses::remove);
+    SortedSet<Integer> restoring = restoring();
+    losses.keySet().removeIf(shard -> restoring.contains(shard.partition()));
     return new Marks(List.copyOf(losses.values()));
+  }
+
+  /// The same, as if these partitions had not answered.
+  Comparison without(Set<Integer> partitions) {
+    SortedSet<Integer> rest = compared.partitions();
+    return rest.removeAll(partitions)
+        ? new Comparison(records, compared.restrictedTo(rest), lacking)
+        : this;
   }
 
   /// The versions that a plan may cover.
@@ -66,16 +71,16 @@ public record Comparison(PartitionRecords.Snapshot records, Coverage compared, M
     return compared.restrictedTo(sound);
   }
 
-  /// Records those of the sound versions that are not their partitions' only marks yet.
+  /// Records those of the sound versions that are not their shards' only marks yet.
   RecordCommand.Advance advance() {
     Coverage sound = sound();
-    Map<Integer, List<Mark>> recorded =
-        records.marks().list().stream().collect(Collectors.groupingBy(Mark::partition));
+    Map<ShardId, List<Mark>> recorded =
+        records.marks().list().stream().collect(Collectors.groupingBy(Mark::shard));
     return new RecordCommand.Advance(
         records.serial(),
         new Marks(
             Marks.of(sound).list().stream()
-                .filter(it -> it.version() > 0 && !List.of(it).equals(recorded.get(it.partition())))
+                .filter(it -> it.version() > 0 && !List.of(it).equals(recorded.get(it.shard())))
                 .toList()));
   }
 
@@ -115,13 +120,16 @@ public record Comparison(PartitionRecords.Snapshot records, Coverage compared, M
   private String describeLacking(Mark mark) {
     if (mark.equals(Mark.ofAbandonedRestore(mark.partition()))) {
       return "the restore of partition %s was abandoned".formatted(mark.partition());
+    } else if (mark.standsForLoss() && !mark.shard().isRoot()) {
+      return "shard %s of partition %s, an ancestor of it or the catalog went on from a replica that was behind"
+          .formatted(mark.shard().number(), mark.partition());
     } else if (mark.standsForLoss()) {
-      return "partition %s went on from a replica that was behind".formatted(mark.partition());
+      return "partition %s went on from a replica that was behind".formatted(mark.shard());
     }
     return "version %s of partition %s %s"
         .formatted(
             mark.version(),
-            mark.partition(),
+            mark.shard(),
             compared.versionOf(mark.shard()) < mark.version()
                 ? "is gone"
                 : "has been used again, for other changes");

@@ -38,7 +38,10 @@ final class LeaderForwarder {
           MessageCodec.LOG_ENTRY,
           new MessageCodec<>(PartitionReply::encode, PartitionReply::decode));
 
+  private static final Duration BUSY_PAUSE = Duration.ofMillis(10);
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
+
+  final OverdueSeals overdueSeals = new OverdueSeals();
 
   private final Topology topology;
   private final Peers peers;
@@ -94,13 +97,23 @@ final class LeaderForwarder {
           lastLeader.put(shard, node);
           leaderless.remove(shard);
           searches.noteAnswer(group);
-          return reply.withLeader(node);
+          return reply.withLeader(node).from(shard);
         }
       }
       leaderless.add(shard);
       searches.noteFailure(group);
     }
     return PartitionReply.of(Kind.UNKNOWN, reason);
+  }
+
+  PartitionReply submitDespiteBusy(PartitionCommand command, Deadline deadline)
+      throws InterruptedException {
+    PartitionReply answer = submit(command, deadline);
+    while (answer.kind() == Kind.BUSY && !deadline.passed()) {
+      Thread.sleep(BUSY_PAUSE);
+      answer = submit(command, deadline);
+    }
+    return answer;
   }
 
   /// Waits until a shard that seems to have no leader answers. Those who wait share one command,
@@ -192,9 +205,18 @@ final class LeaderForwarder {
   private PartitionReply submitHere(byte[] encoded, Deadline deadline) throws InterruptedException {
     PartitionCommand command = PartitionCommand.decode(encoded);
     Optional<HostedPartition> here = local.apply(command.shard());
-    return here.isEmpty() || aboveFormatLevel(command)
-        ? PartitionReply.of(Kind.NOT_LEADER, "")
-        : here.get().submit(command, encoded, deadline.timeLeft());
+    if (here.isEmpty() || aboveFormatLevel(command)) {
+      return PartitionReply.of(Kind.NOT_LEADER, "");
+    }
+    Optional<PartitionCommand.Seal> seal = overdueSeals.before(command, here.get(), topology.map());
+    if (seal.isPresent()) {
+      PartitionReply sealed =
+          here.get().submit(seal.get(), seal.get().encode(), deadline.timeLeft());
+      if (sealed.kind() != Kind.DONE) {
+        return sealed;
+      }
+    }
+    return here.get().submit(command, encoded, deadline.timeLeft());
   }
 
   /// Whether some member may be unable to parse it. If only this node's map is behind, the sender

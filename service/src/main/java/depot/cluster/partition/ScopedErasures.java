@@ -2,10 +2,10 @@ package depot.cluster.partition;
 
 import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.Topology;
-import depot.cluster.partition.PartitionCommand.Erase;
 import depot.cluster.partition.PartitionCommand.Ordered;
-import depot.cluster.partition.PartitionCommand.ReadErasureScope;
 import depot.cluster.partition.PartitionReply.Kind;
+import depot.cluster.partition.RemovalCommand.Erase;
+import depot.cluster.partition.RemovalCommand.ReadErasureScope;
 import depot.plan.ShardId;
 import depot.search.Deadline;
 import depot.store.BatchKey;
@@ -16,11 +16,15 @@ import java.util.Optional;
 /// Keeps an erasure that is sent again from the partitions that were added since it was made, which
 /// have no receipt for it. Partition 0 records its [ErasureScope], since only that one is in every
 /// cluster and every backup. The catalog has the latest too, in case that partition loses changes.
-/// A partition is [exempted][PartitionCommand.Exempt] from those when it opens, so that its own
+/// A partition is [exempted][RemovalCommand.Exempt] from those when it opens, so that its own
 /// backup says so. Where an abandoned restore has [lost all that][RestoreGap#ERASURE_IDS], only an
 /// erasure whose id shows it to be new takes drops.
 record ScopedErasures(
-    Topology topology, LeaderForwarder forwarder, String id, ExpectedRevision expected) {
+    Topology topology,
+    LeaderForwarder forwarder,
+    RemovalWalks walks,
+    String id,
+    ExpectedRevision expected) {
   private static final PartitionReply OUT_OF_SCOPE = new PartitionReply(Kind.DONE, 0, 0, 0, "");
 
   PartitionReply submit(Erase erase, Deadline deadline) throws InterruptedException {
@@ -61,8 +65,7 @@ record ScopedErasures(
     }
     var entry = new Ordered(erase);
     PartitionReply reply =
-        forwarder.submit(
-            erase.dryRun() ? entry : new PartitionCommand.AtRevision(expected, entry), deadline);
+        walks.erase(erase.dryRun() ? entry : new LoadCommand.AtRevision(expected, entry));
     if (reply.kind() == Kind.CONFLICT && reply.text().equals(ErasureFence.STALE)) {
       throw new ExpectedRevision.StaleException(reply.version());
     }
@@ -80,9 +83,7 @@ record ScopedErasures(
     PartitionReply found =
         forwarder.submit(new ReadErasureScope(shard, RestoreGap.ERASURE_IDS.key()), deadline);
     if (found.kind() == Kind.DONE && found.drops() > 0) {
-      found =
-          forwarder.submit(
-              new Ordered(new Erase(shard, true, erase.id(), erase.polygons())), deadline);
+      found = walks.erase(new Ordered(new Erase(shard, true, erase.id(), erase.polygons())));
     }
     if (found.kind() != Kind.DONE) {
       return Optional.of(found);
@@ -128,7 +129,7 @@ record ScopedErasures(
       return own;
     }
     return own.drops() > 0
-        ? forwarder.submit(new Ordered(erase), deadline)
+        ? walks.erase(new Ordered(erase))
         : PartitionReply.of(
             Kind.REJECTED,
             "%s, and partition %s may have been added since. Nothing was erased there; to erase what it has now, use a new id"

@@ -23,21 +23,20 @@ final class DropPages {
 
   /// CSV with a count for each place, or for each place and date, and its weight if the page has
   /// any; unless the client accepts a segment.
-  static HttpReply reply(
-      int partition, long version, Optional<Long> digest, Segment page, String accepted) {
-    String named = digest.map("&digest=%016x"::formatted).orElse("");
+  static HttpReply reply(ExportCursor at, Segment page, String accepted) {
     Drops rows = page.toDrops();
     HttpReply reply =
         accepted.contains(PartitionClient.SEGMENT_MEDIA_TYPE)
             ? HttpReply.of(200, PartitionClient.SEGMENT_MEDIA_TYPE, page.bytes().toArray(JAVA_BYTE))
             : HttpReply.of(200, "text/csv", csv(rows));
-    return lastOfFull(rows)
-        .map(last ->
-            "/v1/partitions/%s/drops?version=%s%s&after=%s"
-                .formatted(partition, version, named, last))
-        .map(next -> reply.withHeader("Link", "<%s>; rel=\"next\"".formatted(next)))
-        .orElse(reply)
-        .withHeader("Depot-Version", Long.toString(version));
+    HttpReply named =
+        at.named()
+            ? reply.withHeader(PartitionClient.SHARD_HEADER, Integer.toString(at.shard().number()))
+            : reply;
+    return at.next(lastOfFull(rows))
+        .map(next -> named.withHeader("Link", "<%s>; rel=\"next\"".formatted(next)))
+        .orElse(named)
+        .withHeader("Depot-Version", Long.toString(at.version()));
   }
 
   static double[] cursor(Space space, String text) {

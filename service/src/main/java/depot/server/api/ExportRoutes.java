@@ -2,14 +2,18 @@ package depot.server.api;
 
 import depot.client.PartitionClient;
 import depot.cluster.archive.ArchiveUnavailableException;
+import depot.cluster.archive.PlannedCuts;
+import depot.cluster.archive.RecordCheck;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.DropExporter;
 import depot.cluster.partition.PartitionLeaders;
 import depot.cluster.partition.PartitionReply;
+import depot.cluster.partition.ShardStates;
 import depot.index.Segment;
 import depot.index.SkippedDrops;
 import depot.plan.Coverage;
 import depot.plan.ShardId;
+import depot.query.CoveredResult;
 import depot.runtime.Timing;
 import depot.server.http.HttpCall;
 import depot.server.http.HttpReply;
@@ -19,6 +23,8 @@ import depot.store.Digest;
 import depot.store.LoadQuery;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -29,43 +35,51 @@ public final class ExportRoutes {
   /// A page is up to 7 MB, while it is being made. Once made, it is charged to its caller alone.
   private static final int MAX_PAGES_IN_FLIGHT = 16;
 
-  /// Says why plans treat a pinned partition as missing, if they do.
-  public interface ExportCheck {
-    Optional<String> objectionTo(Coverage pinned, Runnable onUnchecked)
-        throws ArchiveUnavailableException;
-  }
+  private static final int MAX_CUTS = 3;
 
-  private record Wanted(long version, Optional<Long> digest) {}
+  private record ShardVersion(int shard, long version, long drops, String digest) {
+    ShardVersion(Coverage.Entry entry) {
+      this(
+          entry.shard().number(),
+          entry.version(),
+          entry.drops(),
+          HexFormat.of().toHexDigits(entry.digest()));
+    }
+  }
 
   private final Semaphore pagesInFlight = new Semaphore(MAX_PAGES_IN_FLIGHT, true);
   private final Topology topology;
   private final PartitionLeaders leaders;
   private final PartitionRoutes partitions;
   private final DropExporter exporter;
-  private final ExportCheck exportCheck;
+  private final RecordCheck records;
+  private final PlannedCuts plans;
 
   public ExportRoutes(
       Topology topology,
       PartitionLeaders leaders,
       PartitionRoutes partitions,
       DropExporter exporter,
-      ExportCheck exportCheck) {
+      RecordCheck records,
+      PlannedCuts plans) {
     this.topology = topology;
     this.leaders = leaders;
     this.partitions = partitions;
     this.exporter = exporter;
-    this.exportCheck = exportCheck;
+    this.records = records;
+    this.plans = plans;
   }
 
   public void addTo(Router router) {
     router
         .get("/v1/partitions/{p}/receipts", this::receipts)
+        .get("/v1/partitions/{p}/shards", this::shardCut)
         .get("/v1/partitions/{p}/drops", this::export)
         .get("/v1/partitions/{p}/versions/{version}", this::describeVersion);
   }
 
   private HttpReply receipts(HttpCall call) {
-    int partition = partitions.partition(call);
+    ShardId shard = shard(call);
     long version = version(call.query("version").orElse(""));
     Optional<String> after = call.query("after");
     if (!after.stream().allMatch(id -> id.matches("[0-9a-f]{32}"))) {
@@ -76,15 +90,14 @@ public final class ExportRoutes {
         after.map(id -> Digest.read(ByteBuffer.wrap(HexFormat.of().parseHex(id))));
     Optional<byte[]> found =
         call.query("erasures").equals(Optional.of("true"))
-            ? exporter.erasures(partition, version, cursor)
-            : exporter.receipts(partition, version, cursor);
+            ? exporter.erasures(shard, version, cursor)
+            : exporter.receipts(shard, version, cursor);
     return found
         .map(page -> HttpReply.of(200, "application/octet-stream", page))
         .orElseThrow(() ->
             new ProblemException(
                 503,
-                "no replica of partition %s can serve version %s now"
-                    .formatted(partition, version)));
+                "no replica of partition %s can serve version %s now".formatted(shard, version)));
   }
 
   private HttpReply export(HttpCall call) throws InterruptedException {
@@ -101,48 +114,47 @@ public final class ExportRoutes {
   }
 
   private HttpReply describeVersion(HttpCall call) {
-    int partition = partitions.partition(call);
+    ShardId shard = shard(call);
     long version = version(call.path("version"));
-    long current = partitions.pin(partition);
+    long current = currentVersion(shard);
     if (version > current) {
       throw new ProblemException(
           404,
           "partition %s is at version %s, and has no version %s"
-              .formatted(partition, current, version));
+              .formatted(shard, current, version));
     }
     long digest =
         exporter
-            .digest(partition, current, version)
+            .digest(shard, current, version)
             .orElseThrow(() ->
-                new ProblemException(
-                    503, "no replica of partition %s answers".formatted(partition)));
+                new ProblemException(503, "no replica of partition %s answers".formatted(shard)));
     return HttpReply.json(
         200,
         new PartitionClient.VersionInfo(
-            partition, version, HexFormat.of().toHexDigits(digest), current));
+            shard.partition(), version, HexFormat.of().toHexDigits(digest), current));
   }
 
   private HttpReply page(HttpCall call) {
-    int partition = partitions.partition(call);
     double[] after =
         call.query("after")
             .map(text -> DropPages.cursor(topology.map().space(), text))
             .orElse(new double[0]);
     var unchecked = new AtomicBoolean();
-    Wanted wanted =
-        call.query("version")
-            .map(text -> new Wanted(version(text), call.query("digest").map(ExportRoutes::digest)))
-            .orElseGet(() -> pinWhole(call, partition, unchecked));
-    long version = wanted.version();
+    ExportCursor at;
+    try {
+      at = cursor(call, unchecked);
+    } catch (ArchiveUnavailableException e) {
+      throw new ProblemException(503, String.valueOf(e.getMessage()));
+    }
+    ShardId shard = at.shard();
+    long version = at.version();
     Optional<SkippedDrops> skipped =
         call.query("skip")
-            .map(text -> exporter.skip(partition, version, DropPages.dropsToSkip(text, after)));
+            .map(text -> exporter.skip(shard, version, DropPages.dropsToSkip(text, after)));
     return switch (exporter.page(
-        partition, version, wanted.digest(), skipped.map(SkippedDrops::last).orElse(after))) {
+        shard, version, at.digest(), skipped.map(SkippedDrops::last).orElse(after))) {
       case DropExporter.Outcome.Page(Segment page) -> {
-        HttpReply reply =
-            DropPages.reply(
-                partition, version, wanted.digest(), page, call.header("Accept").orElse(""));
+        HttpReply reply = DropPages.reply(at, page, call.header("Accept").orElse(""));
         if (skipped.isPresent()) {
           reply =
               reply.withHeader(
@@ -154,47 +166,204 @@ public final class ExportRoutes {
           throw new ProblemException(
               410,
               "partition %s has merged version %s into later ones, or lost it; only recent plans can be checked"
-                  .formatted(partition, version));
+                  .formatted(shard, version));
       case DropExporter.Outcome.Silent() ->
           throw new ProblemException(
-              503,
-              "no replica of partition %s answers for version %s".formatted(partition, version));
+              503, "no replica of partition %s answers for version %s".formatted(shard, version));
       case DropExporter.Outcome.Unavailable() -> {
-        long current = partitions.pin(partition);
+        long current = currentVersion(shard);
         throw new ProblemException(
             version > current ? 404 : 503,
             "no replica of partition %s, which is at version %s, can serve version %s now"
-                .formatted(partition, current, version));
+                .formatted(shard, current, version));
       }
     };
+  }
+
+  private ExportCursor cursor(HttpCall call, AtomicBoolean unchecked)
+      throws ArchiveUnavailableException {
+    ShardId shard = shard(call);
+    int partition = shard.partition();
+    boolean named = call.query("shard").isPresent();
+    Optional<Long> digest = call.query("digest").map(ExportRoutes::digest);
+    Optional<Long> plan = call.query("plan").map(ExportRoutes::planId);
+    Long version = call.query("version").map(ExportRoutes::version).orElse(null);
+    if (version != null) {
+      // A split partition has no digest, and a link names the shard if there is a choice.
+      boolean mayBeSum = !named && digest.isEmpty() && call.query("after").isEmpty();
+      return mayBeSum && hasSplit(partition)
+          ? atSum(partition, version)
+          : new ExportCursor(
+              shard,
+              version,
+              digest,
+              named,
+              call.query("then").map(ExportRoutes::shardNumber),
+              plan);
+    } else if (digest.isPresent()) {
+      throw new ProblemException(400, "a digest belongs to a version; give 'version' too");
+    }
+    Coverage cut =
+        plan.isEmpty()
+            ? pinWhole(call, partition, unchecked)
+            : plans
+                .ofPlan(partition, plan.get())
+                .orElseThrow(() ->
+                    new ProblemException(
+                        410,
+                        "the archive has no plan %s that covers partition %s"
+                            .formatted(plan.get(), partition)))
+                .cut();
+    if (named) {
+      Coverage.Entry own = cut.entryOf(shard).orElse(new Coverage.Entry(shard, 0, 0, 0));
+      return new ExportCursor(
+          shard,
+          own.version(),
+          Optional.of(own.digest()),
+          true,
+          Optional.empty(),
+          Optional.empty());
+    }
+    int from = call.query("from").map(ExportRoutes::shardNumber).orElse(0);
+    return ExportCursor.in(cut, from, plan)
+        .orElseThrow(() ->
+            new ProblemException(
+                404, "partition %s has no drops from shard %s on".formatted(partition, from)));
+  }
+
+  private boolean hasSplit(int partition) {
+    if (topology.map().shards(partition).size() == 1) {
+      topology.refreshPartitions();
+    }
+    return topology.map().shards(partition).size() > 1;
+  }
+
+  private ExportCursor atSum(int partition, long version) throws ArchiveUnavailableException {
+    return plans
+        .atVersion(partition, version)
+        .flatMap(found -> ExportCursor.in(found.cut(), 0, Optional.of(found.plan())))
+        .orElseThrow(() ->
+            new ProblemException(
+                410,
+                "partition %s has split, and no recent plan has it at version %s. Give 'shard' with that shard's version, or no version for the current drops"
+                    .formatted(partition, version)));
   }
 
   /// An export that names no version promises every batch that was acknowledged before it. Two
   /// replicas cannot prove that without the catalog, so a client that is rescuing drops may waive
   /// it.
-  private Wanted pinWhole(HttpCall call, int partition, AtomicBoolean unchecked) {
-    if (call.query("digest").isPresent()) {
-      throw new ProblemException(400, "a digest belongs to a version; give 'version' too");
-    }
-    Optional<Coverage> confirmed = leaders.pin(ShardId.only(partition), Timing.CLIENT_READ);
+  private Coverage pinWhole(HttpCall call, int partition, AtomicBoolean unchecked)
+      throws ArchiveUnavailableException {
+    Optional<Coverage> confirmed =
+        records.pinPartition(partition, Timing.CLIENT_READ).map(ExportRoutes::withChildrenOfSeals);
     Coverage pinned =
         confirmed
-            .or(() -> rescues(call) ? exporter.unconfirmedCut(partition) : Optional.empty())
+            .or(() -> rescues(call) ? unconfirmedCut(partition) : Optional.empty())
             .orElseThrow(() -> PartitionRoutes.unavailable(partition));
-    Optional<String> reason;
-    try {
-      reason = exportCheck.objectionTo(pinned, () -> unchecked.set(true));
-    } catch (ArchiveUnavailableException e) {
-      throw new ProblemException(503, String.valueOf(e.getMessage()));
-    }
+    Optional<String> reason = records.objectionTo(pinned, () -> unchecked.set(true));
     if (confirmed.isEmpty() && !unchecked.get()) {
       throw PartitionRoutes.unavailable(partition);
     }
     if (reason.isPresent()) {
       throw new ProblemException(409, reason.get()).with("version", pinned.versionOf(partition));
     }
-    Coverage.Entry entry = pinned.entries().getFirst();
-    return new Wanted(entry.version(), Optional.of(entry.digest()));
+    return pinned;
+  }
+
+  /// A shard that has split since the cut began is listed with its children, which it covers at
+  /// version 0. So whoever reads the cut knows of every seal in it.
+  private static Coverage withChildrenOfSeals(CoveredResult<ShardStates> cut) {
+    List<Coverage.Entry> unlisted =
+        cut.coverage().shards().stream()
+            .filter(shard -> cut.result().get(shard).isSealed())
+            .flatMap(shard -> shard.children().stream())
+            .filter(child -> cut.coverage().entryOf(child).isEmpty())
+            .map(child -> new Coverage.Entry(child, 0, 0, 0))
+            .toList();
+    return cut.coverage().disjointUnion(new Coverage(unlisted));
+  }
+
+  /// A backup in files cannot keep an unfinished erasure. So those up to one version of shard 0 are
+  /// finished, and a cut counts once it has shard 0 at that version still.
+  private HttpReply shardCut(HttpCall call) throws InterruptedException {
+    call.requireOnlyParameters();
+    int partition = partitions.partition(call);
+    ShardId root = ShardId.root(partition);
+    var unchecked = new AtomicBoolean();
+    try {
+      Coverage cut = pinWhole(call, partition, unchecked);
+      for (int attempt = 0; attempt < MAX_CUTS; attempt++) {
+        long before = cut.versionOf(root);
+        boolean finished =
+            leaders.walks().finish(partition, Timing.CLIENT_READ).kind()
+                == PartitionReply.Kind.DONE;
+        cut = pinWhole(call, partition, unchecked);
+        if (cut.entries().size() == 1
+            || (cut.versionOf(root) == before && (finished || unchecked.get()))) {
+          HttpReply reply =
+              HttpReply.json(
+                  200,
+                  Map.of(
+                      "partition",
+                      partition,
+                      "shards",
+                      cut.entries().stream().map(ShardVersion::new).toList()));
+          return unchecked.get()
+              ? reply.withHeader(PartitionClient.UNCHECKED_HEADER, "true")
+              : reply;
+        }
+      }
+    } catch (ArchiveUnavailableException e) {
+      throw new ProblemException(503, String.valueOf(e.getMessage()));
+    }
+    throw new ProblemException(
+        503,
+        "partition %s is splitting, or an erasure is under way there; it is safe to ask again"
+            .formatted(partition));
+  }
+
+  private Optional<Coverage> unconfirmedCut(int partition) {
+    List<Optional<Coverage>> shards =
+        topology.map().shards(partition).stream().map(exporter::unconfirmedCut).toList();
+    return shards.stream().allMatch(Optional::isPresent)
+        ? shards.stream().flatMap(Optional::stream).reduce(Coverage::disjointUnion)
+        : Optional.empty();
+  }
+
+  private long currentVersion(ShardId shard) {
+    return leaders
+        .pin(shard, Timing.CLIENT_READ)
+        .orElseThrow(() -> PartitionRoutes.unavailable(shard.partition()))
+        .versionOf(shard);
+  }
+
+  /// Shard 0, unless the query names another.
+  private ShardId shard(HttpCall call) {
+    int partition = partitions.partition(call);
+    int number = call.query("shard").map(ExportRoutes::shardNumber).orElse(0);
+    if (!topology.map().tree(partition).has(number) && !topology.confirmPartitions()) {
+      throw new ProblemException(
+          503,
+          "this node knows of no shard %s in partition %s, and the catalog does not answer"
+              .formatted(number, partition));
+    } else if (!topology.map().tree(partition).has(number)) {
+      throw new ProblemException(404, "partition %s has no shard %s".formatted(partition, number));
+    }
+    return new ShardId(partition, number);
+  }
+
+  private static int shardNumber(String text) {
+    if (!text.matches("\\d{1,9}")) {
+      throw new ProblemException(400, "'%s' is not the number of a shard".formatted(text));
+    }
+    return Integer.parseInt(text);
+  }
+
+  private static long planId(String text) {
+    if (!text.matches("\\d{1,18}")) {
+      throw new ProblemException(400, "'%s' is not the id of a plan".formatted(text));
+    }
+    return Long.parseLong(text);
   }
 
   private static boolean rescues(HttpCall call) {
@@ -203,7 +372,9 @@ public final class ExportRoutes {
 
   /// For a partition whose log does not answer. Empty unless the client is rescuing drops.
   Optional<PartitionReply> rescueLoads(HttpCall call, int partition, LoadQuery query) {
-    return rescues(call) ? exporter.unconfirmedLoads(partition, query) : Optional.empty();
+    return rescues(call)
+        ? exporter.unconfirmedLoads(ShardId.root(partition), query)
+        : Optional.empty();
   }
 
   private static long digest(String text) {

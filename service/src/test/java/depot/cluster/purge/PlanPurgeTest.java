@@ -22,6 +22,7 @@ import depot.geometry.Space;
 import depot.index.Segment;
 import depot.plan.Plan;
 import depot.plan.Question;
+import depot.plan.ShardId;
 import depot.query.LocalDropSource;
 import depot.query.PartitionSnapshot;
 import depot.runtime.Timing;
@@ -87,19 +88,21 @@ class PlanPurgeTest {
     var removals =
         new PlanPurge.Removals() {
           @Override
-          public List<Long> seal(ClusterRemovals found) {
+          public PlanPurge.Seals seal(ClusterRemovals found) {
             Polygon square = Polygon.rectangle(50, 50, 51, 51);
             Polygon town = Polygon.rectangle(-1, -1, 1, 1);
-            found.add(0, new RemovedPlaces(PlaceFilter.EMPTY, Map.of(square, 2L, town, 2L)));
-            erasedLater.forEach(
-                it -> found.add(0, new RemovedPlaces(PlaceFilter.EMPTY, Map.of(it, 5L))));
+            found.add(
+                ShardId.root(0),
+                new RemovedPlaces(PlaceFilter.EMPTY, Map.of(square, 2L, town, 2L)));
+            erasedLater.forEach(it ->
+                found.add(ShardId.root(0), new RemovedPlaces(PlaceFilter.EMPTY, Map.of(it, 5L))));
             steps.add("seal");
-            return List.of(5L);
+            return new PlanPurge.Seals(List.of(5L), List.of());
           }
 
           @Override
-          public void forget(List<Long> seals) {
-            steps.add("forget " + seals);
+          public void forget(PlanPurge.Seals seals) {
+            steps.add("forget " + seals.roots());
           }
         };
     cluster =
