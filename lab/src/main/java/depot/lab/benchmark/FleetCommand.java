@@ -118,7 +118,8 @@ public final class FleetCommand {
   }
 
   static boolean covers(Map<ShardId, Long> versions, TrafficLog.Batch batch) {
-    return batch.version() <= versions.getOrDefault(new ShardId(batch.partition(), batch.shard()), 0L);
+    return batch.version()
+        <= versions.getOrDefault(new ShardId(batch.partition(), batch.shard()), 0L);
   }
 
   List<Path> filesNamed(String ending) throws IOException {

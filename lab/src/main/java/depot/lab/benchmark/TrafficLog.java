@@ -79,7 +79,14 @@ final class TrafficLog implements BatchSaver, AutoCloseable {
             : Arrays.stream(drops.coordinates()).mapToObj(Double::toString).collect(joining(","));
     append(new Batch(partition, id, 0, 0, 0, coordinates));
     BatchAcknowledgment saved = cluster.save(partition, id, drops);
-    append(new Batch(partition, id, saved.shard(), saved.version(), System.currentTimeMillis(), coordinates));
+    append(
+        new Batch(
+            partition,
+            id,
+            saved.shard(),
+            saved.version(),
+            System.currentTimeMillis(),
+            coordinates));
     return saved;
   }
 
