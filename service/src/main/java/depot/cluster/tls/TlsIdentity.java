@@ -39,6 +39,7 @@ record TlsIdentity(Pem certificate, Pem key, Pem authorities) {
   /// by the same rules. That also loads the code before a peer is waiting.
   ///
   /// @throws IllegalArgumentException if a peer that dials `host` would refuse it, or be refused
+  /// @throws IOException if that may pass, since the certificate is not valid at this time
   SSLContext contextFor(String host) throws IOException {
     SSLContext context = TlsContexts.trusting(authorities, keyManagers());
     context.getServerSessionContext().setSessionCacheSize(MAX_CACHED_SESSIONS);
@@ -49,15 +50,25 @@ record TlsIdentity(Pem certificate, Pem key, Pem authorities) {
       if (String.valueOf(e.getMessage()).contains("CertificateVerify")) {
         throw key.keyMismatch(certificate, e);
       }
-      throw new IllegalArgumentException(
+      String refusal =
           "nodes that trust %s would refuse %s with %s: %s"
               .formatted(
                   authorities,
                   host,
                   certificate,
-                  TlsErrorMessages.explain(e).orElse(e.getMessage())),
-          e);
+                  TlsErrorMessages.explain(e).orElse(e.getMessage()));
+      if (!certificate.certificates().stream().allMatch(TlsIdentity::isValidNow)) {
+        // No bad setting: the machine may have started before its clock was set, or a renewal ran.
+        throw new IOException(refusal, e);
+      }
+      throw new IllegalArgumentException(refusal, e);
     }
+  }
+
+  private static boolean isValidNow(X509Certificate certificate) {
+    Instant now = Instant.now();
+    return !now.isBefore(certificate.getNotBefore().toInstant())
+        && !now.isAfter(expiry(certificate));
   }
 
   Instant expiry() {

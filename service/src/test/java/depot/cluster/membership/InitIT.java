@@ -73,6 +73,32 @@ class InitIT {
     }
   }
 
+  @Test
+  void underTlsTheOrderNeedsTheAuthorityAndTheSecret() throws IOException {
+    try (var cluster = TestCluster.up(directory, 3, 1, "--secure")) {
+      String first = cluster.status().identity();
+      cluster.killAll();
+      for (String node : cluster.nodes()) {
+        cluster.wipe(node);
+      }
+      cluster.start(A, B, C);
+      String url = cluster.url(C).toString();
+      String authority = directory.resolve("secrets/ca.crt").toString();
+      String planToken = directory.resolve("secrets/plan-token").toString();
+      String secret = directory.resolve("secrets/secret").toString();
+
+      TestCluster.Run refused =
+          TestCluster.depot(
+              "init", "--url", url, "--ca-file", authority, "--token-file", planToken);
+      assertThat(refused.exitCode()).as(refused.err()).isEqualTo(1);
+      assertThat(refused.err()).contains("token");
+      String said =
+          TestCluster.succeed("init", "--url", url, "--ca-file", authority, "--token-file", secret);
+      cluster.awaitHealthy();
+      assertThat(said).contains(cluster.status().identity()).doesNotContain(first);
+    }
+  }
+
   private static void assertInitIsRefused(TestCluster cluster, String node, String identity)
       throws IOException {
     TestCluster.Run init = TestCluster.depot("init", "--url", cluster.url(node).toString());

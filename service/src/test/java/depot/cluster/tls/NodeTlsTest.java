@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import depot.cli.CommandRun;
 import depot.cli.Shell;
+import depot.cli.common.ExitCode;
 import depot.client.tls.TlsErrorMessages;
 import depot.cluster.CallCancellationCheck;
 import depot.cluster.TestCluster;
@@ -72,10 +73,19 @@ class NodeTlsTest {
     node(ours.certificate(), ours.certificate(), ours.authorities()).complains("no private key");
     node(ours.certificate(), ours.key(), directory).complains("is not a PEM file");
     node(ours.certificate(), ours.key(), directory.resolve("absent")).complains("no such file");
-    node(issuedAfter(Duration.ofDays(-2))).complains("has expired");
-    node(issuedAfter(Duration.ofDays(2))).complains("is not valid yet");
     CommandRun.depot("node", "--dir", directory, "--seeds", HOST, "--tls-key-file", ours.key())
         .complains("all three");
+  }
+
+  /// The unit of systemd starts a node again after any code but 2.
+  @Test
+  void aNodeWhoseClockMayNotBeSetYetStopsSoThatItIsStartedAgain() throws IOException {
+    assertThat(node(issuedAfter(Duration.ofDays(-2))).exits(ExitCode.FAILED).err())
+        .hasLineCount(1)
+        .contains("has expired");
+    assertThat(node(issuedAfter(Duration.ofDays(2))).exits(ExitCode.FAILED).err())
+        .hasLineCount(1)
+        .contains("is not valid yet");
   }
 
   @Test

@@ -2,6 +2,7 @@ package depot.server.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -152,6 +153,19 @@ class HttpServerTest {
   void onlyTheSecretExportsIfThereIsNoExportToken() {
     assertThat(send(head("GET /v1/partitions/0/drops", TOKEN))).contains("needs the export token");
     assertThat(send(head("GET /v1/partitions/0/drops", SECRET))).endsWith("true");
+  }
+
+  /// A bad setting would end the node for good.
+  @Test
+  void aNameThatDoesNotResolveYetIsNoBadSetting() {
+    var unresolved = InetSocketAddress.createUnresolved("not-yet.invalid", 0);
+    var credentials = new Credentials(Optional.of(SECRET), Map.of());
+
+    assertThatIOException()
+        .isThrownBy(() ->
+            new HttpServer(
+                unresolved, credentials, Optional.empty(), router, new PrometheusRegistry()))
+        .withMessageContaining("cannot resolve");
   }
 
   @Test
