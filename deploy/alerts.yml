@@ -20,6 +20,30 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} groups have no leader, so batches or plans are refused. 'depot status' names them."
+      - alert: DepotDegraded
+        # Only the catalog's leader has depot_status_*, and it may change.
+        expr: max(last_over_time(depot_status_state{state="degraded"}[2m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster has been degraded for 15 minutes. 'depot status' lists the problems."
+      - alert: DepotCopiesMissing
+        expr: max(last_over_time(depot_status_missing_copies[2m])) > 0
+        for: 1h
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} copies have not been replaced for an hour. 'depot status' says why."
+      - alert: DepotDataLost
+        expr: max(depot_status_partitions_with_losses + depot_status_lost_plans) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Partitions have lost changes, or plans have no copy left. 'depot status' says what to do."
+      - alert: DepotLoadLeftOpen
+        expr: max(last_over_time(depot_status_open_loads[2m])) > 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "Some load has been open for six hours, so plans may cover part of a file. See 'depot loads'."
       - alert: DepotReplicaFailed
         expr: depot_replicas{phase="failed"} > 0
         for: 1m

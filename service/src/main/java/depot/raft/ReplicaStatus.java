@@ -49,7 +49,17 @@ public record ReplicaStatus(
   ///   replica is still catching up; at most the time since the leader first called it, unless the
   ///   leader took over from it
   /// @param slow whether it has lately been slow to sync, and so should not lead
-  public record Follower(RaftMember peer, long lagEntries, Duration silence, boolean slow) {}
+  /// @param holdsCommitted whether it has synced every committed entry. Release 0.3.0 does not say
+  public record Follower(
+      RaftMember peer,
+      long lagEntries,
+      Duration silence,
+      boolean slow,
+      Optional<Boolean> holdsCommitted) {
+    public Follower(RaftMember peer, long lagEntries, Duration silence, boolean slow) {
+      this(peer, lagEntries, silence, slow, Optional.empty());
+    }
+  }
 
   public ReplicaStatus {
     members = List.copyOf(members);

@@ -67,6 +67,16 @@ class MonitoringIT {
               assertThat(value(api, "sum(depot_drops)")).isEqualTo(3);
               assertThat(value(api, "depot_plan_radius")).isEqualTo(plan.radius());
               assertThat(value(api, "depot_plan_factor")).isEqualTo(plan.factor());
+              assertThat(value(api, "sum(depot_status_state{state='healthy'})")).isEqualTo(1);
+              assertThat(value(api, "sum(depot_status_missing_copies)")).isZero();
+            });
+
+        cluster.kill(cluster.nodes().getLast());
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .untilAsserted(() -> {
+              assertThat(value(api, "sum(depot_status_state{state='degraded'})")).isEqualTo(1);
+              assertThat(value(api, "sum(depot_status_missing_copies)")).isGreaterThanOrEqualTo(3);
             });
       } finally {
         prometheus.destroyForcibly().waitFor();

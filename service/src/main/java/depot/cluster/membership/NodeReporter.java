@@ -2,10 +2,12 @@ package depot.cluster.membership;
 
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.FormatLevels;
+import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRecord;
 import depot.cluster.catalog.NodeRole;
+import depot.cluster.rpc.Crowd;
 import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcMethod;
@@ -27,16 +29,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /// Produces this node's report and collects those of others. Reports are sent only on request.
 public final class NodeReporter {
   static final RpcMethod<GroupId, OneReplica> REPLICA_STATUS =
       RpcMethod.of("node.replica", GroupId.class, OneReplica.class);
-
-  private static final long FIRST_RECOUNT_MILLIS = 60;
-  private static final long LAST_RECOUNT_MILLIS = 960;
 
   /// Our clients wait 15 s for a reply.
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(12);
@@ -69,7 +69,7 @@ public final class NodeReporter {
     this.replicas = replicas;
     this.partitions = partitions;
     this.directory = directory;
-    this.collector = new StatusCollector(transport, this::own);
+    this.collector = new StatusCollector(transport, cache.self(), this::usable, this::own);
     this.storedLoads = new StoredLoadSurvey(transport, cache, replicas, partitions);
     transport.serve(REPLICA_STATUS, (group, _) -> new OneReplica(status(group)));
   }
@@ -96,6 +96,12 @@ public final class NodeReporter {
         Optional.of(Release.VERSION),
         Optional.of(stuckNewcomers).filter(nodes -> !nodes.isEmpty()),
         starting);
+  }
+
+  public boolean leadsCatalog() {
+    return status(GroupId.CATALOG)
+        .filter(it -> it.phase() == ReplicaStatus.Phase.LEADING)
+        .isPresent();
   }
 
   /// The node has started the replicas on its disk.
@@ -207,23 +213,29 @@ public final class NodeReporter {
   /// within [#STATUS_TIMEOUT] is listed as a problem.
   public ClusterStatus cluster() {
     Deadline limit = Timeouts.after(STATUS_TIMEOUT);
-    Deadline lastRecount = Timeouts.after(STATUS_TIMEOUT.dividedBy(3));
     CatalogMap map = cache.map();
-    var copies = new ReplicaCopies(map, of(map.members()));
-    // Under traffic a follower is always a little behind, so it is given a short time to reach the
-    // index that its leader had reported.
-    for (long millis = FIRST_RECOUNT_MILLIS;
-        millis <= LAST_RECOUNT_MILLIS && !lastRecount.passed() && !copies.behind().isEmpty();
-        millis *= 2) {
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
-      copies.update(of(copies.behind()));
-    }
+    // In a crowd this takes as long as the reports. It stands if every group proves to be led.
+    Optional<CompletableFuture<ClusterStatus.Records>> early =
+        Crowd.isCrowd(map.nodeRecords().size()) && map.formed()
+            ? Optional.of(inBackground(() -> records(map, _ -> true, limit)))
+            : Optional.empty();
+    ReplicaCopies copies = CopySurvey.of(map, this::of);
+    Predicate<GroupId> isLed = group -> copies.leader(group).isPresent();
     Map<Integer, List<OpenLoad>> stored = storedLoads.run(map, copies, this::endpointOf);
     Optional<PlanCopies> plans = planCopies(copies, limit);
     ClusterStatus.Records records =
-        plans.isPresent() ? records(map, copies, limit) : ClusterStatus.Records.NOTHING_FOUND;
+        plans.isEmpty()
+            ? ClusterStatus.Records.NOTHING_FOUND
+            : early
+                .filter(_ -> map.assignments().stream().map(GroupAssignment::group).allMatch(isLed))
+                .map(CompletableFuture::join)
+                .orElseGet(() -> records(map, isLed, limit));
     return ClusterStatus.of(map, copies, plans, records, partitions.clockProblem(), transport::url)
         .withStoredLoads(stored);
+  }
+
+  private static <T> CompletableFuture<T> inBackground(Supplier<T> step) {
+    return CompletableFuture.supplyAsync(step, Thread::startVirtualThread);
   }
 
   private static <T> T within(Deadline limit, Callable<T> step) throws IOException {
@@ -236,7 +248,7 @@ public final class NodeReporter {
     }
   }
 
-  private ClusterStatus.Records records(CatalogMap map, ReplicaCopies copies, Deadline limit) {
+  private ClusterStatus.Records records(CatalogMap map, Predicate<GroupId> isLed, Deadline limit) {
     if (!cache.isServed()) {
       return new ClusterStatus.Records(List.of(), FormatLevels.notServed(map.formatLevel()));
     }
@@ -246,8 +258,7 @@ public final class NodeReporter {
               limit,
               () ->
                   partitions.missing(shard ->
-                      shard.partition() >= map.partitions()
-                          || copies.leader(map.groupOf(shard)).isPresent())),
+                      shard.partition() >= map.partitions() || isLed.test(map.groupOf(shard)))),
           Optional.empty());
     } catch (IOException silent) {
       return new ClusterStatus.Records(
@@ -273,7 +284,18 @@ public final class NodeReporter {
 
   /// The reports of those that answer, by name.
   Map<String, NodeReport> of(List<Member> nodes) {
-    return collector.of(nodes.stream().map(announcements::actual).toList());
+    return of(nodes, Timeouts.CALL);
+  }
+
+  private Map<String, NodeReport> of(List<Member> nodes, Duration timeout) {
+    return collector.of(nodes.stream().map(announcements::actual).toList(), timeout);
+  }
+
+  private List<Member> usable() {
+    return cache.map().nodeRecords().stream()
+        .filter(NodeRecord::usable)
+        .map(record -> announcements.actual(record.member()))
+        .toList();
   }
 
   Optional<NodeReport> of(Member node) {

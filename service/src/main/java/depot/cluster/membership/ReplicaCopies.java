@@ -12,17 +12,20 @@ import depot.raft.ReplicaStatus.Phase;
 import depot.runtime.Timing;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /// Counts each group's real copies, from the nodes' reports.
 ///
 /// A copy is a running replica that the group's leader has as a member, and that has applied all
-/// that any replica had when first asked. A replica applies only what it has synced. Copies are
-/// counted by the machines on which the nodes say that they run, so an old map can only make the
-/// count too low.
+/// that any replica had when first asked, or that the leader knows to have synced every committed
+/// entry. A replica applies only what it has synced. Copies are counted by the machines on which
+/// the nodes say that they run, so an old map can only make the count too low.
 final class ReplicaCopies {
   private final CatalogMap map;
   private final Map<String, NodeReport> reports;
@@ -32,6 +35,11 @@ final class ReplicaCopies {
   ReplicaCopies(CatalogMap map, Map<String, NodeReport> firstReports) {
     this.map = map;
     this.reports = new HashMap<>();
+    add(firstReports);
+  }
+
+  /// Takes the first reports of some nodes.
+  void add(Map<String, NodeReport> firstReports) {
     update(firstReports);
     for (NodeReport report : firstReports.values()) {
       for (Held held : report.replicas()) {
@@ -87,15 +95,60 @@ final class ReplicaCopies {
     return Optional.ofNullable(leaders.get(group));
   }
 
-  /// The nodes with a running replica that has not reached its group's required index, in order of
-  /// name.
-  List<Member> behind() {
+  /// The nodes whose next report may be better, in order of name: those that lag, and those of a
+  /// group that has a running majority and no leader, as if it was just being handed over.
+  ///
+  /// @param orApplying also those that hold every entry, and have yet to apply some
+  List<Member> unsettled(boolean orApplying) {
     return map.assignments().stream()
-        .filter(group -> leader(group.group()).isPresent())
-        .flatMap(group -> group.target().stream().filter(node -> lags(group.group(), node)))
+        .flatMap(group -> unsettled(group, orApplying))
         .distinct()
         .sorted()
         .map(node -> map.requireNode(node).member())
+        .toList();
+  }
+
+  private Stream<String> unsettled(GroupAssignment group, boolean orApplying) {
+    GroupId id = group.group();
+    if (leader(id).isPresent()) {
+      return group.target().stream()
+          .filter(node -> orApplying ? hasAppliedLess(id, node) : lags(id, node));
+    }
+    List<String> running =
+        group.hosts().stream().filter(node -> running(id, node).isPresent()).toList();
+    return 2 * running.size() > group.replicas().size() ? running.stream() : Stream.empty();
+  }
+
+  /// The members that have not answered, and may only be slow. That is ruled out if nobody hears
+  /// such a node in Raft either, and a leader misses it, it is away, or its whole zone is silent.
+  List<Member> silentButNotMissed() {
+    var heard = new HashSet<String>();
+    var missed = new HashSet<String>();
+    for (GroupAssignment group : map.assignments()) {
+      Optional<ReplicaStatus> led = leader(group.group()).flatMap(it -> status(group.group(), it));
+      if (led.isPresent()) {
+        missed.addAll(group.replicas());
+        led.get().followers().stream()
+            .filter(follower -> !isSilent(follower))
+            .forEach(follower -> heard.add(follower.peer().id()));
+      } else {
+        group.hosts().stream()
+            .flatMap(node -> running(group.group(), node).flatMap(ReplicaStatus::leader).stream())
+            .forEach(leader -> heard.add(leader.id()));
+      }
+    }
+    Set<String> liveZones =
+        map.members().stream()
+            .filter(node -> reports.containsKey(node.id()))
+            .map(Member::zone)
+            .collect(Collectors.toSet());
+    return map.members().stream()
+        .filter(node -> !reports.containsKey(node.id()))
+        .filter(node ->
+            heard.contains(node.id())
+                || !(missed.contains(node.id())
+                    || map.requireNode(node.id()).away()
+                    || !liveZones.contains(node.zone())))
         .toList();
   }
 
@@ -161,16 +214,43 @@ final class ReplicaCopies {
 
   /// At rest it lacks no entry, and yet the group would not outlive the loss of another replica.
   private boolean isSilentToLeader(GroupId group, String node) {
+    return asFollower(group, node).anyMatch(ReplicaCopies::isSilent);
+  }
+
+  private static boolean isSilent(ReplicaStatus.Follower follower) {
+    return follower.silence().compareTo(Timing.Raft.QUORUM_TIMEOUT) > 0;
+  }
+
+  private Stream<ReplicaStatus.Follower> asFollower(GroupId group, String node) {
     return leader(group).flatMap(leader -> status(group, leader)).stream()
         .flatMap(status -> status.followers().stream())
-        .anyMatch(follower ->
-            follower.peer().id().equals(node)
-                && follower.silence().compareTo(Timing.Raft.QUORUM_TIMEOUT) > 0);
+        .filter(follower -> follower.peer().id().equals(node));
   }
 
   private boolean lags(GroupId group, String node) {
+    return hasAppliedLess(group, node) && !isVouchedFor(group, node);
+  }
+
+  private boolean hasAppliedLess(GroupId group, String node) {
     return running(group, node)
         .filter(it -> it.appliedIndex() < requiredIndexes.getOrDefault(group, 0L))
+        .isPresent();
+  }
+
+  /// A leader has every committed entry, and knows who else has, unless there is a later term.
+  private boolean isVouchedFor(GroupId group, String node) {
+    long latestTerm =
+        map.assignment(group).stream()
+            .flatMap(it -> it.hosts().stream())
+            .flatMap(host -> running(group, host).stream())
+            .mapToLong(ReplicaStatus::term)
+            .max()
+            .orElse(0);
+    return leader(group)
+        .filter(leader -> status(group, leader).orElseThrow().term() == latestTerm)
+        .filter(leader ->
+            leader.equals(node)
+                || asFollower(group, node).anyMatch(it -> it.holdsCommitted().orElse(false)))
         .isPresent();
   }
 

@@ -357,10 +357,15 @@ public final class RunningReplica {
     for (RaftMember member : members) {
       LogSender sender = adapter.senders().get(member.id());
       if (leading && sender != null) {
+        boolean holdsCommitted = log().getLastCommittedIndex() <= sender.acknowledgedIndex();
         long lag = log().getFlushIndex() - sender.acknowledgedIndex();
         followers.add(
             new ReplicaStatus.Follower(
-                member, Math.max(0, lag), sender.timeSinceContact(), sender.isFollowerSlow()));
+                member,
+                Math.max(0, lag),
+                sender.timeSinceContact(),
+                sender.isFollowerSlow(),
+                Optional.of(holdsCommitted)));
       }
     }
     return new ReplicaStatus(

@@ -40,7 +40,8 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/// `/healthz`, `/readyz` and `/metrics`: this node alone, answered without the network.
+/// `/healthz`, `/readyz` and `/metrics`: this node alone, but for [StatusMetrics]. None waits for
+/// the network.
 public final class ProbeRoutes {
   private final PrometheusRegistry metrics;
   private final Supplier<Optional<String>> problem;
@@ -74,6 +75,7 @@ public final class ProbeRoutes {
 
   /// Adds the metrics of a node that has found its cluster.
   public void measure(Topology topology, NodeReporter reports) {
+    new StatusMetrics(reports::leadsCatalog, reports::cluster).addTo(metrics);
     gauge("depot_map_epoch", "The epoch of this node's map", () -> (double) topology.map().epoch());
     gauge(
         "depot_groups",

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.Member;
+import depot.cluster.rpc.Timeouts;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -15,13 +16,13 @@ import org.junit.jupiter.api.Test;
 class StatusCollectorTest {
   private final FakeNetwork network = new FakeNetwork(400, 1);
   private final List<StatusCollector> collectors =
-      network.members().stream().map(this::collectorOn).toList();
+      network.members().stream().map(node -> collectorOn(network, node)).toList();
 
   @Test
   void everyLiveNodeReportsThoughAggregatorsAreDeadAndNoNodeCallsMany() {
     network.dead.addAll(List.of("n20", "n40", "n59", "n61"));
 
-    var reports = collectors.get(1).of(network.members());
+    var reports = collectors.get(1).of(network.members(), Timeouts.CALL);
 
     assertThat(reports).hasSize(396).doesNotContainKeys("n20", "n40", "n59", "n61");
     reports.forEach((node, report) -> assertThat(report.problem()).contains(node));
@@ -32,7 +33,7 @@ class StatusCollectorTest {
 
   @Test
   void whileAllAnswerNoNodeConnectsToMoreThanSixteen() {
-    assertThat(collectors.get(399).of(network.members())).hasSize(400);
+    assertThat(collectors.get(399).of(network.members(), Timeouts.CALL)).hasSize(400);
 
     assertThat(
             network.sent.stream()
@@ -41,9 +42,33 @@ class StatusCollectorTest {
         .allMatch(callees -> callees.size() <= 16);
   }
 
-  private StatusCollector collectorOn(Member node) {
+  @Test
+  void noNodeOfASilentZoneIsAskedToHelpSoEachIsAskedOnce() {
+    var zones = new FakeNetwork(900, 1, 3);
+    List<StatusCollector> all = zones.members().stream().map(it -> collectorOn(zones, it)).toList();
+    zones.members().stream()
+        .filter(node -> node.zone().equals("z1"))
+        .forEach(node -> zones.dead.add(node.id()));
+
+    assertThat(all.getFirst().of(zones.members(), Timeouts.CALL)).hasSize(600);
+
+    assertThat(zones.sent).filteredOn(call -> zones.dead.contains(call.to())).hasSize(300);
+    assertThat(zones.sent.stream().collect(groupingBy(FakeNetwork.Sent::from, counting())).values())
+        .allMatch(calls -> calls <= 32);
+  }
+
+  @Test
+  void everyLiveNodeReportsThoughEveryHelperIsDead() {
+    network.members().stream().skip(1).limit(390).forEach(node -> network.dead.add(node.id()));
+
+    assertThat(collectors.getFirst().of(network.members(), Timeouts.CALL)).hasSize(10);
+  }
+
+  private static StatusCollector collectorOn(FakeNetwork network, Member node) {
     return new StatusCollector(
         network.transportOf(node.id()),
+        node,
+        network::members,
         () ->
             new NodeReport(
                 node.machine(),
