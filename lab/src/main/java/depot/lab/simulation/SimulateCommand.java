@@ -55,6 +55,13 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "Plants these bugs in turn, or all, and fails unless each is found.")
   private @Nullable List<SimulatedBug> bugs;
 
+  @Option(
+      names = "--crowd",
+      paramLabel = "NODES",
+      description =
+          "Runs one seed of so many nodes, 100 or more, whose calls and handshakes cost time.")
+  private @Nullable Integer crowd;
+
   @Option(names = "--jvms", description = "How many seeds run at once.")
   private int jvms = Runtime.getRuntime().availableProcessors();
 
@@ -65,6 +72,13 @@ public final class SimulateCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Path directory = Files.createTempDirectory(parent, "depot-simulation");
     try {
+      if (crowd != null) {
+        var launcher = new SimulationLauncher(directory, Optional.empty());
+        return summarize(
+            replay == null
+                ? launcher.runCrowd(crowd, firstSeed, "off", SimulateCommand::print)
+                : launcher.runCrowd(crowd, replay, logLevel, SimulateCommand::print));
+      }
       if (replay != null) {
         var launcher =
             new SimulationLauncher(

@@ -49,6 +49,24 @@ final class SimulatedCluster {
       int partitions,
       Space space,
       Duration repairDelay) {
+    /// In a crowd, the seeds hold the catalog, the first of them plan, and the others hold the
+    /// data.
+    List<NodeRole> rolesOf(int node) {
+      if (Crowd.isCrowd(nodes)) {
+        return node < planners
+            ? List.of(NodeRole.CATALOG, NodeRole.PLANNER)
+            : List.of(node < seeds ? NodeRole.CATALOG : NodeRole.DATA);
+      }
+      boolean plans = node >= nodes - planners;
+      return Arrays.stream(NodeRole.values())
+          .filter(it -> plans || it != NodeRole.PLANNER)
+          .toList();
+    }
+
+    int dataNodes() {
+      return Crowd.isCrowd(nodes) ? nodes - seeds : nodes;
+    }
+
     static Shape draw(RandomGenerator random) {
       int nodes = random.nextInt(4, 9);
       return new Shape(
@@ -108,9 +126,7 @@ final class SimulatedCluster {
 
   private NodeSettings settingsOf(SimulatedMachine machine) {
     String name = machine.name();
-    boolean plans = machines.indexOf(machine) >= shape.nodes - shape.planners;
-    List<NodeRole> roles =
-        Arrays.stream(NodeRole.values()).filter(role -> plans || role != NodeRole.PLANNER).toList();
+    List<NodeRole> roles = shape.rolesOf(machines.indexOf(machine));
     return new NodeSettings(
         "simulated",
         new Member(name, name, PORT, PORT + 1, name, roles, List.of())
@@ -121,7 +137,7 @@ final class SimulatedCluster {
             .limit(shape.seeds)
             .map(seed -> new RpcEndpoint(RpcEndpoint.ANY_NODE, seed.name(), PORT))
             .toList(),
-        Optional.of(new ClusterConfig(shape.space, shape.partitions, 3, shape.nodes)),
+        Optional.of(new ClusterConfig(shape.space, shape.partitions, 3, shape.dataNodes())),
         new Credentials(Optional.empty(), Map.of()),
         AllowedHosts.LOCAL,
         Optional.empty(),
@@ -142,7 +158,7 @@ final class SimulatedCluster {
           Router router,
           Supplier<Crowd> crowd,
           PrometheusRegistry metrics) {
-        process.machine().listener = new SimulatedHttpServer(process, router, report);
+        process.machine().listener = new SimulatedHttpServer(process, router, crowd, report);
         return () -> {};
       }
 

@@ -15,7 +15,11 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandler;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +33,8 @@ import javax.net.ssl.SSLSession;
 /// The JDK's HTTP client, over the [SimulatedNetwork]. A request goes straight to the server of the
 /// machine that its URL names. Nodes and clients both use it, so their own code runs unchanged.
 final class SimulatedHttpClient extends HttpClient {
+  private static final long IDLE_LIFETIME_NANOS = Duration.ofSeconds(20).toNanos();
+
   private record Response<T>(HttpRequest request, int statusCode, HttpHeaders headers, T body)
       implements HttpResponse<T>, HttpResponse.ResponseInfo {
     @Override
@@ -54,6 +60,9 @@ final class SimulatedHttpClient extends HttpClient {
 
   private final SimulatedProcess caller;
   private final SimulatedNetwork network;
+
+  /// By server, since when each connection has been idle. Kept only where they cost something.
+  private final Map<SimulatedProcess, Deque<Long>> idleSinceNanos = new HashMap<>();
 
   private SimulatedHttpClient(SimulatedProcess caller) {
     this.caller = caller;
@@ -87,7 +96,7 @@ final class SimulatedHttpClient extends HttpClient {
   public <T> CompletableFuture<HttpResponse<T>> sendAsync(
       HttpRequest request, BodyHandler<T> handler) {
     var exchange = new Exchange<>(request, handler);
-    network.stream(caller.machine(), exchange.server, exchange::arrive);
+    exchange.begin();
     var _ = exchange.reply.whenComplete((_, _) -> exchange.hangUpIfCancelled());
     return exchange.reply;
   }
@@ -106,6 +115,60 @@ final class SimulatedHttpClient extends HttpClient {
       this.handler = handler;
       server = network.machine(request.uri().getHost());
       body = request.bodyPublisher().map(SimulatedHttpClient::bytesOf).orElse(new byte[0]);
+    }
+
+    void begin() {
+      SimulatedProcessor own = caller.machine().processor;
+      SimulatedProcessor theirs = server.processor;
+      if (own == null || theirs == null) {
+        network.stream(caller.machine(), server, this::arrive);
+      } else if (takeIdleConnection()) {
+        sendRequest(theirs);
+      } else {
+        network.stream(caller.machine(), server, () -> connect(own, theirs));
+      }
+    }
+
+    private String method() {
+      String path = request.uri().getPath();
+      return path.substring(path.lastIndexOf('/') + 1);
+    }
+
+    private boolean takeIdleConnection() {
+      Deque<Long> idle = idleSinceNanos.computeIfAbsent(server.process(), _ -> new ArrayDeque<>());
+      idle.removeIf(since -> EventLoop.current().nowNanos() - since > IDLE_LIFETIME_NANOS);
+      return server.listener != null && idle.pollLast() != null;
+    }
+
+    private void connect(SimulatedProcessor own, SimulatedProcessor theirs) {
+      if (server.listener == null) {
+        fail(new ConnectException());
+        return;
+      }
+      Runnable hello = () -> network.stream(caller.machine(), server, () -> shakeHands(theirs));
+      network.stream(server, caller.machine(), () -> own.beginHandshake(method(), hello));
+    }
+
+    private void shakeHands(SimulatedProcessor theirs) {
+      SimulatedHttpServer listener = server.listener;
+      if (listener == null) {
+        fail(new ConnectException());
+        return;
+      }
+      theirs.acceptHandshake(
+          method(),
+          listener.isHub(caller.machine()),
+          () -> !hungUp,
+          () -> toCaller(() -> sendRequest(theirs)),
+          () -> fail(new IOException("Connection reset")));
+    }
+
+    private void sendRequest(SimulatedProcessor theirs) {
+      if (!reply.isDone()) {
+        // As the JDK does. A node learns from it that it has a connection.
+        var _ = request.bodyPublisher().map(HttpRequest.BodyPublisher::contentLength);
+        network.stream(caller.machine(), server, () -> theirs.serveCall(method(), this::arrive));
+      }
     }
 
     void arrive() {
@@ -146,6 +209,10 @@ final class SimulatedHttpClient extends HttpClient {
     }
 
     private void complete(HttpReply answer) {
+      Deque<Long> idle = idleSinceNanos.get(server.process());
+      if (idle != null && !reply.isDone()) {
+        idle.addLast(EventLoop.current().nowNanos());
+      }
       var fields = new TreeMap<String, List<String>>();
       answer.headers().forEach((name, value) -> fields.put(name, List.of(value)));
       HttpHeaders headers = HttpHeaders.of(fields, (_, _) -> true);

@@ -1,5 +1,6 @@
 package depot.lab.simulation;
 
+import depot.cluster.rpc.Crowd;
 import depot.lab.faults.history.Promise;
 import depot.lab.faults.history.Violation;
 import depot.server.http.HttpReply;
@@ -12,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import tools.jackson.databind.json.JsonMapper;
 
 /// Passes requests to a node's routes, in place of Jetty, and checks that each is answered in time.
@@ -25,12 +27,19 @@ final class SimulatedHttpServer {
 
   private final SimulatedProcess process;
   private final Router router;
+  private final Supplier<Crowd> crowd;
   private final Consumer<Violation> report;
 
-  SimulatedHttpServer(SimulatedProcess process, Router router, Consumer<Violation> report) {
+  SimulatedHttpServer(
+      SimulatedProcess process, Router router, Supplier<Crowd> crowd, Consumer<Violation> report) {
+    this.crowd = crowd;
     this.process = process;
     this.router = router;
     this.report = report;
+  }
+
+  boolean isHub(SimulatedMachine caller) {
+    return crowd.get().hubs().stream().anyMatch(hub -> hub.host().equals(caller.name()));
   }
 
   HttpReply answer(HttpRequest request, byte[] body, BooleanSupplier callerIsGone) {

@@ -33,6 +33,9 @@ final class SimulatedMachine {
   /// The replicas of the process, once it has found its cluster.
   @Nullable SimulatedReplication replication;
 
+  /// Absent where calls and connections cost nothing.
+  @Nullable SimulatedProcessor processor;
+
   SimulatedMachine(EventLoop loop, SimulatedNetwork network, String name, int zone) {
     this.loop = loop;
     this.network = network;

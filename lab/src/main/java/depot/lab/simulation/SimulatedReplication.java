@@ -3,11 +3,13 @@ package depot.lab.simulation;
 import depot.lab.faults.history.Promise;
 import depot.lab.faults.history.Violation;
 import depot.raft.AdaptiveTimeout;
+import depot.raft.FenceCommand;
 import depot.raft.FenceRegistry;
 import depot.raft.RaftMember;
 import depot.raft.Replica;
 import depot.raft.Replication;
 import depot.raft.StateMachine;
+import depot.runtime.Timing;
 import depot.store.DurableFiles;
 import java.io.IOException;
 import java.time.Duration;
@@ -28,6 +30,7 @@ final class SimulatedReplication implements Replication {
   private final Map<String, SimulatedGroup> groups;
   private final Map<String, SimulatedReplica> hosted = new TreeMap<>();
   private final Map<String, Long> lostAsOfNanos = new HashMap<>();
+  private int unansweredStarts;
 
   /// @param groups the cluster's, by name
   SimulatedReplication(
@@ -67,7 +70,23 @@ final class SimulatedReplication implements Replication {
             machine,
             fences.isPresent());
     hosted.put(group, replica);
+    fences.filter(_ -> process.machine().processor != null).ifPresent(this::askAsAStartDoes);
     return replica;
+  }
+
+  /// The simulated groups have no witness, so this only makes its calls.
+  private void askAsAStartDoes(FenceRegistry registry) {
+    unansweredStarts++;
+    process.start(() -> {
+      while (registry.submit(new FenceCommand.Read()).isEmpty()) {
+        process.pause(Timing.Replicas.MAX_RETRY_DELAY.toNanos());
+      }
+      unansweredStarts--;
+    });
+  }
+
+  int unansweredStarts() {
+    return unansweredStarts;
   }
 
   @Override

@@ -60,10 +60,28 @@ final class SimulationLauncher {
   /// @throws IOException if the simulation could not go on
   List<SimulationResult> run(List<Long> seeds, String logLevel, Consumer<SimulationResult> onResult)
       throws IOException, InterruptedException {
+    return run(seeds, logLevel, List.of(), onResult);
+  }
+
+  /// Runs a [CrowdTrial]. Each node has a map of them all.
+  List<SimulationResult> runCrowd(
+      int nodes, long seed, String logLevel, Consumer<SimulationResult> onResult)
+      throws IOException, InterruptedException {
+    List<String> options =
+        List.of(
+            "-D%s=%s".formatted(SimulationWorker.CROWD_PROPERTY, nodes),
+            "-Xmx%sm".formatted(1_500 + nodes + (long) nodes * nodes / 1_000));
+    return run(List.of(seed), logLevel, options, onResult);
+  }
+
+  private List<SimulationResult> run(
+      List<Long> seeds, String logLevel, List<String> options, Consumer<SimulationResult> onResult)
+      throws IOException, InterruptedException {
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("--patch-module=java.base=" + jdk);
     command.addAll(JVM_OPTIONS);
+    command.addAll(options);
     command.addAll(List.of("-cp", classPath(), SimulationWorker.class.getName()));
     command.add(logLevel);
     seeds.forEach(seed -> command.add(seed.toString()));

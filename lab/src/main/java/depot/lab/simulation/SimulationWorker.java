@@ -21,6 +21,9 @@ import tools.jackson.databind.json.JsonMapper;
 public final class SimulationWorker {
   static final String RESULT_PREFIX = "result ";
 
+  /// The number of nodes, for a [CrowdTrial].
+  static final String CROWD_PROPERTY = "depot.simulation.crowd";
+
   /// The real time for which one thread may run without blocking or reading the clock.
   private static final Duration MAX_STEP = Duration.ofMinutes(2);
 
@@ -33,14 +36,24 @@ public final class SimulationWorker {
     watchdog.setDaemon(true);
     watchdog.start();
     for (String seed : List.of(arguments).subList(1, arguments.length)) {
-      var trial = new SimulatedTrial(Long.parseLong(seed));
-      captureLog(level, trial::report);
-      SimulationResult result = trial.run();
+      SimulationResult result = run(Long.parseLong(seed), level);
       System.out.println(RESULT_PREFIX + JsonMapper.shared().writeValueAsString(result));
       for (Path disk : DurableFiles.list(Path.of(""))) {
         DurableFiles.deleteTree(disk);
       }
     }
+  }
+
+  private static SimulationResult run(long seed, Level level) {
+    Integer crowd = Integer.getInteger(CROWD_PROPERTY);
+    if (crowd != null) {
+      var trial = new CrowdTrial(seed, crowd);
+      captureLog(level, trial::report);
+      return trial.run();
+    }
+    var trial = new SimulatedTrial(seed);
+    captureLog(level, trial::report);
+    return trial.run();
   }
 
   /// No simulated fault excuses a logged error or an uncaught exception.

@@ -41,6 +41,15 @@ class SimulationIT {
         .contains(Promise.EXACT);
   }
 
+  @Test
+  void aCrowdFormsGivesItsStatusAndReturnsFromAPowerCut() throws IOException, InterruptedException {
+    assertThat(
+            new SimulationLauncher(directory, Optional.empty())
+                .runCrowd(150, 1, "off", System.out::println))
+        .singleElement()
+        .satisfies(result -> assertThat(result.violations()).isEmpty());
+  }
+
   private List<SimulationResult> simulate(Optional<SimulatedBug> bug, List<Long> seeds)
       throws IOException, InterruptedException {
     return new SimulationLauncher(directory, bug).run(seeds, "off", System.out::println);
