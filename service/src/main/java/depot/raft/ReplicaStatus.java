@@ -1,5 +1,6 @@
 package depot.raft;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Duration;
 import java.util.Comparator;
@@ -55,7 +56,7 @@ public record ReplicaStatus(
       long lagEntries,
       Duration silence,
       boolean slow,
-      Optional<Boolean> holdsCommitted) {
+      @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Boolean> holdsCommitted) {
     public Follower(RaftMember peer, long lagEntries, Duration silence, boolean slow) {
       this(peer, lagEntries, silence, slow, Optional.empty());
     }

@@ -89,7 +89,7 @@ final class CrowdTrial {
       List<SimulatedMachine> back = all.stream().filter(it -> !away.contains(it)).toList();
       boot(back);
       if (await("recovering", RECOVERY_LIMIT, () -> back.stream().allMatch(this::hasStarted))) {
-        await("leading", POLL_PERIOD.multipliedBy(6), () -> stateOf(operator).equals("degraded"));
+        await("leading", POLL_PERIOD.multipliedBy(6), () -> leadsAllBut(away, operator));
       }
     } catch (IOException e) {
       report(Promise.RECOVERS.broken("the operator failed: %s", e));
@@ -114,6 +114,19 @@ final class CrowdTrial {
       return ClusterStatus.fetch(operator).state();
     } catch (IOException e) {
       return e.toString();
+    }
+  }
+
+  /// With no witness, a simulated group cannot start while a member stays away.
+  private static boolean leadsAllBut(List<SimulatedMachine> away, ClusterConnection operator) {
+    try {
+      ClusterStatus status = ClusterStatus.fetch(operator);
+      List<ClusterStatus.Group> excused =
+          away.stream().flatMap(machine -> status.groupsOf(machine.name()).stream()).toList();
+      return status.catalog().leader().isPresent()
+          && status.groups().allMatch(it -> it.leader().isPresent() || excused.contains(it));
+    } catch (IOException _) {
+      return false;
     }
   }
 

@@ -35,6 +35,7 @@ record PartitionFences(
     FenceClient fences,
     MapCache cache,
     CatalogClient catalog,
+    SecondOpinion others,
     Duration repairDelay,
     Predicate<WitnessRecord> lossRecorder)
     implements FenceRegistry {
@@ -43,7 +44,7 @@ record PartitionFences(
   /// With fewer, the faults that fencing is for would stop the catalog as well.
   private static final int MIN_MACHINES = 5;
 
-  /// A last copy waits only this part of the repair delay.
+  /// A last copy waits only this part of the repair delay, if others miss its peers too.
   private static final int LAST_COPY_DELAY_DIVISOR = 10;
 
   @Override
@@ -122,6 +123,12 @@ record PartitionFences(
     }
     CatalogMap map = cache.map();
     GroupAssignment group = map.assignment(id).orElseThrow();
+    boolean isEarly = !removed && silence.compareTo(repairDelay) < 0;
+    if (isEarly
+        && silent.stream().anyMatch(group.target()::contains)
+        && !others.confirmsGone(silent, id)) {
+      return Optional.empty();
+    }
     Optional<List<String>> target = answeringTarget(map, group, silent);
     if (target.isPresent() && !target.get().equals(group.target())) {
       log.warn("only this node still holds partition {}: rebuilding it on {}", id, target.get());
@@ -134,7 +141,7 @@ record PartitionFences(
 
   /// A target whose nodes all have the map. A node that does not answer is passed over, and so at
   /// first is the rest of its zone, which may be lost as a whole. No leader may be there to report
-  /// such a node, so this does. It joins again if it is alive.
+  /// such a node, so this does, if others miss it too. It joins again if it is alive.
   private Optional<List<String>> answeringTarget(
       CatalogMap map, GroupAssignment group, List<String> silentMembers) {
     String self = cache.self().id();
@@ -161,7 +168,7 @@ record PartitionFences(
         map.members().stream()
             .filter(it -> it.zone().equals(node.zone()))
             .forEach(it -> doubted.add(it.id()));
-        if (!reportSilent(map.requireNode(node.id()))) {
+        if (others.confirmsSilent(node.id()) && !reportSilent(map.requireNode(node.id()))) {
           return Optional.empty();
         }
       }

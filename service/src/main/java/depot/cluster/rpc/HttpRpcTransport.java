@@ -392,25 +392,24 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
         kind, "%s: %s %s".formatted(call, response.statusCode(), reason(response)));
   }
 
-  /// To cancel a request closes its connection. So one that times out is left for a while, the
-  /// longer the slower live peers have been: otherwise a handshake may outlast every call, and each
-  /// would begin another. See journal/bugs/handshakes-after-a-failure.md.
+  /// To cancel a request closes its connection. So one that times out is left for as long as the
+  /// peer would wait for its headers, or longer where live peers have been slow: otherwise a slow
+  /// reply would cost a handshake, which makes the next slow. See
+  /// journal/bugs/handshakes-after-a-failure.md.
   ///
-  /// @param toHub a short call to one is left to end even if it is cancelled, since the hub has
-  ///   paid for its connection, and the next call would need another
+  /// @param toHub a short call to one is also left if it is cancelled
   private <T> T await(Future<T> reply, CallLimit.Call call, Duration timeout, boolean toHub)
       throws InterruptedException, ExecutionException, TimeoutException {
     Deadline deadline = Timeouts.after(timeout);
     Duration slow = adaptiveTimeout.stretch(Timeouts.SLOW_CALL);
-    Duration grace = Duration.ZERO;
+    boolean isLeft = toHub && timeout.compareTo(Timing.Http.HEADER_TIMEOUT) <= 0;
     try {
       while (true) {
         try {
           return reply.get(Timeouts.within(deadline, slow).toNanos(), TimeUnit.NANOSECONDS);
         } catch (TimeoutException e) {
           if (deadline.passed()) {
-            call.noteGivenUp();
-            grace = slow.minus(Collections.min(List.of(timeout, Timeouts.SLOW_CALL)));
+            isLeft = true;
             throw e;
           } else if (call.isConnecting()) {
             throw new ExecutionException(
@@ -419,11 +418,9 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
         }
       }
     } finally {
-      if (toHub && !reply.isDone() && timeout.compareTo(Timing.Http.HEADER_TIMEOUT) <= 0) {
+      if (isLeft && !reply.isDone()) {
         call.noteGivenUp();
-        grace = Timing.Http.HEADER_TIMEOUT;
-      }
-      if (grace.isPositive()) {
+        Duration grace = Collections.max(List.of(slow, Timing.Http.HEADER_TIMEOUT));
         CompletableFuture.delayedExecutor(grace.toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
             .execute(() -> reply.cancel(true));
       } else {

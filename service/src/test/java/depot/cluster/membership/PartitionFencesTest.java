@@ -12,6 +12,7 @@ import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.FenceClient;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
+import depot.cluster.catalog.Member;
 import depot.cluster.rpc.GroupId;
 import depot.geometry.Space;
 import depot.raft.RaftReply;
@@ -19,6 +20,7 @@ import depot.raft.Replica;
 import depot.raft.ReplicaStatus.Phase;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -75,6 +77,56 @@ class PartitionFencesTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"FOLLOWING, false", "WAITING, false", "FAILED, true"})
+  void aLastCopyIsRebuiltEarlyOnlyIfOthersMissItsPeersToo(
+      Phase ofPeers, boolean rebuilds, @TempDir Path directory) {
+    var network = new FakeNetwork(8, 1);
+    var found =
+        new MapChange.Found(
+            "identity", new ClusterConfig(Space.GEO, 1, 3, 3), network.members().subList(0, 3));
+    CatalogMap map = found.firstMap();
+    for (Member member : network.members()) {
+      map = new MapChange.Join(member).applyTo(map);
+    }
+    var group = GroupId.of(0);
+    var step = new MapChange.PlaceGroups.Step(group, 0, List.of("n5", "n6", "n7"));
+    map = new MapChange.PlaceGroups(List.of(step)).applyTo(map);
+    var nodes = new ArrayList<TestNode>();
+    var opinions = new ArrayList<SecondOpinion>();
+    for (Member member : network.members()) {
+      var node =
+          new TestNode(
+              network,
+              member,
+              map,
+              TestNode.hosting(() -> TestNode.leaderless(ofPeers)),
+              Optional::empty,
+              directory);
+      node.replicas.host(group, List.of(), node.state);
+      nodes.add(node);
+      opinions.add(new SecondOpinion(node.transport, node.cache));
+    }
+    TestNode survivor = nodes.getLast();
+    var fences =
+        new PartitionFences(
+            group,
+            new FenceClient(survivor.catalog),
+            survivor.cache,
+            survivor.catalog,
+            opinions.getLast(),
+            REPAIR_DELAY,
+            _ -> false);
+
+    var _ = fences.membersToRebuildWith(List.of("n5", "n6"), REPAIR_DELAY.dividedBy(2));
+
+    assertThat(network.sent.stream().anyMatch(call -> call.method().equals("catalog.submit")))
+        .isEqualTo(rebuilds);
+    network.dead.add("n5");
+    assertThat(opinions.getLast().confirmsSilent("n5")).isTrue();
+    assertThat(opinions.getLast().confirmsSilent("n6")).isFalse();
+  }
+
+  @ParameterizedTest
   @CsvSource({"4, false", "5, true"})
   void noGroupSwitchesInAClusterOfFewerThanFive(int nodes, boolean due) {
     var config = new ClusterConfig(Space.GEO, 1, 3, nodes);
@@ -87,6 +139,12 @@ class PartitionFencesTest {
 
   private static PartitionFences fencesOf(MapCache cache, CatalogClient catalog) {
     return new PartitionFences(
-        GroupId.of(0), new FenceClient(catalog), cache, catalog, REPAIR_DELAY, _ -> false);
+        GroupId.of(0),
+        new FenceClient(catalog),
+        cache,
+        catalog,
+        new SecondOpinion(new FakeNetwork(1, 1).transportOf("n0"), cache),
+        REPAIR_DELAY,
+        _ -> false);
   }
 }

@@ -37,6 +37,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpRpcTransportTest {
   private static final Optional<String> SECRET = Optional.of("the-secret-of-the-cluster");
@@ -140,14 +142,15 @@ class HttpRpcTransportTest {
   }
 
   /// A new one may take longer than the next short call has, too.
-  @Test
-  void aShortCallThatTimesOutLeavesItsConnectionToLaterOnes() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {500, 3_000})
+  void aShortCallThatTimesOutLeavesItsConnectionToLaterOnes(int millis) throws IOException {
     try (var listener = new ServerSocket(0, 1_000, InetAddress.getLoopbackAddress());
         var plain = new HttpRpcTransport("cluster", "caller", Optional.empty(), Optional.empty())) {
       var slow = new RpcEndpoint("callee", endpoint.host(), listener.getLocalPort());
       var first =
           CompletableFuture.supplyAsync(
-              () -> failure(plain, slow, "first", Duration.ofMillis(500)),
+              () -> failure(plain, slow, "first", Duration.ofMillis(millis)),
               Thread::startVirtualThread);
       listener.setSoTimeout(60_000);
       try (Socket connection = listener.accept()) {
