@@ -21,7 +21,7 @@ groups:
         annotations:
           summary: "{{ $value }} groups have no leader, so batches or plans are refused. 'depot status' names them."
       - alert: DepotDegraded
-        # Only the catalog's leader has depot_status_*, and it may change.
+        # Only the catalog's leader exports the status, and it may change.
         expr: max(last_over_time(depot_status_state{state="degraded"}[2m])) > 0
         for: 15m
         labels: {severity: warning}
