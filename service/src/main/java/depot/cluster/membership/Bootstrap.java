@@ -101,7 +101,7 @@ public final class Bootstrap {
   private List<BootstrapMessage> lastAnswers = List.of();
 
   /// What all the seeds last agreed to found.
-  private Optional<MapChange.Found> founding = Optional.empty();
+  private volatile Optional<MapChange.Found> founding = Optional.empty();
 
   /// This node's answer to a caller.
   private volatile Function<Optional<RpcEndpoint>, BootstrapMessage> own;
@@ -311,9 +311,11 @@ public final class Bootstrap {
   }
 
   /// Seeds that were all emptied look like new ones, also to a script that runs `depot init` at
-  /// every start. Only the rest of their cluster knows better.
+  /// every start. Only the rest of their cluster knows better. Once this seed is founding one, a
+  /// caller with a map is a fellow founder that was quicker.
   private Optional<String> survivorsObjection() {
     return survivor
+        .filter(_ -> founding.isEmpty())
         .filter(heard -> isWithinListeningTime(heard.heardAtNanos()))
         .map(heard ->
             ("founding no cluster, since %s belongs to one that has this node as a seed. To found a"

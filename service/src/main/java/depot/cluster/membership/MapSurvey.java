@@ -18,7 +18,8 @@ import java.util.function.Supplier;
 ///
 /// This node's map may be as old as its disk, and the catalog itself may be waiting to start. A
 /// group of three commits on two disks, so it relies on the map only once this process has had that
-/// confirmed, or has exchanged maps with every node to which the group can have moved.
+/// confirmed, or has exchanged maps with every node to which the group can have moved. A partition
+/// that needs the catalog anyway asks only that, or each node would call every other.
 final class MapSurvey {
   private static final int GROUP_SIZE = 3;
 
@@ -47,16 +48,23 @@ final class MapSurvey {
     CatalogMap map = cache.map();
     GroupAssignment group = map.assignment(id).orElseThrow();
     List<String> lost = declaredLost.get();
-    List<String> unheard =
-        current || group.replicas().size() != GROUP_SIZE
-            ? List.of()
-            : map.members().stream()
-                .filter(node -> !answered.contains(node.id()) && !lost.contains(node.id()))
-                .filter(node -> !tried.contains(node.id()) || isAwaited(map, group, node))
-                .map(Member::id)
-                .toList();
+    List<String> unheard;
+    if (current || group.replicas().size() != GROUP_SIZE) {
+      unheard = List.of();
+    } else if (!id.isCatalog() && PartitionFences.switchIsDue(map, id)) {
+      unheard = List.of("the catalog");
+    } else {
+      unheard =
+          map.members().stream()
+              .filter(node -> !answered.contains(node.id()) && !lost.contains(node.id()))
+              .filter(node -> !tried.contains(node.id()) || isAwaited(map, group, node))
+              .map(Member::id)
+              .toList();
+      if (!unheard.isEmpty()) {
+        inBackground(exchanging, this::exchangeMaps);
+      }
+    }
     if (!unheard.isEmpty()) {
-      inBackground(exchanging, this::exchangeMaps);
       inBackground(confirming, this::confirm);
     }
     // The catalog drops a dead member before it records that.

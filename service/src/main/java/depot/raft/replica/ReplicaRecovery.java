@@ -206,17 +206,29 @@ final class ReplicaRecovery {
     if (!gate.mayBeFormerList()) {
       return Optional.empty();
     }
+    // A witness makes the survey needless.
+    if (beginsToNeedWitness()) {
+      return Optional.of(waitingForWitness());
+    }
     RecordedMembers recorded = ratisServer.recordedMembers.apply(stored.replicaDir().group());
     startRecord.noteHosts(recorded.members());
     // Every disk may be from before the switch, and only the map that was just found be newer.
-    if (ratisServer.switchIsDue.test(stored.replicaDir().group()) && startRecord.require()) {
-      return Optional.of(waiting("the catalog, which may have become the group's witness"));
+    if (beginsToNeedWitness()) {
+      return Optional.of(waitingForWitness());
     }
     return waitingForAny(recorded.unheard(), "which may know that the group has moved")
         .or(() ->
             waitingForAny(
                 gate.awaitedAmongRecorded(recorded.members()),
                 "since the catalog has recorded other members than these logs have"));
+  }
+
+  private boolean beginsToNeedWitness() {
+    return ratisServer.switchIsDue.test(stored.replicaDir().group()) && startRecord.require();
+  }
+
+  private Blocked waitingForWitness() {
+    return waiting("the catalog, which may have become the group's witness");
   }
 
   private Optional<Blocked> waitingForAny(List<String> silent, String reason) {

@@ -10,6 +10,8 @@ import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeState;
+import depot.cluster.catalog.TestClusterMaps;
+import depot.cluster.rpc.GroupId;
 import depot.geometry.Space;
 import depot.raft.RaftMember;
 import depot.raft.RecordedMembers;
@@ -82,6 +84,22 @@ class MapSurveyTest {
     nodes.getFirst().cache.adopt(drain.applyTo(old));
 
     assertThat(onceUnheardAre().members()).map(RaftMember::id).containsExactly("n0", "n1", "n2");
+  }
+
+  @Test
+  void aPartitionOfALargerClusterWaitsForTheCatalogAndAsksNoOtherNode(@TempDir Path directory) {
+    var large = new FakeNetwork(30, 1);
+    CatalogMap map = TestClusterMaps.formed(large.members(), 1);
+    var replication = TestNode.hosting(() -> TestNode.leaderless(Phase.WAITING));
+    var node =
+        new TestNode(
+            large, large.members().getLast(), map, replication, Optional::empty, directory);
+    var own = new MapSurvey(node.cache, node.parts.announcements(), List::of);
+
+    assertThat(own.membersOf(GroupId.of(0)).unheard()).containsExactly("the catalog");
+
+    await().until(() -> large.sent.stream().anyMatch(it -> it.method().equals("catalog.submit")));
+    assertThat(large.sent).noneMatch(call -> call.method().equals("map.exchange"));
   }
 
   private RecordedMembers onceUnheardAre(String... unheard) {

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import depot.cluster.FakeNetwork;
 import depot.cluster.TestCluster;
 import depot.cluster.catalog.CatalogMap;
+import depot.cluster.catalog.CatalogState;
 import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.MapCache;
@@ -17,11 +18,14 @@ import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcTransport;
 import depot.geometry.Space;
+import depot.raft.RaftReply;
+import depot.raft.Replica;
 import depot.raft.ReplicaStatus.Phase;
 import depot.raft.Replication;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
@@ -85,6 +89,40 @@ class SeedsTest {
     FoundingAnswer answer = seed.init(ExpectedRevision.NONE);
     assertThat(answer.kind()).isEqualTo(Kind.REFUSED);
     assertThat(answer.detail()).contains("n1 belongs to one");
+  }
+
+  @Test
+  void aFoundingThatIsUnderWayIsNotRefusedForItsOwnFirstNodes() {
+    Bootstrap seed = emptyOnlySeed(1);
+    var cache = new MapCache(member("n0"), transport("n0"), directory.resolve("n0"));
+    Replica slow =
+        ReplicaReconcilerTest.fake(
+            Replica.class,
+            (_, method, _) ->
+                method.getName().equals("submit")
+                    ? CompletableFuture.completedFuture(new RaftReply.Unavailable("not yet"))
+                    : TestNode.leaderless(Phase.FOLLOWING));
+    var replicas =
+        new LocalReplicas(ReplicaReconcilerTest.fake(Replication.class, (_, _, _) -> slow));
+    var announcements = new AddressAnnouncements(transport("n0"), cache, replicas, SEEDS);
+    var state = new CatalogState(Map.of(), cache::adopt);
+    Thread thread =
+        Thread.startVirtualThread(
+            new FutureTask<>(() -> {
+              seed.findMap(seed.identify(), cache, replicas, state, announcements);
+              return true;
+            }));
+    try {
+      var order = new ExpectedRevision(revisionOf(seed));
+      assertThat(seed.init(order).kind()).isEqualTo(Kind.ORDERED);
+      await().atMost(TestCluster.TIMEOUT).until(() -> seed.waitingFor().startsWith("founding the"));
+
+      greeter(cache("n1", MAP)).greet(SEEDS.getFirst());
+
+      assertThat(seed.init(order).kind()).isEqualTo(Kind.ORDERED);
+    } finally {
+      thread.interrupt();
+    }
   }
 
   private static long revisionOf(Bootstrap seed) {
