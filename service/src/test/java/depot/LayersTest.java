@@ -49,6 +49,7 @@ import depot.plan.RowBoxes;
 import depot.plan.Scope;
 import depot.plan.ServiceRule;
 import depot.plan.ServiceRules;
+import depot.plan.ShardId;
 import depot.plan.Siting;
 import depot.plan.SolidDiscs;
 import depot.plan.SuspectSite;
@@ -100,6 +101,7 @@ class LayersTest {
           "index",
           "load",
           "plan",
+          "shard",
           "roads",
           "workload",
           "spatial",
@@ -172,6 +174,7 @@ class LayersTest {
             "cut",
             "query",
             "plan",
+            "shard",
             "roads",
             "roadsearch",
             "solver",
@@ -368,6 +371,7 @@ class LayersTest {
                 Plan.class,
                 SuspectSite.class,
                 Coverage.class,
+                ShardId.class,
                 Question.class,
                 Scope.class,
                 DateWindow.class,

@@ -10,6 +10,7 @@ import depot.geometry.Space;
 import depot.index.PlaceCursor;
 import depot.index.Segment;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.spatial.NestedGrid;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -68,8 +69,8 @@ public record NetQuery(Space space, int level, int budget, Coverage known, ZOrde
   }
 
   @Override
-  public NetQuery restrictedTo(Set<Integer> partitions) {
-    return new NetQuery(space, level, budget, known.restrictedTo(partitions), slice);
+  public NetQuery restrictedTo(Set<ShardId> shards) {
+    return new NetQuery(space, level, budget, known.restrictedToShards(shards), slice);
   }
 
   @Override

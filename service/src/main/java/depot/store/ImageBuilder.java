@@ -6,6 +6,8 @@ import depot.geometry.Drops;
 import depot.geometry.Space;
 import depot.load.Load;
 import depot.load.LoadManifest;
+import depot.plan.ShardId;
+import depot.shard.ShardTree;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,8 +16,8 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 
-/// Makes a [PartitionImage] of a backup in files, in a store of its own. It takes the drops, then
-/// the receipts, then the loads. Its heap does not grow with the drops or the receipts.
+/// Makes a [PartitionImage] of one shard of a backup in files, in a store of its own. It takes the
+/// drops, then the receipts, then the loads. Its heap does not grow with the drops or the receipts.
 ///
 /// The same calls give the same bytes, so an interrupted transfer can go on. For one thread.
 public final class ImageBuilder implements AutoCloseable {
@@ -27,14 +29,14 @@ public final class ImageBuilder implements AutoCloseable {
   /// @param restore the load that the partition has opened for this backup
   /// @param seed of the versions' digests, which must tell nothing of the rows
   /// @param scratch needs room for twice the image
-  public ImageBuilder(int partition, Space space, LoadManifest restore, Digest seed, Path scratch)
+  public ImageBuilder(ShardId shard, Space space, LoadManifest restore, Digest seed, Path scratch)
       throws IOException {
     this.restore = restore;
     this.seed = seed;
     // Under a clock that stands still, merges depend on sizes alone.
     this.store =
         new PartitionStore(
-            partition,
+            shard,
             space,
             Files.createTempDirectory(scratch, "empty"),
             scratch,
@@ -68,9 +70,21 @@ public final class ImageBuilder implements AutoCloseable {
     store.restore(restore.id(), List.of(), List.of(load));
   }
 
+  /// The same in a shard of a partition that has split.
+  public void addShareOf(Load load) {
+    store.restoreShareOf(load);
+  }
+
   /// The caller closes it.
-  public PartitionImage finish() throws IOException {
+  ///
+  /// @param lineage that of the images of its ancestors
+  /// @param split if it has children
+  public PartitionImage finish(long lineage, Optional<ShardTree.Split> split) throws IOException {
     store.finishRestore(restore.id(), store.version());
+    store.recordLineage(lineage);
+    if (split.isPresent()) {
+      store.seal(split.get().id());
+    }
     return store.image();
   }
 

@@ -6,48 +6,59 @@ import depot.load.Load;
 import depot.load.Load.State;
 import depot.load.LoadManifest;
 import depot.load.LoadPeriod;
-import java.util.Collection;
+import depot.load.LoadShare;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
-/// The loads of one partition. It depends on the log alone. Which batches of a load are saved is in
-/// their receipts; see [LoadBatch#batchId]. Not thread-safe; [PartitionStore] guards it.
+/// The loads of one partition, or one shard's [shares][ShardLoads] of them. It depends on the log
+/// alone. Which batches of a load are saved is in their receipts; see [LoadBatch#batchId]. Not
+/// thread-safe; [PartitionStore] guards it.
 ///
 /// A change that is not allowed throws [RefusedException].
 final class LoadTable {
   /// Bounds what a pin and the status carry.
   private static final int MAX_OPEN_LOADS = 4096;
 
-  private static final int MAX_SENDERS = 32;
-
-  /// Loads are on the heap for ever. See [Load#records].
+  /// Every checkpoint has all loads. See [Load#records].
   static final int MAX_RECORDS = 1 << 17;
 
   private final int partition;
-  private final NavigableMap<String, Load> all = new TreeMap<>();
+  private final BooleanSupplier split;
+  private final LoadIndex all;
 
   /// The [unfinished][Load#isUnfinished] ones, so that pins and the status pass over no other.
   private final NavigableMap<String, Load> open = new TreeMap<>();
 
-  private final NavigableMap<String, Load> withPeriod = new TreeMap<>();
+  /// The others in the stage [Load.Stage#LISTED].
+  private final NavigableMap<String, Load> listed = new TreeMap<>();
 
   private Optional<String> openRestore = Optional.empty();
   private boolean anyRestore;
   private long retracted;
   private long records;
-  private volatile long recordsOnceComplete;
 
-  LoadTable(int partition, List<Load> loads) {
+  /// @param split whether the partition has other shards than this, which may have rows of a load
+  LoadTable(int partition, BooleanSupplier split, List<Load> loads, Path scratch) {
+    this.all = new LoadIndex(scratch.resolve("loads"));
     this.partition = partition;
-    loads.forEach(this::put);
+    this.split = split;
+    loads.forEach(this::note);
+    all.fileEnded(false);
   }
 
-  Collection<Load> all() {
-    return all.values();
+  List<Load> all() {
+    return all.all();
+  }
+
+  /// Once hashes have been forgotten.
+  void rewrite() {
+    all.fileEnded(true);
   }
 
   /// Whether a restore was ever begun here.
@@ -59,23 +70,30 @@ final class LoadTable {
     return retracted;
   }
 
-  /// Counts the senders that open loads may yet gain too, since no batch is refused for its sender.
-  /// For any thread.
+  /// Those on the heap: see [Load#recordsOnceComplete]. For any thread.
   long recordsOnceComplete() {
-    return recordsOnceComplete;
+    return all.heapRecords();
   }
 
   List<Load> openLoads() {
     return List.copyOf(open.values());
   }
 
+  /// The unfinished ones, and then those that pins still list.
+  List<Load> unsettled() {
+    return Stream.concat(open.values().stream(), listed.values().stream()).toList();
+  }
+
+  boolean isSplit() {
+    return split.getAsBoolean();
+  }
+
   List<Load> list(LoadQuery query) {
-    NavigableMap<String, Load> among = query.state().equals(State.OPEN.toString()) ? open : all;
-    if (!query.id().isEmpty()) {
-      among = new TreeMap<>(among.subMap(query.id(), true, query.id(), true));
+    if (query.id().isEmpty() && !query.state().equals(State.OPEN.toString())) {
+      return all.page(query);
     }
-    return among.tailMap(query.afterId(), false).values().stream()
-        .filter(query::matches)
+    return (query.id().isEmpty() ? open.values().stream() : find(query.id()).stream())
+        .filter(load -> load.id().compareTo(query.afterId()) > 0 && query.matches(load))
         .limit(LoadQuery.MAX_LOADS_PER_PAGE)
         .toList();
   }
@@ -84,7 +102,7 @@ final class LoadTable {
   ///
   /// @param version the partition's
   Load open(LoadManifest manifest, long version, EntryRules rules) {
-    Load known = all.get(manifest.id());
+    Load known = all.find(manifest.id()).orElse(null);
     requireNotRetracted(manifest.id());
     if (known != null
         && known.manifest().lacksHashes()
@@ -121,7 +139,7 @@ final class LoadTable {
     }
     requireNoRestore();
     if (manifest.onlyIfFirst()) {
-      Load.objectionToUnnamed(manifest.id(), all.values()).ifPresent(LoadTable::refuse);
+      Load.objectionToUnnamed(manifest.id(), all()).ifPresent(LoadTable::refuse);
     }
     requireNoOverlap(known == null ? manifest : known.manifest());
     if (open.size() >= MAX_OPEN_LOADS) {
@@ -138,12 +156,11 @@ final class LoadTable {
         known == null
             ? new Load(
                 partition, manifest.withOnlyIfFirst(false), State.OPEN, 0, new LinkedHashMap<>())
-            : inState(known, State.OPEN));
+            : changed(known, State.OPEN));
   }
 
   private void requireNoOverlap(LoadManifest manifest) {
-    boolean hasReadings = !manifest.fingerprints().readings().isEmpty();
-    for (Load other : (hasReadings ? all : withPeriod).values()) {
+    for (Load other : all.rivalsOf(manifest)) {
       if (other.claimsRows() && FingerprintRule.refuses(manifest, other)) {
         refuse(
             "these are the rows of load '%s' of partition %s, so they would count twice. If they are new deliveries, give a new id with --load"
@@ -175,34 +192,33 @@ final class LoadTable {
         throw new RefusedException(
             "load '%s' is a restore; run 'depot restore --resume'".formatted(id));
       } else if (load.isRetracted()) {
-        return put(inState(load, State.RETRACTED_IN_PART));
+        return put(changed(load, State.RETRACTED_IN_PART));
       }
     }
-    return load.isRetracted() ? load : put(inState(load, State.COMPLETE));
+    return load.isOpen() ? put(changed(load, State.COMPLETE)) : load;
+  }
+
+  /// Every shard has a restore of its own.
+  private Load changed(Load load, State state) {
+    boolean tellsOthers = isSplit() && !load.manifest().restore();
+    return load.inState(state).inStage(tellsOthers ? Load.Stage.FENCING : Load.Stage.SETTLED);
   }
 
   void countReopening(String id) {
     Load load = require(id);
-    put(
-        new Load(
-            partition,
-            load.manifest(),
-            load.state(),
-            load.savedRows(),
-            load.rowsBySender(),
-            load.reopenings() + 1));
+    put(load.withProgress(load.reopenings() + 1, load.state(), load.stage()));
   }
 
   /// For a load that can never finish. One that has saved rows stays open, so that plans report it.
   void closeIfEmpty(String id) {
     Load load = require(id);
-    if (load.savedRows() == 0 && !load.manifest().restore()) {
-      put(inState(load, State.COMPLETE));
+    if (load.savedRows() == 0 && !load.manifest().restore() && !isSplit()) {
+      put(load.inState(State.COMPLETE));
     }
   }
 
   void requireNotRetracted(String id) {
-    Load load = all.get(id);
+    Load load = all.find(id).orElse(null);
     if (load != null && load.isRetracted()) {
       throw new RefusedException(
           "load '%s' of partition %s was retracted; to save its rows again, use a new id"
@@ -215,10 +231,8 @@ final class LoadTable {
   /// @param rows those of the batch that has just been taken back, if one has
   void retract(String id, int rows) {
     Load load = require(id);
-    // A restored receipt may be of a batch that its load never counted.
-    long left = Math.max(0, load.savedRows() - rows);
     State state = load.isRetracted() && rows == 0 ? load.state() : State.RETRACTED;
-    put(new Load(partition, load.manifest(), state, left, load.rowsBySender(), load.reopenings()));
+    put(load.withRows(saved -> saved.less(rows)).inState(state));
   }
 
   /// Checks a batch that the partition does not have yet.
@@ -229,9 +243,7 @@ final class LoadTable {
     }
     Load load = require(batch.get().loadId());
     if (!load.isOpen()) {
-      throw new RefusedException(
-          "load '%s' of partition %s was closed with %s of its %s rows; open it again to resume"
-              .formatted(load.id(), partition, load.savedRows(), load.manifest().rows()));
+      throw new RefusedException(load.whyClosed());
     }
     if (!load.manifest().restore()) {
       requireNoRestore();
@@ -246,24 +258,9 @@ final class LoadTable {
 
   /// Counts a batch that was admitted and is now saved.
   void count(LoadBatch batch) {
-    Load load = require(batch.loadId());
-    var senders = new LinkedHashMap<>(load.rowsBySender());
-    if (!batch.sender().isEmpty()) {
-      senders.putLast(batch.sender(), senders.getOrDefault(batch.sender(), 0L) + batch.rows());
-    }
-    if (senders.size() > MAX_SENDERS) {
-      senders.pollFirstEntry();
-    }
-    long saved = load.savedRows() + batch.rows();
-    boolean complete = saved == load.manifest().rows() && !load.manifest().restore();
-    put(
-        new Load(
-            partition,
-            load.manifest(),
-            complete ? State.COMPLETE : State.OPEN,
-            saved,
-            senders,
-            load.reopenings()));
+    var saved = LoadShare.ofBatch(batch.rows(), batch.sender());
+    Load load = require(batch.loadId()).withRows(before -> before.plus(saved));
+    put(load.hasAllRows() && !load.manifest().restore() ? load.inState(State.COMPLETE) : load);
   }
 
   /// A backup's receipts and loads may be restored only once all of its drops are here.
@@ -291,18 +288,23 @@ final class LoadTable {
     if (rules.areStrict() && load.isRetracted()) {
       state = savedRows == load.savedRows() ? load.state() : State.RETRACTED;
     }
-    if (!all.containsKey(load.id())) {
+    if (!has(load.id())) {
       put(new Load(partition, load.manifest(), state, savedRows, new LinkedHashMap<>()));
     }
   }
 
   /// Forgets the loads that a restore has brought.
   void keepOnly(Load restore) {
-    List.of(all, open, withPeriod).forEach(Map::clear);
+    all.clear();
+    open.clear();
+    listed.clear();
     retracted = 0;
     records = 0;
-    recordsOnceComplete = 0;
     put(restore);
+  }
+
+  boolean isRestoring() {
+    return openRestore.isPresent();
   }
 
   /// Until a restore has brought the old batch ids back, a batch that is sent again would count
@@ -316,7 +318,11 @@ final class LoadTable {
   }
 
   boolean has(String id) {
-    return all.containsKey(id);
+    return find(id).isPresent();
+  }
+
+  Optional<Load> find(String id) {
+    return all.find(id);
   }
 
   Optional<Load> findOpen(String id) {
@@ -324,37 +330,23 @@ final class LoadTable {
   }
 
   Load require(String id) {
-    Load load = all.get(id);
+    Load load = all.find(id).orElse(null);
     if (load == null) {
       throw new RefusedException("partition %s has no load '%s'".formatted(partition, id));
     }
     return load;
   }
 
-  /// From now on no rows can be compared with it.
-  void forgetHash(Load load) {
-    put(
-        new Load(
-            partition,
-            load.manifest().withoutHashes(load.id()),
-            load.state(),
-            load.savedRows(),
-            load.rowsBySender(),
-            load.reopenings()));
+  Load put(Load load) {
+    note(load);
+    all.fileEnded(false);
+    return load;
   }
 
-  boolean hasHash(String id) {
-    return Optional.ofNullable(all.get(id)).filter(it -> !it.manifest().lacksHashes()).isPresent();
-  }
-
-  private Load put(Load load) {
-    Load before = all.put(load.id(), load);
+  private void note(Load load) {
+    Load before = all.find(load.id()).orElse(null);
+    all.put(load);
     records = records + load.records() - (before == null ? 0 : before.records());
-    if (load.manifest().period().isPresent()) {
-      withPeriod.put(load.id(), load);
-    }
-    recordsOnceComplete =
-        recordsOnceComplete + mostRecordsOf(load) - (before == null ? 0 : mostRecordsOf(before));
     anyRestore |= load.manifest().restore();
     if (load.isRetracted() && (before == null || !before.isRetracted())) {
       retracted++;
@@ -364,29 +356,15 @@ final class LoadTable {
     } else {
       open.remove(load.id());
     }
+    if (load.stage() == Load.Stage.LISTED && !load.isUnfinished()) {
+      listed.put(load.id(), load);
+    } else {
+      listed.remove(load.id());
+    }
     if (load.isOpen() && load.manifest().restore()) {
       openRestore = Optional.of(load.id());
     } else {
       openRestore = openRestore.filter(id -> !id.equals(load.id()));
     }
-    return load;
-  }
-
-  private static int mostRecordsOf(Load load) {
-    return load.isOpen()
-        ? load.records()
-            - load.rowsBySender().size()
-            + Math.min(MAX_SENDERS, load.manifest().batches())
-        : load.records();
-  }
-
-  private static Load inState(Load load, State state) {
-    return new Load(
-        load.partition(),
-        load.manifest(),
-        state,
-        load.savedRows(),
-        load.rowsBySender(),
-        load.reopenings());
   }
 }

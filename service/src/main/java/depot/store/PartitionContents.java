@@ -12,6 +12,9 @@ import depot.index.DatedSegments;
 import depot.index.Segment;
 import depot.load.Load;
 import depot.load.LoadManifest;
+import depot.load.LoadShare;
+import depot.plan.ShardId;
+import depot.shard.ShardState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,8 +22,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -38,6 +43,10 @@ final class PartitionContents {
   /// Nor does any other id begin so.
   private static final byte[] SKIPPED_ID_PREFIX = {(byte) 0xF5};
 
+  private static final int USUAL_BYTES_PER_DROP = 12;
+
+  private static final Digest SEAL_ID = skippedId("sealed");
+
   /// A backup or a verification uses its pin far more often.
   private static final Duration PIN_LIFETIME_IF_DISK_IS_SHORT = Duration.ofMinutes(1);
 
@@ -51,7 +60,7 @@ final class PartitionContents {
   Optional<UnpurgedPlaces> unpurged;
 
   private final PendingBatchParts pendingParts = new PendingBatchParts();
-  private final int partition;
+  private final ShardId shard;
   private final Space space;
   private final Path directory;
   private final StoreSettings settings;
@@ -62,12 +71,20 @@ final class PartitionContents {
   int expiredBefore;
 
   /// No later version is an erasure or a retraction, not even one that took nothing; 0 if none is.
-  /// It is that of the latest, unless a checkpoint had kept only a bound. Expiries do not count,
-  /// since backups need not get them.
+  /// It is that of the latest, unless a checkpoint from before format level 7 had kept only a
+  /// bound. Expiries do not count, since backups need not get them.
   long lastRemoval;
+
+  /// Whether it has applied an entry of format level 7, so that a manifest may have [#lastRemoval].
+  boolean keepsLastRemoval;
 
   /// The same for erasures alone.
   long lastErasure;
+
+  /// Its seal and its lineage.
+  volatile ShardState state;
+
+  volatile UnfinishedWalks walks;
 
   /// That of the log entry which is being applied, if it has one.
   Optional<Salt> salt = Optional.empty();
@@ -84,12 +101,19 @@ final class PartitionContents {
       Path checkpoint,
       long nowMillis)
       throws IOException {
-    this.partition = manifest.partition();
+    this.shard = manifest.shard();
+    this.state = manifest.state();
     this.space = space;
     this.directory = directory;
     this.settings = settings;
     this.pins = new PinnedVersions(settings.maxPins(), manifest.pins(), nowMillis);
-    this.loads = new LoadTable(partition, manifest.loads());
+    this.loads =
+        new LoadTable(
+            shard.partition(),
+            () -> !shard.isRoot() || state.isSealed(),
+            manifest.loads(),
+            directory);
+    this.walks = manifest.walks();
     this.removals = new RemovalTable(manifest.removals());
     removals.noteForgottenErasure(manifest.forgottenErasure());
     this.masks = new ReceiptMasks(manifest.masks());
@@ -99,7 +123,8 @@ final class PartitionContents {
     try {
       openCheckpoint(manifest, checkpoint);
       expiredBefore = runs.live().stream().mapToInt(Expiry::latestIn).max().orElse(Days.NONE);
-      lastRemoval = lastRemovalInCheckpoint();
+      keepsLastRemoval = manifest.lastRemoval().isPresent();
+      lastRemoval = manifest.lastRemoval().orElseGet(this::lastRemovalInCheckpoint);
       lastErasure = lastRemoval;
       if (loads.anyRestore()) {
         new RetractionRepair(space, runs, removals, directory).limitPendingRetractions();
@@ -110,7 +135,14 @@ final class PartitionContents {
     }
   }
 
-  /// A retraction that took nothing is passed over: it would take nothing if it came again.
+  private OptionalLong lastRemovalToKeep() {
+    return (keepsLastRemoval || state.isSealed()) && lastRemoval != lastRemovalInCheckpoint()
+        ? OptionalLong.of(lastRemoval)
+        : OptionalLong.empty();
+  }
+
+  /// What the rest of a manifest says of it. A retraction that took nothing is passed over: it
+  /// would take nothing if it came again.
   private long lastRemovalInCheckpoint() {
     Set<Long> expiries =
         runs.live().stream()
@@ -135,6 +167,13 @@ final class PartitionContents {
 
   long drops() {
     return removals.netDrops(runs.live()) + memtable.drops();
+  }
+
+  /// Of its live runs, and about what the memtable would add.
+  long bytes() {
+    return runs.liveBytes()
+        + (long) memtable.drops() * USUAL_BYTES_PER_DROP
+        + memtable.range().batches() * BatchReceipt.BYTES;
   }
 
   /// Of the current version; see [BatchReceipt#shareOfDigest].
@@ -169,7 +208,7 @@ final class PartitionContents {
   /// The runs that, with the memtable, have every batch up to a version. Empty if it has not been
   /// reached, or has been merged away.
   Optional<RunSet.Cover> coverOf(long version) {
-    return version < 0 || version > version()
+    return version < removals.firstReadableVersion() || version > version()
         ? Optional.empty()
         : Optional.of(runs.cover(version))
             .filter(it ->
@@ -189,7 +228,9 @@ final class PartitionContents {
     return files;
   }
 
-  SaveResult save(BatchPart part, Optional<LoadBatch> inLoad, Drops drops) throws IOException {
+  /// @param expiredAbove the latest expiry of its ancestors
+  SaveResult save(BatchPart part, Optional<LoadBatch> inLoad, Drops drops, int expiredAbove)
+      throws IOException {
     BatchKey batch = part.batch();
     inLoad.map(LoadBatch::loadId).ifPresent(loads::requireNotRetracted);
     Optional<BatchReceipt> earlier = find(batch.id());
@@ -198,16 +239,15 @@ final class PartitionContents {
       if (inLoad.isPresent() && earlier.get().batch().matches(batch) && has(RestoreGap.LOADS)) {
         countRestoredBatch(inLoad.get());
       }
-      // The opening of a load has vouched for its rows, and it must be able to finish.
-      return earlier.get().batch().isForgotten()
-              && inLoad.filter(position -> loads.hasHash(position.loadId())).isPresent()
-          ? new SaveResult.Saved(earlier.get().version(), earlier.get().drops())
-          : earlier.get().answer(batch);
+      return earlier.get().answer(batch);
     }
     loads.admit(inLoad);
     inLoad.ifPresent(position -> loads.requireInPeriod(position.loadId(), drops));
+    int expired = Math.max(expiredBefore, expiredAbove);
     SaveResult result =
-        part.count() == 1 ? append(batch, inLoad, drops) : savePart(part, inLoad, drops);
+        part.count() == 1
+            ? append(batch, inLoad, drops, expired)
+            : savePart(part, inLoad, drops, expired);
     if (result instanceof SaveResult.Saved) {
       inLoad.ifPresent(loads::count);
     }
@@ -300,6 +340,30 @@ final class PartitionContents {
     loads.restore(load, savedRowsOf(manifest), anyRetracted, rules);
   }
 
+  /// The same in a partition that has split. Shard 0 keeps the load as it was listed, and each
+  /// shard counts its own rows. The recount at the end of the restore then compares them.
+  void restoreShareOf(Load listed) {
+    LoadManifest manifest = listed.manifest();
+    long own = savedRowsOf(manifest);
+    var share = new LoadShare(own, new LinkedHashMap<>());
+    if (shard.isRoot()) {
+      var _ =
+          loads.put(
+              listed.withRows(
+                  new LoadShare(listed.savedRows(), new LinkedHashMap<>()), Optional.of(share)));
+    } else if (IntStream.range(0, manifest.batches())
+        .anyMatch(index -> find(LoadBatch.batchId(manifest.id(), index)).isPresent())) {
+      var _ =
+          loads.put(
+              new Load(
+                  listed.partition(),
+                  manifest.withoutFingerprints(),
+                  listed.state(),
+                  own,
+                  new LinkedHashMap<>()));
+    }
+  }
+
   /// By the receipts of its batches.
   private long savedRowsOf(LoadManifest manifest) {
     long rows = 0;
@@ -375,6 +439,19 @@ final class PartitionContents {
     }
   }
 
+  /// The seal is an empty version, so that a record or a plan from after it shows its loss.
+  void seal(long split) throws IOException {
+    var seal = new ShardState.Seal(split, digest);
+    pendingParts.forgetAll();
+    var key = new BatchKey(SEAL_ID, skippedId("sealed %s %s".formatted(split, digest)));
+    appendEmpty(List.of(new BatchReceipt(key, version() + 1, 0)));
+    state = state.withSeal(seal);
+  }
+
+  Optional<Long> versionOfSeal() {
+    return find(SEAL_ID).map(BatchReceipt::version);
+  }
+
   void disown(long version) throws IOException {
     if (!isDisowned(version)) {
       skipAs(disowningId(version));
@@ -423,18 +500,21 @@ final class PartitionContents {
   StoreManifest manifest() {
     List<String> names = runs.all().stream().map(SortedRun::fileName).toList();
     return new StoreManifest(
-        partition,
+        shard,
         version(),
         drops(),
         digest,
         names,
         pendingParts.parts(),
         pins.usedAtMillis(),
-        List.copyOf(loads.all()),
+        loads.all(),
         removals.pruned(runs.all()),
         unpurged,
         removals.forgottenErasure(),
-        masks.all());
+        masks.all(),
+        state,
+        walks,
+        lastRemovalToKeep());
   }
 
   /// Deletes the runs that no version needs.
@@ -464,6 +544,11 @@ final class PartitionContents {
         .map(pin -> upTo(purging, runs.cover(pin).whole()))
         .filter(removals::anyPendingIn)
         .findFirst();
+  }
+
+  /// Whether a purge or a reader waits for a pending removal.
+  boolean awaitsRemoval() {
+    return removals.anyPendingIn(upTo(purging, runs.live())) || removals.blocksReading(runs.live());
   }
 
   private static List<SortedRun> upTo(long version, List<SortedRun> runs) {
@@ -514,25 +599,24 @@ final class PartitionContents {
     if (weightOfRuns() > room && removals.netWeight(runs.live(), space) > room) {
       throw new RefusedException(
           "the drops of partition %s may weigh %,d in all, and this batch would take them past that, so it was not saved. Give weights in a larger unit, or use more partitions"
-              .formatted(partition, Weights.MAX / Weights.UNIT));
+              .formatted(shard.partition(), Weights.MAX / Weights.UNIT));
     }
   }
 
   /// @param months those of a new batch's drops
-  private void requireUnexpired(Optional<LoadBatch> inLoad, IntStream months) {
-    if (expiredBefore != Days.NONE
-        && months.anyMatch(month -> month != Days.NONE && month < expiredBefore)) {
+  private void requireUnexpired(Optional<LoadBatch> inLoad, int expired, IntStream months) {
+    if (expired != Days.NONE && months.anyMatch(month -> month != Days.NONE && month < expired)) {
       inLoad.map(LoadBatch::loadId).ifPresent(loads::closeIfEmpty);
       throw new RefusedException(
-          "the drops of partition %s before %s have expired, and this batch has such dates, so it was not saved. Leave those rows out"
-              .formatted(partition, Days.yearMonth(expiredBefore)));
+          "the drops of partition %s before %s %s"
+              .formatted(shard.partition(), Days.yearMonth(expired), RefusedException.EXPIRED));
     }
   }
 
-  private SaveResult append(BatchKey batch, Optional<LoadBatch> inLoad, Drops drops)
+  private SaveResult append(BatchKey batch, Optional<LoadBatch> inLoad, Drops drops, int expired)
       throws IOException {
     requireUnexpired(
-        inLoad, IntStream.range(0, drops.size()).map(row -> Days.monthOf(drops.day(row))));
+        inLoad, expired, IntStream.range(0, drops.size()).map(row -> Days.monthOf(drops.day(row))));
     requireRoomFor(drops.weight());
     var receipt = nextReceipt(batch, drops.size(), ReceiptMasks.isGuessable(drops.places()));
     append(List.of(receipt), drops);
@@ -552,14 +636,16 @@ final class PartitionContents {
     }
   }
 
-  private SaveResult savePart(BatchPart part, Optional<LoadBatch> inLoad, Drops drops)
+  private SaveResult savePart(BatchPart part, Optional<LoadBatch> inLoad, Drops drops, int expired)
       throws IOException {
     Optional<List<Segment>> parts = gather(part, drops);
     if (parts.isEmpty()) {
       return new SaveResult.Incomplete();
     }
     requireUnexpired(
-        inLoad, DatedSegments.dropsByMonth(parts.get()).keySet().stream().mapToInt(month -> month));
+        inLoad,
+        expired,
+        DatedSegments.dropsByMonth(parts.get()).keySet().stream().mapToInt(month -> month));
     requireRoomFor(
         parts.get().stream()
             .mapToLong(Segment::weight)

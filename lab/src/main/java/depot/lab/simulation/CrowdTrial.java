@@ -45,7 +45,14 @@ final class CrowdTrial {
     loop = new EventLoop(seed);
     var shape =
         new SimulatedCluster.Shape(
-            nodes, SEEDS, PLANNERS, 3, nodes / 3, Space.GEO, Duration.ofMinutes(10));
+            nodes,
+            SEEDS,
+            PLANNERS,
+            3,
+            nodes / 3,
+            Space.GEO,
+            Duration.ofMinutes(10),
+            Long.MAX_VALUE);
     cluster = new SimulatedCluster(shape, new SimulatedNetwork(loop, ZONE_LATENCY), this::report);
     for (int node = 0; node < nodes; node++) {
       double cores = node < SEEDS ? nodes / NODES_PER_SEED_CORE : 1;

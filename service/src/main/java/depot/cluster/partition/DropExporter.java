@@ -21,6 +21,7 @@ import depot.search.Deadline;
 import depot.store.BackupReceipt;
 import depot.store.Digest;
 import depot.store.LoadQuery;
+import depot.store.PartitionStore;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -35,8 +36,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
-/// Reads a partition's drops at a version, a page at a time, from any node. A page is identified by
-/// the last place of the page before, so any replica can serve any page, and none keeps a cursor.
+/// Reads a shard's drops at a version, a page at a time, from any node. A page is identified by the
+/// last place of the page before, so any replica can serve any page, and none keeps a cursor.
 public final class DropExporter {
   /// A page with fewer rows is the last.
   public static final int PAGE_PLACES = PartitionClient.PAGE_PLACES;
@@ -54,6 +55,11 @@ public final class DropExporter {
   private static final RpcMethod<ReceiptsRequest, HeaderAndPayload<ReadStatus>> READ_ERASURES =
       new RpcMethod<>(
           "partition.erasures",
+          MessageCodec.json(ReceiptsRequest.class),
+          MessageCodec.packed(ReadStatus.class));
+  private static final RpcMethod<ReceiptsRequest, HeaderAndPayload<ReadStatus>> READ_SEALED =
+      new RpcMethod<>(
+          "partition.sealed-receipts",
           MessageCodec.json(ReceiptsRequest.class),
           MessageCodec.packed(ReadStatus.class));
   private static final RpcMethod<DigestRequest, DigestReply> READ_DIGEST =
@@ -81,35 +87,20 @@ public final class DropExporter {
   }
 
   record PageRequest(
-      int partition,
+      @JsonProperty("partition") ShardId shard,
       long version,
       double[] after,
-      @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> digest) {
-    ShardId shard() {
-      return ShardId.only(partition);
-    }
-  }
+      @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> digest) {}
 
-  record ReceiptsRequest(int partition, long version, Optional<Digest> after) {
-    ShardId shard() {
-      return ShardId.only(partition);
-    }
-  }
+  record ReceiptsRequest(
+      @JsonProperty("partition") ShardId shard, long version, Optional<Digest> after) {}
 
-  record SkipRequest(int partition, long version, long maxDrops) {
-    ShardId shard() {
-      return ShardId.only(partition);
-    }
-  }
+  record SkipRequest(@JsonProperty("partition") ShardId shard, long version, long maxDrops) {}
 
   /// @param skipped empty if the replica cannot serve the version
   record SkipReply(Optional<SkippedDrops> skipped) {}
 
-  record DigestRequest(int partition, long pinned, long version) {
-    ShardId shard() {
-      return ShardId.only(partition);
-    }
-  }
+  record DigestRequest(@JsonProperty("partition") ShardId shard, long pinned, long version) {}
 
   /// @param digest empty if the replica cannot serve the pinned version
   record DigestReply(Optional<Long> digest) {}
@@ -139,6 +130,7 @@ public final class DropExporter {
         READ_RECEIPTS, (it, _) -> served(host.receipts(it.shard(), it.version(), it.after())));
     peers.serve(
         READ_ERASURES, (it, _) -> served(host.erasures(it.shard(), it.version(), it.after())));
+    peers.serve(READ_SEALED, (it, _) -> serveSealed(it));
     peers.serve(READ_DIGEST, (request, _) -> serveDigest(request));
     peers.serve(READ_UNCONFIRMED, (command, _) -> serveUnconfirmed(command));
     peers.serve(SKIP, (request, _) -> serveSkip(request));
@@ -147,9 +139,9 @@ public final class DropExporter {
   /// @param digest that the version must have, since its number may have been used again after a
   ///   loss
   /// @param after the coordinates of the last place of the page before; none for the first page
-  public Outcome page(int partition, long version, Optional<Long> digest, double[] after) {
-    var request = new PageRequest(partition, version, after, digest);
-    List<String> replicas = replicasOf(partition);
+  public Outcome page(ShardId shard, long version, Optional<Long> digest, double[] after) {
+    var request = new PageRequest(shard, version, after, digest);
+    List<String> replicas = replicasOf(shard);
     Deadline deadline = Timeouts.after(Timing.CLIENT_READ);
     List<HeaderAndPayload<ReadStatus>> replies =
         ask(replicas, READ_PAGE, request, DropExporter::isFound);
@@ -168,31 +160,31 @@ public final class DropExporter {
     return gone ? new Outcome.Gone() : new Outcome.Unavailable();
   }
 
-  /// Up to so many of a partition's first drops: none, unless a replica can count them. Every
-  /// replica is told that the version is in use, so that any can serve the pages that follow.
-  public SkippedDrops skip(int partition, long version, long maxDrops) {
-    List<String> replicas = replicasOf(partition);
-    var use = new SkipRequest(partition, version, 0);
+  /// Up to so many of a shard's first drops: none, unless a replica can count them. Every replica
+  /// is told that the version is in use, so that any can serve the pages that follow.
+  public SkippedDrops skip(ShardId shard, long version, long maxDrops) {
+    List<String> replicas = replicasOf(shard);
+    var use = new SkipRequest(shard, version, 0);
     for (String node : replicas) {
       Threads.virtual("renewal")
           .start(() -> {
             var _ = peers.tryCall(node, SKIP, use, Timing.CLIENT_READ);
           });
     }
-    var request = new SkipRequest(partition, version, maxDrops);
+    var request = new SkipRequest(shard, version, maxDrops);
     return ask(replicas, SKIP, request, reply -> reply.skipped().isPresent()).stream()
         .flatMap(reply -> reply.skipped().stream())
         .findFirst()
         .orElse(SkippedDrops.NONE);
   }
 
-  /// The digest of a partition's history up to a version, even if that version has been compacted
-  /// away. Empty if no replica answers.
+  /// The digest of a shard's history up to a version, even if that version has been compacted away.
+  /// Empty if no replica answers.
   ///
   /// @param pinned a version that was just pinned, and is not below `version`
-  public Optional<Long> digest(int partition, long pinned, long version) {
-    var request = new DigestRequest(partition, pinned, version);
-    return ask(replicasOf(partition), READ_DIGEST, request, reply -> reply.digest().isPresent())
+  public Optional<Long> digest(ShardId shard, long pinned, long version) {
+    var request = new DigestRequest(shard, pinned, version);
+    return ask(replicasOf(shard), READ_DIGEST, request, reply -> reply.digest().isPresent())
         .stream()
         .flatMap(reply -> reply.digest().stream())
         .findFirst();
@@ -200,16 +192,15 @@ public final class DropExporter {
 
   /// The latest version that any replica has applied, if most of them answer. Unlike a pin, it may
   /// lack acknowledged batches.
-  public Optional<Coverage> unconfirmedCut(int partition) {
-    return unconfirmedLoads(partition, PartitionLeaders.NO_LOAD)
-        .map(it ->
-            Coverage.of(new Coverage.Entry(partition, it.version(), it.drops(), it.digest())));
+  public Optional<Coverage> unconfirmedCut(ShardId shard) {
+    return unconfirmedLoads(shard, PartitionLeaders.NO_LOAD)
+        .map(it -> Coverage.of(new Coverage.Entry(shard, it.version(), it.drops(), it.digest())));
   }
 
   /// The same, with a page of that replica's loads.
-  public Optional<PartitionReply> unconfirmedLoads(int partition, LoadQuery query) {
-    List<String> replicas = replicasOf(partition);
-    byte[] command = new PartitionCommand.ListLoads(ShardId.only(partition), query).encode();
+  public Optional<PartitionReply> unconfirmedLoads(ShardId shard, LoadQuery query) {
+    List<String> replicas = replicasOf(shard);
+    byte[] command = new LoadCommand.ListLoads(shard, query).encode();
     List<PartitionReply> replies =
         ask(replicas, READ_UNCONFIRMED, command, _ -> false).stream()
             .filter(it ->
@@ -225,18 +216,23 @@ public final class DropExporter {
   /// serve it now.
   ///
   /// @param after the last id of the page before
-  public Optional<byte[]> receipts(int partition, long version, Optional<Digest> after) {
-    return readPage(READ_RECEIPTS, new ReceiptsRequest(partition, version, after));
+  public Optional<byte[]> receipts(ShardId shard, long version, Optional<Digest> after) {
+    return readPage(READ_RECEIPTS, new ReceiptsRequest(shard, version, after));
   }
 
   /// The same for the records of an [ErasureHistory].
-  public Optional<byte[]> erasures(int partition, long version, Optional<Digest> after) {
-    return readPage(READ_ERASURES, new ReceiptsRequest(partition, version, after));
+  public Optional<byte[]> erasures(ShardId shard, long version, Optional<Digest> after) {
+    return readPage(READ_ERASURES, new ReceiptsRequest(shard, version, after));
+  }
+
+  /// The same for the receipts from before a shard's seal.
+  public Optional<byte[]> sealedReceipts(ShardId shard, long version, Optional<Digest> after) {
+    return readPage(READ_SEALED, new ReceiptsRequest(shard, version, after));
   }
 
   private Optional<byte[]> readPage(
       RpcMethod<ReceiptsRequest, HeaderAndPayload<ReadStatus>> method, ReceiptsRequest request) {
-    return ask(replicasOf(request.partition()), method, request, DropExporter::isFound).stream()
+    return ask(replicasOf(request.shard()), method, request, DropExporter::isFound).stream()
         .filter(DropExporter::isFound)
         .findFirst()
         .map(HeaderAndPayload::copyOfPayload);
@@ -290,8 +286,8 @@ public final class DropExporter {
     return replies;
   }
 
-  private List<String> replicasOf(int partition) {
-    return topology.map().replicasOf(ShardId.only(partition)).stream()
+  private List<String> replicasOf(ShardId shard) {
+    return topology.map().replicasOf(shard).stream()
         .map(Member::id)
         .sorted(Comparator.comparing(node -> !topology.isNear(node)))
         .toList();
@@ -328,10 +324,19 @@ public final class DropExporter {
         .orElseGet(() -> noPage(ReadStatus.UNAVAILABLE));
   }
 
+  private HeaderAndPayload<ReadStatus> serveSealed(ReceiptsRequest request) {
+    return served(
+        host.find(request.shard())
+            .flatMap(here -> here.machine().store())
+            .filter(store -> store.version() >= request.version())
+            .flatMap(PartitionStore::versionOfSeal)
+            .flatMap(seal -> host.receipts(request.shard(), seal, request.after())));
+  }
+
   private PartitionReply serveUnconfirmed(byte[] command) {
     Optional<PartitionReply> reply =
         PartitionCommand.decode(command)
-                instanceof PartitionCommand.ListLoads(ShardId shard, LoadQuery query)
+                instanceof LoadCommand.ListLoads(ShardId shard, LoadQuery query)
             ? host.find(shard).flatMap(here -> here.readUnconfirmed(query))
             : Optional.empty();
     return reply.orElse(PartitionReply.of(PartitionReply.Kind.UNKNOWN, ""));

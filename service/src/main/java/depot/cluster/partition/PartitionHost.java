@@ -44,6 +44,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   private final DiskSpaceGuard disk;
   private final Map<ShardId, HostedPartition> hosted = new ConcurrentHashMap<>();
   private final PartitionLeaders leaders;
+  private final DropExporter exporter;
   private final LoadRoom loadRoom;
   private final CompactionThrottle throttle =
       new CompactionThrottle(System::nanoTime, LockSupport::parkNanos);
@@ -71,12 +72,21 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     this.clock = clock;
     this.disk = disk;
     this.leaders = new PartitionLeaders(topology, peers, this::find);
+    this.exporter = new DropExporter(topology, peers, this);
     this.loadRoom = new LoadRoom(topology, peers, this::hasRoomForLoads);
     this.maintenance = new PartitionMaintenance(hosted.values(), mergeThrottle);
   }
 
   public PartitionLeaders leaders() {
     return leaders;
+  }
+
+  public DropExporter exporter() {
+    return exporter;
+  }
+
+  public WalkKeeper walkKeeper() {
+    return new WalkKeeper(hosted, leaders.walks(), WalkKeeper.LISTING);
   }
 
   /// From now on it keeps summaries of its large replicas, in a directory of their own.
@@ -136,6 +146,10 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
 
   public PartitionImages images() {
     return new PartitionImages(leaders, this::find);
+  }
+
+  public PartitionRestores restores() {
+    return new PartitionRestores(topology, leaders);
   }
 
   /// Of this node's own replica, which may be behind.
@@ -218,10 +232,10 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
           .orElseThrow()
           .summaries()
           .purge(
-              point.partition(),
+              point.shard(),
               kept ->
                   kept.version() >= point.removal()
-                      && digestAt(ShardId.only(kept.partition()), kept.version())
+                      && digestAt(kept.shard(), kept.version())
                           .equals(OptionalLong.of(kept.digest())));
     }
     return left;
@@ -243,6 +257,19 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
       ShardId shard, Optional<Marks.Mark> pinned, Marks marks, Duration timeout) {
     return find(shard)
         .flatMap(here -> new HistoryCheck(here, () -> pin(shard, timeout)).run(pinned, marks));
+  }
+
+  @Override
+  public Optional<CoveredResult<ShardStates>> pinWithState(ShardId shard, Duration timeout) {
+    return leaders.pinWithState(shard, timeout);
+  }
+
+  @Override
+  public ShardStates localState(ShardId shard) {
+    return find(shard)
+        .flatMap(here -> here.machine().store())
+        .map(store -> ShardStates.of(shard, store.shardState()))
+        .orElse(ShardStates.NONE);
   }
 
   @Override
@@ -312,6 +339,10 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
         .flatMap(here -> here.machine().store())
         .filter(store -> store.hasMergedAway(version))
         .isPresent();
+  }
+
+  List<ShardId> shards() {
+    return hosted.keySet().stream().sorted().toList();
   }
 
   Optional<HostedPartition> find(ShardId shard) {

@@ -9,8 +9,11 @@ import depot.load.Load;
 import depot.plan.Coverage;
 import depot.plan.ShardId;
 import depot.raft.StateMachine;
+import depot.shard.Lookup;
+import depot.shard.ShardState;
 import depot.store.DurableFiles;
 import depot.store.EntryRules;
+import depot.store.LiveRuns;
 import depot.store.LoadQuery;
 import depot.store.PartitionStore;
 import depot.store.RefusedException;
@@ -94,7 +97,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       damaged = false;
       forgetPurgedCheckpoints();
       checkpointed = names(checkpoint);
-      store = new PartitionStore(shard.asPartition(), space, checkpoint, scratch, settings, clock);
+      store = new PartitionStore(shard, space, checkpoint, scratch, settings, clock);
     } catch (UnknownFormatException unknown) {
       throw unknown;
     } catch (DamagedSegmentException | IllegalArgumentException damage) {
@@ -131,7 +134,12 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   /// command must not be logged.
   PartitionReply rehearse(PartitionCommand command) {
     try {
-      return use(current -> Optional.of(rehearse(current, command))).orElseThrow(this::unusable);
+      return use(current ->
+              Optional.of(
+                  command instanceof RestoreCommand.CheckImage(ShardId _, String id)
+                      ? PartitionReply.of(List.of()).withState(current.checkImage(id))
+                      : withState(command, rehearse(current, command), current)))
+          .orElseThrow(this::unusable);
     } catch (RefusedException refusal) {
       return refused(refusal);
     } catch (IOException failure) {
@@ -142,16 +150,20 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   private PartitionReply rehearse(PartitionStore current, PartitionCommand command)
       throws IOException {
     PartitionCommand entry = command.unwrapped();
-    if (entry instanceof PartitionCommand.Erase erase) {
+    if (entry instanceof RemovalCommand.Erase erase) {
       return answer(current.countErasure(erase.id(), erase.polygons(), command.rules()))
           .withRemovedBefore(current.erasedBy(erase.id()));
-    } else if (entry instanceof PartitionCommand.Retract(boolean dryRun, var batch) && dryRun) {
-      return retract(current, batch, dropsOf(batch), true, command.rules());
-    } else if (entry instanceof PartitionCommand.Expire expiry) {
+    } else if (entry instanceof RemovalCommand.Retract(boolean dryRun, var batch) && dryRun) {
+      Optional<PartitionReply> diversion =
+          BatchGate.diversion(current, BatchGate.lookupOf(command), entry);
+      return diversion.isPresent()
+          ? diversion.get()
+          : retract(current, batch, dropsOf(batch), true, command.rules());
+    } else if (entry instanceof RemovalCommand.Expire expiry) {
       return answer(current.expire(expiry.before(), true))
           .withRemovedBefore(current.expiredBy(expiry.before()));
-    } else if (entry instanceof PartitionCommand.InstallImage(ShardId _, String id)) {
-      current.checkImage(id);
+    } else if (entry instanceof RestoreCommand.InstallImage(ShardId _, String id)) {
+      var _ = current.checkImage(id);
     }
     return PartitionReply.of(List.of());
   }
@@ -187,6 +199,20 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   }
 
   @Override
+  public Set<String> dispensableAmong(List<String> names) {
+    return LiveRuns.mergedAmong(names);
+  }
+
+  @Override
+  public Set<String> forgetAbsent(Path copy) throws IOException {
+    try {
+      return Set.of(LiveRuns.forgetAbsent(copy));
+    } catch (DamagedSegmentException damage) {
+      throw new IOException("%s is damaged: %s".formatted(copy, damage.getMessage()), damage);
+    }
+  }
+
+  @Override
   public void scrub(IntConsumer pace) throws IOException {
     var _ =
         use(current -> {
@@ -208,7 +234,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   @Override
   public VersionDigest latestIn(Path checkpoint, long limit) throws IOException {
     try {
-      return PartitionStore.latestIn(shard.asPartition(), checkpoint, limit);
+      return PartitionStore.latestIn(shard, checkpoint, limit);
     } catch (DamagedSegmentException | InternalError damage) {
       throw new IOException("%s is damaged: %s".formatted(checkpoint, damage.getMessage()), damage);
     }
@@ -268,55 +294,96 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       throw new IllegalArgumentException(
           "it is for partition %s, not %s".formatted(command.shard(), shard));
     }
-    return step(command, EntryRules.ORIGINAL);
+    StoreAction<PartitionReply> step = step(command, EntryRules.ORIGINAL);
+    return current -> step.run(current).map(reply -> withState(command, reply, current));
+  }
+
+  /// The reply to an erasure shows a seal only if that erasure goes on to the children.
+  private PartitionReply withState(
+      PartitionCommand command, PartitionReply reply, PartitionStore current) {
+    return command.unwrapped() instanceof RemovalCommand.Erase erase
+            && !current.passesOn(erase.id(), erase.polygons())
+        ? reply
+        : withState(reply, current);
+  }
+
+  /// Until it is sealed, a root answers as it did before format level 7.
+  private PartitionReply withState(PartitionReply reply, PartitionStore current) {
+    if (reply.kind() == Kind.PASSED) {
+      return reply;
+    }
+    ShardState state = current.shardState();
+    return shard.isRoot() && !state.isSealed() ? reply : reply.withState(state);
+  }
+
+  /// A batch or its retraction, unless it belongs in another shard.
+  private StoreAction<PartitionReply> routed(
+      Lookup lookup, List<Load> grant, PartitionCommand command, EntryRules rules) {
+    if (lookup.shard() != shard.number()) {
+      throw new IllegalArgumentException("it has not passed the ancestors of partition " + shard);
+    }
+    PartitionCommand entry = command.unwrapped();
+    PartitionCommand.Save batch =
+        BatchGate.batchOf(entry)
+            .orElseThrow(() -> new IllegalArgumentException("only a batch has a path"));
+    Drops drops = dropsOf(batch);
+    return current -> {
+      Optional<PartitionReply> diversion = BatchGate.diversion(current, lookup, entry);
+      if (diversion.isPresent()) {
+        return diversion;
+      }
+      grant.forEach(current::followLoad);
+      return Optional.of(
+          entry instanceof RemovalCommand.Retract retract
+              ? retract(current, batch, drops, retract.dryRun(), rules)
+              : save(current, batch, drops, lookup));
+    };
   }
 
   private StoreAction<PartitionReply> step(PartitionCommand command, EntryRules rules) {
     return switch (command) {
       case PartitionCommand.Strict(var entry) -> step(entry, EntryRules.STRICT);
-      case PartitionCommand.FinishRestore(ShardId _, String id, long version) ->
+      case RestoreCommand.FinishRestore(ShardId _, String id, long version) ->
           current -> Optional.of(PartitionReply.of(List.of(current.finishRestore(id, version))));
-      case PartitionCommand.DiscardRestore(ShardId _, String id) ->
+      case RestoreCommand.DiscardRestore(ShardId _, String id) ->
           current -> Optional.of(PartitionReply.of(List.of(current.discardRestore(id))));
-      case PartitionCommand.ClearRestore(ShardId _, String id, long savedDrops) ->
+      case RestoreCommand.ClearRestore(ShardId _, String id, long savedDrops) ->
           current -> {
             current.clearRestore(id, savedDrops);
             return Optional.of(PartitionReply.of(List.of()));
           };
-      case PartitionCommand.Exempt(ShardId _, var erasures) ->
+      case RemovalCommand.Exempt(ShardId _, var erasures) ->
           current -> {
             current.exemptFrom(erasures);
             return Optional.of(PartitionReply.of(List.of()));
           };
-      case PartitionCommand.Recorded _, PartitionCommand.Ordered _ -> {
-        StoreAction<PartitionReply> strict = step(command.unwrapped(), command.rules());
-        yield current -> {
-          current.recordRemovedPlaces();
-          return strict.run(current);
-        };
-      }
+      case PartitionCommand.Recorded _, PartitionCommand.Ordered _ ->
+          recordingPlaces(step(command.unwrapped(), command.rules()));
       case PartitionCommand.Salted(var salt, var entry) -> {
         StoreAction<PartitionReply> change = step(entry, rules);
         yield current -> current.withSalt(salt, () -> change.run(current));
       }
-      case PartitionCommand.EndPurge(ShardId _, long seal) ->
+      case RemovalCommand.EndPurge(ShardId _, long seal) ->
           current -> {
             forgetPurgedCheckpoints();
             current.endPurge(seal);
             return Optional.of(new PartitionReply(Kind.DONE, seal, 0, 0, ""));
           };
-      case PartitionCommand.SealPlaces _ ->
+      case RemovalCommand.SealPlaces _ ->
           current ->
               Optional.of(new PartitionReply(Kind.DONE, current.sealRemovedPlaces(), 0, 0, ""));
-      case PartitionCommand.ForgetPlaces(ShardId _, long seal) ->
+      case RemovalCommand.ForgetPlaces(ShardId _, long seal) ->
           current -> {
             forgetPurgedCheckpoints();
             current.forgetRemovedPlaces(seal);
             return Optional.of(new PartitionReply(Kind.DONE, seal, 0, 0, ""));
           };
-      case PartitionCommand.StageImage(ShardId _, String id, var chunk) ->
+      case RestoreCommand.StageImage(ShardId _, String id, var chunk) ->
           current -> Optional.of(new PartitionReply(Kind.DONE, 0, current.stage(id, chunk), 0, ""));
-      case PartitionCommand.InstallImage(ShardId _, String id) ->
+      case RestoreCommand.CheckImage _ -> _ -> Optional.of(PartitionReply.of(List.of()));
+      case RestoreCommand.EndRestore(ShardId _, String id, boolean sealed) ->
+          current -> Optional.of(PartitionReply.of(List.of(current.endRestore(id, sealed))));
+      case RestoreCommand.InstallImage(ShardId _, String id) ->
           current -> Optional.of(installImage(current, id));
       case PartitionCommand.Pin _ -> current -> Optional.of(pin(current));
       case PartitionCommand.Retain(ShardId _, long version) ->
@@ -330,22 +397,40 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
                 Math.min(version, current.version() + PartitionCommand.Skip.MAX_VERSIONS));
             return Optional.of(new PartitionReply(Kind.DONE, current.version(), 0, 0, ""));
           };
+      case PartitionCommand.AdoptLineage(ShardId _, long version, long lineage) ->
+          current -> {
+            if (current.version() == version) {
+              current.recordLineage(lineage);
+              current.skipTo(version + 1);
+            }
+            return Optional.of(new PartitionReply(Kind.DONE, current.version(), 0, 0, ""));
+          };
       case PartitionCommand.Disown(ShardId _, long version) ->
           current -> {
             current.disown(version);
             return Optional.of(new PartitionReply(Kind.DONE, current.version(), 0, 0, ""));
           };
-      case PartitionCommand.Save save -> {
-        Drops drops = dropsOf(save);
-        yield current -> Optional.of(save(current, save, drops));
+      case PartitionCommand.Save _, RemovalCommand.Retract _ ->
+          routed(BatchGate.lookupOf(command), List.of(), command, rules);
+      case PartitionCommand.Routed(Lookup lookup, var grant, var entry) -> {
+        StoreAction<PartitionReply> change = routed(lookup, grant, entry, entry.rules());
+        yield entry instanceof PartitionCommand.Ordered ? recordingPlaces(change) : change;
       }
-      case PartitionCommand.Retract(boolean dryRun, var batch) -> {
-        Drops drops = dropsOf(batch);
-        yield current -> Optional.of(retract(current, batch, drops, dryRun, rules));
-      }
-      case PartitionCommand.Erase(ShardId _, boolean dryRun, var id, var polygons, var scope) ->
+      case WalkCommand.ApplyToLoads(ShardId _, var step, var loads, long purged) ->
+          current -> Optional.of(PartitionReply.of(current.applyToLoads(step, loads, purged)));
+      case WalkCommand.FinishWalks(ShardId _, var erasure, int expiredBefore) ->
+          current -> {
+            current.finishWalks(erasure, expiredBefore);
+            return Optional.of(WalkCommand.FinishWalks.answer(current.unfinishedWalks()));
+          };
+      case PartitionCommand.Seal(ShardId _, long split) ->
+          current -> {
+            current.seal(split);
+            return Optional.of(new PartitionReply(Kind.DONE, current.version(), 0, 0, ""));
+          };
+      case RemovalCommand.Erase(ShardId _, boolean dryRun, var id, var polygons, var scope) ->
           current -> Optional.of(answer(current.erase(id, polygons, scope, dryRun, rules)));
-      case PartitionCommand.ReadErasureScope(ShardId _, var erasure) ->
+      case RemovalCommand.ReadErasureScope(ShardId _, var erasure) ->
           current ->
               current
                   .scopeOfErasure(erasure)
@@ -357,19 +442,19 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
                           0,
                           ""))
                   .or(() -> Optional.of(PartitionReply.of(List.of())));
-      case PartitionCommand.AtRevision change -> atRevision(change);
-      case PartitionCommand.Expire(ShardId _, boolean dryRun, int before) ->
+      case LoadCommand.AtRevision change -> atRevision(change);
+      case RemovalCommand.Expire(ShardId _, boolean dryRun, int before) ->
           current -> Optional.of(answer(current.expire(before, dryRun, rules)));
-      case PartitionCommand.Purge _ ->
+      case RemovalCommand.Purge _ ->
           current -> {
             forgetPurgedCheckpoints();
             return Optional.of(new PartitionReply(Kind.DONE, current.beginPurge(rules), 0, 0, ""));
           };
-      case PartitionCommand.OpenLoad(ShardId _, var manifest) ->
+      case LoadCommand.OpenLoad(ShardId _, var manifest) ->
           current -> Optional.of(PartitionReply.of(List.of(current.openLoad(manifest, rules))));
-      case PartitionCommand.CloseLoad(ShardId _, String id) ->
+      case LoadCommand.CloseLoad(ShardId _, String id) ->
           current -> Optional.of(PartitionReply.of(List.of(current.closeLoad(id, rules))));
-      case PartitionCommand.ListLoads(ShardId _, var query) ->
+      case LoadCommand.ListLoads(ShardId _, var query) ->
           current ->
               Optional.of(
                   new PartitionReply(
@@ -380,7 +465,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
                       "",
                       false,
                       current.loads(query)));
-      case PartitionCommand.Restore(ShardId _, String restoreId, var loads, var receipts) ->
+      case RestoreCommand.Restore(ShardId _, String restoreId, var loads, var receipts) ->
           current -> {
             current.restore(restoreId, receipts, loads, rules);
             return Optional.of(PartitionReply.of(List.of()));
@@ -388,9 +473,16 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
     };
   }
 
-  private StoreAction<PartitionReply> atRevision(PartitionCommand.AtRevision change) {
+  private static StoreAction<PartitionReply> recordingPlaces(StoreAction<PartitionReply> step) {
+    return current -> {
+      current.recordRemovedPlaces();
+      return step.run(current);
+    };
+  }
+
+  private StoreAction<PartitionReply> atRevision(LoadCommand.AtRevision change) {
     StoreAction<PartitionReply> step = step(change.entry(), change.rules());
-    boolean opens = change.unwrapped() instanceof PartitionCommand.OpenLoad;
+    boolean opens = change.unwrapped() instanceof LoadCommand.OpenLoad;
     var query = new LoadQuery("", change.loadId(), "", "");
     return current -> {
       Optional<Load> known = current.loads(query).stream().findFirst();
@@ -416,7 +508,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   private PartitionReply installImage(PartitionStore current, String restoreId) throws IOException {
     Optional<Path> image = current.assembleImage(restoreId);
     if (image.isPresent()) {
-      store = new PartitionStore(shard.asPartition(), space, image.get(), scratch, settings, clock);
+      store = new PartitionStore(shard, space, image.get(), scratch, settings, clock);
       forgetPurgedCheckpoints();
       current.close();
     }
@@ -426,7 +518,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   /// Pins the version that this replica has, whether or not it is current.
   Optional<PartitionReply> pinLocally() {
     try {
-      return use(current -> Optional.of(pin(current)));
+      return use(current -> Optional.of(withState(pin(current), current)));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -435,18 +527,20 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   private static PartitionReply pin(PartitionStore current) {
     Coverage.Entry pinned = current.pin();
     List<Load> begun =
-        current.openLoads().stream()
-            .filter(load -> load.savedRows() > 0 || load.manifest().restore())
-            .toList();
+        current.unsettledLoads().stream().filter(load -> load.asPinnedShare().isPresent()).toList();
     return new PartitionReply(
         Kind.DONE, pinned.version(), pinned.drops(), pinned.digest(), "", false, begun);
   }
 
-  private PartitionReply save(PartitionStore current, PartitionCommand.Save save, Drops block)
+  private PartitionReply save(
+      PartitionStore current, PartitionCommand.Save save, Drops block, Lookup lookup)
       throws IOException {
     long before = current.version();
-    return switch (current.save(save.part(), save.inLoad(), block)) {
+    return switch (current.save(save.part(), save.inLoad(), block, lookup.expiredBefore())) {
       case SaveResult.Saved(long version, int drops) -> {
+        if (version > before) {
+          current.recordLineage(lookup.lineage());
+        }
         boolean replayed = isReplay(version, version > before, save.request());
         yield new PartitionReply(Kind.DONE, version, drops, 0, "", replayed, List.of());
       }

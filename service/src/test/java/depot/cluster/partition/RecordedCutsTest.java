@@ -275,7 +275,7 @@ class RecordedCutsTest {
             .version();
     for (String id : List.of("made", "missed")) {
       var first =
-          new PartitionCommand.Erase(
+          new RemovalCommand.Erase(
               ShardId.root(0),
               false,
               Digest.of(List.of(id.getBytes(UTF_8))),
@@ -299,15 +299,7 @@ class RecordedCutsTest {
   }
 
   private List<DropExporter> exporters() {
-    List<DropExporter> exporters = new ArrayList<>();
-    for (Member member : network.members()) {
-      exporters.add(
-          new DropExporter(
-              network.topologyOf(member.id()),
-              network.peersOf(member.id()),
-              hosts.get(exporters.size())));
-    }
-    return exporters;
+    return hosts.stream().map(PartitionHost::exporter).toList();
   }
 
   @Test
@@ -322,9 +314,13 @@ class RecordedCutsTest {
         leaders().pin(ShardId.root(0), TIMEOUT).orElseThrow().entries().getFirst();
 
     assertThat(present.version()).isEqualTo(lost.version());
-    assertThat(exporter.page(0, lost.version(), Optional.of(lost.digest()), new double[0]))
+    assertThat(
+            exporter.page(
+                ShardId.root(0), lost.version(), Optional.of(lost.digest()), new double[0]))
         .isInstanceOf(DropExporter.Outcome.Gone.class);
-    assertThat(exporter.page(0, lost.version(), Optional.of(present.digest()), new double[0]))
+    assertThat(
+            exporter.page(
+                ShardId.root(0), lost.version(), Optional.of(present.digest()), new double[0]))
         .isInstanceOf(DropExporter.Outcome.Page.class);
   }
 
@@ -347,7 +343,7 @@ class RecordedCutsTest {
         .map(version ->
             exporters
                 .getFirst()
-                .page(0, version, Optional.empty(), new double[0])
+                .page(ShardId.root(0), version, Optional.empty(), new double[0])
                 .getClass()
                 .getSimpleName())
         .containsExactly("Page", "Gone", "Gone", "Page");
@@ -455,7 +451,7 @@ class RecordedCutsTest {
     for (ErasureScope scope : List.of(new ErasureScope(1, true), ErasureScope.UNKNOWN)) {
       String id = scope.toString();
       var first =
-          new PartitionCommand.Erase(
+          new RemovalCommand.Erase(
               ShardId.root(0),
               false,
               Digest.of(List.of(id.getBytes(UTF_8))),
@@ -730,7 +726,7 @@ class RecordedCutsTest {
   void aNodeOfAnEarlierReleaseEndsNoRestoreUnchecked() throws Exception {
     leaders().openLoad(0, RESTORE, TIMEOUT);
 
-    assertThat(submit(new PartitionCommand.FinishRestore(ShardId.root(0), RESTORE.id(), 0)).kind())
+    assertThat(submit(new RestoreCommand.FinishRestore(ShardId.root(0), RESTORE.id(), 0)).kind())
         .isEqualTo(PartitionReply.Kind.REJECTED);
     assertThat(pin(0).openLoads()).hasSize(1);
   }
@@ -742,7 +738,7 @@ class RecordedCutsTest {
   /// As release 0.3.0 could abandon a restore.
   private void keep(String id, RestoreGap... gaps) throws InterruptedException {
     hosts.getFirst().images().note(ShardId.root(0), List.of(gaps), TIMEOUT);
-    leaders().abandonRestore(0, id, TIMEOUT);
+    submit(new LoadCommand.CloseLoad(ShardId.root(0), id));
   }
 
   private void keepFirstBatch() throws Exception {
@@ -770,7 +766,7 @@ class RecordedCutsTest {
     saveInLoad(restore, 1, 4);
     submit(
         new PartitionCommand.Strict(
-            new PartitionCommand.Restore(ShardId.root(0), id, List.of(), receipts)));
+            new RestoreCommand.Restore(ShardId.root(0), id, List.of(), receipts)));
     save(1, 2);
 
     if (kept) {
