@@ -66,6 +66,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [The limits of three copies are stated, and tested as stated](decisions/limits-of-three-copies.md) | Sixteen listed losses and wrong answers are no faults of the code. Their tests now assert what happens |
 | [Starting from given sites, and limiting moves](decisions/limits-on-moves.md) | The local phase of a warm start takes the limit, and the final audit checks it |
 | [A saved batch keeps its answer when the reader changes](decisions/literal-reading.md) | A frozen, literal reading recognizes it; counts in batches are refused |
+| [A load over many shards](decisions/loads-across-shards.md) | A batch reads its load after its lookups, so they carry no fence; a plan counts its open loads at its pinned versions |
 | [A load counts once](decisions/loads.md) | A stated id and a manifest, in place of guessing whether a file was seen |
 | [Cached nets and warm starts after batches are lost](decisions/lost-batches.md) | A digest of its batches beside each version |
 | [Raising the lower bound](decisions/lower-bounds.md) | Weighted drops from a linear programme, proved feasible in one pass |
@@ -99,6 +100,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [The order of publication](decisions/publication-order.md) | One comparison in the catalog's log, and reservations for fairness |
 | [A purge goes by area, and one node examines the plans](decisions/purge-by-area.md) | N4, TO4, TL1, ST3: what a purge remembers in order to recognise a removed place, and why it ends |
 | [A purge waits only for what may still happen](decisions/purge-time.md) |  |
+| [A sealed shard that is too large for its disk is purged run by run](decisions/purging-run-by-run.md) | Pending removals are applied to one run at a time, and stay pending for the others |
 | [A test of plan quality](decisions/quality-gate.md) | Ceilings on radius and factor, with counted work in place of time |
 | [A dead or frozen node costs under a second](decisions/quick-failover.md) | Takeover by agreement, pins with no leader, and calls that end when there is a successor |
 | [The Raft layer's packages, and one place for threads and times](decisions/raft-packages-threads-and-times.md) | A contract over five packages; `Threads`, `PeriodicTask` and `Timing` |

@@ -109,7 +109,10 @@ final class PartitionContents {
     this.pins = new PinnedVersions(settings.maxPins(), manifest.pins(), nowMillis);
     this.loads =
         new LoadTable(
-            shard.partition(), () -> !shard.isRoot() || state.isSealed(), manifest.loads(), directory);
+            shard.partition(),
+            () -> !shard.isRoot() || state.isSealed(),
+            manifest.loads(),
+            directory);
     this.walks = manifest.walks();
     this.removals = new RemovalTable(manifest.removals());
     removals.noteForgottenErasure(manifest.forgottenErasure());
