@@ -152,7 +152,7 @@ def forgeries(judge: SplitJudge) -> Iterator[tuple[str, int, Event, Callable[[Ev
         return max((entry.get("shards", []) for entry in event["plan"]["partitions"]), key=len)
     plan = max(judge.of["plan"], key=lambda event: (len(shards(event)), event["start"]))
     answered = [event for event in judge.of["write"] if event["status"] == 200]
-    replay = next(event for event in answered[::-1] if event["body"].get("shard") and judge.acked[event["key"]] < event["start"])
+    replay = next(event for event in answered[::-1] if {"shard", "drops"} <= set(event["body"]) and judge.acked[event["key"]] < event["start"])
 
     def leave_out(event: Event) -> None:
         entry = max(event["plan"]["partitions"], key=lambda entry: len(entry.get("shards", [])))
