@@ -14,6 +14,7 @@ import depot.lab.benchmark.PeakTrafficBenchmark;
 import depot.lab.benchmark.PlannerMemoryBenchmark;
 import depot.lab.benchmark.RegionsBenchmark;
 import depot.lab.benchmark.RestartBenchmark;
+import depot.lab.benchmark.ShardsBenchmark;
 import depot.lab.bound.BoundCurve;
 import depot.lab.faults.CheckHistoryCommand;
 import depot.lab.faults.FaultsCommand;
@@ -62,6 +63,7 @@ import picocli.CommandLine.Command;
       CertificateBench.class,
       MainBenchmark.class,
       DatesBenchmark.class,
+      ShardsBenchmark.class,
       FactorBenchmark.class,
       RegionsBenchmark.class,
       FailoverBenchmark.class,
