@@ -40,7 +40,8 @@ public record PartitionWeights(Map<GroupId, Integer> measured, boolean complete)
   }
 
   /// These weights with what the splits foretell: a leaf will grow, and a shard that has split
-  /// since the last survey has.
+  /// since the last survey has. Such a split also means that other sizes have changed, so until the
+  /// next survey they are not complete, and nothing is copied to even them out.
   ///
   /// @param surveyedEpoch of the map at that survey
   public PartitionWeights withGrowth(CatalogMap map, long surveyedEpoch) {
@@ -55,7 +56,9 @@ public record PartitionWeights(Map<GroupId, Integer> measured, boolean complete)
           .forEach(
               leaf -> expected.merge(map.groupOf(leaf), weightOf(split.childBytes()), Math::max));
     }
-    return new PartitionWeights(expected, complete);
+    return new PartitionWeights(
+        expected,
+        complete && map.splits().stream().allMatch(split -> split.epoch() <= surveyedEpoch));
   }
 
   private static int weightOf(long bytes) {

@@ -58,6 +58,7 @@ final class PlacementDriver {
   /// On starved machines members are dropped all the time, and moves would add to the load.
   private long nextSubstitutionNanos;
 
+  private long nextImprovementNanos;
   private Set<String> settledStuck = Set.of();
   private Set<String> settledAwaited = Set.of();
 
@@ -87,6 +88,7 @@ final class PlacementDriver {
     this.sizes = sizes;
     this.repairDelay = repairDelay;
     this.nextSubstitutionNanos = nanoClock.getAsLong();
+    this.nextImprovementNanos = nextSubstitutionNanos;
   }
 
   void place() {
@@ -109,8 +111,22 @@ final class PlacementDriver {
     Set<String> stuck = stuckNewcomers.nodes();
     if (!substituteInCatalog(map, leading.get(), stuck)) {
       placeNewGroups(map, stuck);
-      improve(cache.map(), stuck);
+      if (isTimeToImprove(cache.map())) {
+        improve(cache.map(), stuck);
+      }
     }
+  }
+
+  /// Each split changes the map four times, and a look at 4,600 groups takes 35 ms. So while any is
+  /// under way, they are looked at twice in each period at most, and not at every change.
+  private boolean isTimeToImprove(CatalogMap map) {
+    boolean splitting =
+        map.splits().stream().anyMatch(it -> !map.tree(it.partition()).isSplit(it.shard()));
+    if (splitting && nanoClock.getAsLong() - nextImprovementNanos < 0) {
+      return false;
+    }
+    nextImprovementNanos = nanoClock.getAsLong() + Timing.Membership.RECONCILE_PERIOD.toNanos() / 2;
+    return true;
   }
 
   private void improve(CatalogMap map, Set<String> stuck) {

@@ -84,6 +84,14 @@ class ShardSplitsTest {
   }
 
   @Test
+  void nothingIsRebalancedByTheSizesOfBeforeASplit() {
+    CatalogMap map = split(unsplit, 0);
+
+    assertThat(PartitionWeights.EQUAL.withGrowth(map, unsplit.epoch()).complete()).isFalse();
+    assertThat(PartitionWeights.EQUAL.withGrowth(map, map.epoch()).complete()).isTrue();
+  }
+
+  @Test
   void childrenTakeLowDisksIfNoOthersAreLeftButNoFullOnes() {
     CatalogMap map = split(unsplit, 0);
     for (int node = 0; node < 9; node++) {
