@@ -12,7 +12,7 @@ public final class Timing {
   /// leader as a delay and not as an error.
   public static final Duration CLIENT_COMMIT = Duration.ofSeconds(8);
 
-  /// For a leader to read a whole restored partition before it installs it.
+  /// For a long step of a restore: to found its shards, or for a leader to read a whole image.
   public static final Duration IMAGE_CHECK = Duration.ofMinutes(10);
 
   /// How long a read waits for the catalog, a partition or a plan's holders. With the reply that is

@@ -171,7 +171,7 @@ public final class ImageManifest {
             state.shard(),
             range.to(),
             state.drops(),
-            state.digest() + receipts.stream().mapToLong(BatchReceipt::shareOfDigest).sum(),
+            digestAfter(state.digest(), removals),
             Stream.concat(state.runs().stream(), Stream.of(run)).toList(),
             state.parts(),
             state.pins(),
@@ -189,6 +189,14 @@ public final class ImageManifest {
             state.lastRemoval().stream().map(_ -> range.to()).findAny());
     return new TreeMap<>(
         Map.of(run, runOf(receipts, range, space), PartitionImage.MANIFEST, manifest.encode()));
+  }
+
+  /// That of an image which is [followed][#followedBy] by these removals.
+  public static long digestAfter(long digest, List<BackupReceipt> removals) {
+    return digest
+        + removals.stream()
+            .mapToLong(it -> new BatchReceipt(it.batch(), 1, it.drops()).shareOfDigest())
+            .sum();
   }
 
   /// A [SortedRun] with no drops.

@@ -43,7 +43,7 @@ record RestoreClient(ClusterConnection connection) {
     ClusterConnection.json(
         connection.send(
             ApiRequest.of("PUT", path(restore.partition(), restore.id()) + "/shards", JSON, body)
-                .withTimeout(Timing.CLIENT_COMMIT.multipliedBy(6))),
+                .withTimeout(Timing.IMAGE_CHECK.plus(Timing.CLIENT_COMMIT.multipliedBy(3)))),
         "shards");
   }
 

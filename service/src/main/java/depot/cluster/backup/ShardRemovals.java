@@ -78,7 +78,16 @@ final class ShardRemovals {
     return image.lastRemoval() <= stored.version()
         || (held != null
             && image.lastRemoval() <= held.version()
-            && history.descendsFrom(held.version(), held.digest()));
+            && history.descendsFrom(held.version(), held.digest()))
+        || (held != null && wasRestoredWithThem(stored));
+  }
+
+  /// A restore gives the receipts that a backup has gained the versions straight after its own.
+  private boolean wasRestoredWithThem(StoredPartition stored) throws IOException {
+    List<BackupReceipt> gained = stored.laterReceipts();
+    long version = stored.version() + gained.size();
+    return image.lastRemoval() <= version
+        && history.descendsFrom(version, ImageManifest.digestAfter(stored.digest(), gained));
   }
 
   /// For a gap of [Gap#RECEIPTS]. Empty if they cannot all be found, or are too many.

@@ -59,7 +59,7 @@ public record PartitionRestores(Topology topology, PartitionLeaders leaders) {
         partition,
         restoreId,
         _ ->
-            switch (catalog.split(partition, tree, Timing.CLIENT_COMMIT.multipliedBy(2))) {
+            switch (catalog.split(partition, tree, Timing.IMAGE_CHECK)) {
               case CatalogClient.Outcome.Accepted _ -> {
                 List<ShardId> children =
                     tree.shards().stream().skip(1).map(it -> new ShardId(partition, it)).toList();

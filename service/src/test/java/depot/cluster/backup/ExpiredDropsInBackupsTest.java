@@ -73,6 +73,23 @@ class ExpiredDropsInBackupsTest {
   }
 
   @Test
+  void norOnceItHasBeenRestoredWithAnErasureThatItHadGained() throws IOException {
+    save(3);
+    cluster.take(8);
+    erase(7);
+    cluster.storeRemovals();
+    cluster.restore(1);
+    expireBefore(2);
+
+    cluster.storeRemovals();
+
+    assertThat(cluster.dropsOfBackup(1)).containsExactly(1.0, 2.0);
+    erase(1);
+    cluster.storeRemovals();
+    assertThat(cluster.dropsOfBackup(1)).containsExactly(2.0);
+  }
+
+  @Test
   void aBackupOfAnotherHistoryLacksNoRemovalByAnExpiry() throws IOException {
     save(3);
     cluster.take(8);
