@@ -127,7 +127,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Serving only from format level 6](decisions/serving-from-level-6.md) |  |
 | [Several planners on one question](decisions/several-planners.md) | Idle planners run the whole search on the same cut, and the best sites go with the best certificate |
 | [Plans on distributions that the searches were not tuned to](decisions/shapes.md) | Twenty-one terrains; audits look sites up where they outnumber the drops |
-| [Partitions, shards and groups have different types](decisions/shard-types.md) | Each place that assumes one shard calls `ShardId.only` or `asPartition`, so deleting those two lists the work of splitting |
+| [Partitions, shards and groups have different types](decisions/shard-types.md) | Each place that assumed one shard called `ShardId.only` or `asPartition`, which listed the work of splitting. Both are now deleted |
 | [Sharing a planner](decisions/sharing-a-planner.md) | Slots with a fixed share of the heap |
 | [Cancelling queries, and sharing a node's cores between them](decisions/sharing-query-cores.md) | A yield point in the segment reader, and fair queueing between plans |
 | [Short searches](decisions/short-searches.md) | One stage for the bound, on tiles that suit the time, and a first proof that may outlast the clock |

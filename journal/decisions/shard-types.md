@@ -1,6 +1,6 @@
 # Partitions, shards and groups have different types
 
-> Each place that assumes one shard calls `ShardId.only` or `asPartition`, so deleting those two lists the work of splitting
+> Each place that assumed one shard called `ShardId.only` or `asPartition`, which listed the work of splitting. Both are now deleted
 
 ## The problem
 

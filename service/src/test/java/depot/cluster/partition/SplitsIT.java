@@ -16,8 +16,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
+import java.util.SequencedMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,7 +25,7 @@ class SplitsIT {
   @TempDir private Path directory;
 
   /// By id. A batch's drops follow from its id and its size.
-  private final Map<String, BatchAcknowledgment> acknowledged = new LinkedHashMap<>();
+  private final SequencedMap<String, BatchAcknowledgment> acknowledged = new LinkedHashMap<>();
 
   @Test
   void aPartitionSplitsByItselfAndEveryIdKeepsItsAnswer() throws IOException {
@@ -40,7 +40,7 @@ class SplitsIT {
       assertThat(saveNew(client, 140_000).shard()).isPositive();
       assertEveryIdKeepsItsAnswer(cluster, client);
 
-      String inChild = List.copyOf(acknowledged.keySet()).getLast();
+      String inChild = acknowledged.lastEntry().getKey();
       var conflict =
           cluster.send(
               "node-00",
@@ -50,7 +50,8 @@ class SplitsIT {
               "Content-Type",
               "text/csv");
       assertThat(conflict.statusCode()).isEqualTo(409);
-      assertThat(conflict.body()).contains("\"shard\":" + acknowledged.get(inChild).shard());
+      assertThat(conflict.body())
+          .contains("\"shard\":" + acknowledged.lastEntry().getValue().shard());
 
       cluster.killAll();
       cluster.upAgain();
