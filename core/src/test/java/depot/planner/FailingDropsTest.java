@@ -576,6 +576,19 @@ class FailingDropsTest {
   }
 
   @Test
+  void aRefusalListsAPartitionWhosePinTheDeadlineCutShort() {
+    unpinned.add(1);
+    Deadline asked = Deadline.after(0, () -> nanos);
+    nanos += 9_000_000_000L;
+
+    PlanOutcome outcome =
+        new Planner(new Scripted(), publisher, memory, 1 << 30, () -> Instant.EPOCH, 1)
+            .answer(Question.of(9, 0).withThreads(2), asked, null, _ -> {});
+
+    assertThat(((PlanOutcome.Unavailable) outcome).missing()).containsExactly(1);
+  }
+
+  @Test
   void aRefusalNamesTheStepThatWasSlow() {
     unpinned.add(1);
     onlySlow = Set.of(1);

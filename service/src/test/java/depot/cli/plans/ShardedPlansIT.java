@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /// Plans, exports and verification over partitions that split.
+@SuppressWarnings("NullAway.Init") // Each test starts a cluster of its own size.
 class ShardedPlansIT {
   private static final Path EXAMPLES = Path.of(System.getProperty("depot.root"), "docs/examples");
   private static final String NORTH =

@@ -102,7 +102,7 @@ class PartitionRecordsTest {
                     0,
                     0,
                     new RecordCommand.Advance(0, all),
-                    null)))
+                    new long[0])))
         .isTrue();
   }
 

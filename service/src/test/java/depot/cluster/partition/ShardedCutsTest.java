@@ -1,6 +1,7 @@
 package depot.cluster.partition;
 
 import static depot.cluster.catalog.CurrentRevision.atCurrentRevision;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -57,6 +58,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /// Real stores, planners and a plan chain. Partition 0 splits, and partition 1 has one drop.
 @Timeout(120)
@@ -143,6 +145,17 @@ class ShardedCutsTest {
     assertThat(new PlannedCuts(archives.getFirst()).atVersion(0, 4).orElseThrow().cut())
         .isEqualTo(plan.coverage().restrictedTo(Set.of(0)));
     assertThat(new PlannedCuts(archives.getFirst()).atVersion(0, 3)).isEmpty();
+  }
+
+  @Test
+  void aPlanWhoseShardsDoNotAddUpIsNotRead() throws Exception {
+    split();
+    save(1, 3);
+    JsonNode tree = PlanJson.toTree(plan(QUESTION));
+    ((ObjectNode) tree.at("/partitions/0/shards/1")).put("version", 2);
+
+    assertThatThrownBy(() -> PlanJson.read(tree.toString().getBytes(UTF_8), _ -> new byte[0]))
+        .hasMessageContaining("partitions[0].version");
   }
 
   @Test
