@@ -1,8 +1,8 @@
 package depot.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import depot.client.BatchDispatcher.Target;
 import depot.client.tls.TlsErrorMessages;
 import depot.formats.BadInputException;
 import depot.formats.RequestIntegrity;
@@ -10,28 +10,24 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
 import java.net.URISyntaxException;
-import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpHeaders;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -43,7 +39,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /// HTTP to a cluster: chooses a node, tries another when one fails, and backs off when told to.
-/// Safe for any number of threads.
+/// Safe for any number of threads. Batches wait in their callers' threads while the cluster, or
+/// this machine, has no room for them; so share one connection among all the threads of a process.
 ///
 /// A connection belongs to one cluster for life: the one that it is [given][#expecting], or else
 /// the one that most of its URLs lead to. Every request names that cluster, a node of another
@@ -56,7 +53,14 @@ public final class ClusterConnection implements AutoCloseable {
   private static final long FIRST_BACKOFF_MILLIS = 25;
   private static final long MAX_BACKOFF_MILLIS = 2_000;
 
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+  /// An attempt's timeout doubles up to this multiple of the first.
+  private static final int MAX_TIMEOUT_GROWTH = 8;
+
+  /// First attempts at batches. Beyond these, this machine or the whole cluster is the bottleneck.
+  private static final int MIN_BATCHES_IN_FLIGHT = 64;
+
+  private static final int FIRST_BATCHES_IN_FLIGHT = 128;
+  private static final int MAX_BATCHES_IN_FLIGHT = 2_048;
 
   /// A cluster that has never been reached is more likely a mistyped address than an outage.
   private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(5);
@@ -65,19 +69,17 @@ public final class ClusterConnection implements AutoCloseable {
   /// new JVM on a busy machine.
   private static final Duration SLOW_FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(20);
 
-  /// How often a slow request checks whether it should be hedged.
-  private static final Duration HEDGE_CHECK_INTERVAL = Duration.ofMillis(25);
-
   /// Attempts at one request, which take three seconds or more. An election passes in fewer.
   private static final int ATTEMPTS_BEFORE_NOTICE = 8;
 
-  private final HttpClient http;
   private final List<URI> urls;
   private final NodeRotation nodes;
-  private final HedgeBudget hedges = new HedgeBudget();
-  private final Optional<String> token;
+  private final NodeCalls calls;
   private final Duration retryTimeout;
-  private volatile boolean everReached;
+  private final ShardRoutes routes = new ShardRoutes();
+  private final BatchWindow firstAttempts =
+      new BatchWindow(
+          new DelayLimit(MIN_BATCHES_IN_FLIGHT, FIRST_BATCHES_IN_FLIGHT, MAX_BATCHES_IN_FLIGHT));
 
   /// Completed once, with the cluster's identity.
   private final CompletableFuture<String> pinned = new CompletableFuture<>();
@@ -130,17 +132,8 @@ public final class ClusterConnection implements AutoCloseable {
     }
     this.urls = urls.stream().distinct().toList();
     this.nodes = new NodeRotation(urls, nanoClock, new SplittableRandom());
-    this.token = token;
     this.retryTimeout = retryTimeout;
-    HttpClient.Builder builder =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            // Nothing that it runs blocks, and handing each step to a pool costs more than the
-            // step.
-            .executor(Runnable::run)
-            .connectTimeout(CONNECT_TIMEOUT);
-    tls.ifPresent(builder::sslContext);
-    this.http = builder.build();
+    this.calls = new NodeCalls(token, tls, nodes, pinned, this::noteStated);
   }
 
   public static ClusterConnection to(URI... urls) {
@@ -191,10 +184,45 @@ public final class ClusterConnection implements AutoCloseable {
             sendToAnyNode(
                 next,
                 startNanos,
+                (failed, _) ->
+                    new Target(nodes.choose(next.preferredNode(), failed), Optional.empty()),
                 () -> {
                   counter.run();
                   beforeEachAttempt.run();
                 }));
+  }
+
+  /// Sends a batch in its turn, to its shard's leader if that is known. The retry timeout does not
+  /// run while it waits behind others that are being saved.
+  HttpResponse<byte[]> sendBatch(ApiRequest request, int partition, long idHash)
+      throws IOException {
+    long calledNanos = System.nanoTime();
+    BatchWindow shard = routes.windowOf(partition, idHash);
+    try (var _ = shard.enter(calledNanos, retryTimeout, request.timeout());
+        var first =
+            firstAttempts.enter(shard.stalledSince(calledNanos), retryTimeout, request.timeout())) {
+      var attempts = new AtomicInteger();
+      HttpResponse<byte[]> reply =
+          sendToAnyNode(
+              request,
+              firstAttempts.stalledSince(calledNanos),
+              (failed, timeout) -> {
+                if (attempts.incrementAndGet() > 1) {
+                  first.close();
+                }
+                return calls
+                    .dispatcher()
+                    .acquire(() -> routes.leaderOf(partition, idHash), failed, timeout);
+              },
+              () -> {});
+      shard.noteSaved();
+      firstAttempts.noteSaved();
+      return reply;
+    }
+  }
+
+  ShardRoutes routes() {
+    return routes;
   }
 
   /// The reply of the first URL that gives one, for nodes that have no cluster to name yet.
@@ -203,18 +231,25 @@ public final class ClusterConnection implements AutoCloseable {
         request.withHeader(RequestIntegrity.IDENTITY_HEADER, RequestIntegrity.ANY_IDENTITY);
     for (URI url : urls.subList(0, urls.size() - 1)) {
       try {
-        return attempt(url, unpinned, request.timeout());
+        return calls.once(url, unpinned);
       } catch (IOException failure) {
         if (failure instanceof InterruptedIOException) {
           throw failure;
         }
       }
     }
-    return attempt(urls.getLast(), unpinned, request.timeout());
+    return calls.once(urls.getLast(), unpinned);
+  }
+
+  private interface NodeChoice {
+    /// @param failed the nodes that have failed this request
+    Target next(Set<URI> failed, Duration timeout) throws IOException;
   }
 
   private HttpResponse<byte[]> sendToAnyNode(
-      ApiRequest request, long startNanos, Runnable beforeEachAttempt) throws IOException {
+      ApiRequest request, long startNanos, NodeChoice choice, Runnable beforeEachAttempt)
+      throws IOException {
+    NodeCalls.Attempts sent = calls.attemptsAt(request);
     Duration timeout = request.timeout();
     int attempts = 0;
     var tried = new HashSet<URI>();
@@ -228,25 +263,21 @@ public final class ClusterConnection implements AutoCloseable {
       IOException failure;
       try {
         pin(timeout);
-        URI node = nodes.choose(request.preferredNode(), failed);
+        Target target = choice.next(failed, timeout);
+        URI node = target.node();
         chosen = Optional.of(node);
         beforeEachAttempt.run();
-        HttpResponse<byte[]> response = attempt(node, request, timeout);
-        if (isFromStranger(response)) {
+        HttpResponse<byte[]> response = sent.attempt(target, timeout);
+        if (calls.isFromStranger(response)) {
           foreign.add(node);
           nodes.markForeign(node);
           throw stranger(node, response);
         }
-        if (!RequestIntegrity.matchesDigest(
-            response.headers().firstValue(RequestIntegrity.DIGEST_HEADER).orElse(""),
-            response.body())) {
-          throw noReply(node, new IOException("its reply was damaged on the way"));
+        Optional<String> damage = NodeCalls.damageIn(response);
+        if (damage.isPresent()) {
+          throw noReply(node, new IOException(damage.get()));
         }
-        if (!answersItsRequest(response)) {
-          throw noReply(node, new IOException("the reply to another request came in its place"));
-        }
-        if (isSuccess(response)) {
-          hedges.noteSuccess();
+        if (NodeCalls.isSuccess(response)) {
           return response;
         }
         retryAfterMillis = retryAfterMillis(response);
@@ -259,13 +290,13 @@ public final class ClusterConnection implements AutoCloseable {
       boolean timedOut = failure.getCause() instanceof HttpTimeoutException;
       if (timedOut) {
         // A node that took the connection may be holding the request until its group has a leader.
-        if (timeout.compareTo(CONNECT_TIMEOUT) > 0
+        if (timeout.compareTo(Exchange.CONNECT_TIMEOUT) > 0
             && !(failure.getCause() instanceof HttpConnectTimeoutException)) {
-          everReached = true;
+          calls.noteReached();
         }
         // If the whole cluster is slow, retrying with the same timeout would only add to its
         // traffic.
-        timeout = timeout.multipliedBy(2);
+        timeout = longer(timeout, request.timeout());
       }
       boolean retryable =
           switch (failure) {
@@ -282,14 +313,25 @@ public final class ClusterConnection implements AutoCloseable {
       }
       // Keep using a node that is only busy. Any other failure may be particular to this node.
       if (!(failure instanceof ClusterException problem && problem.status() == 429)) {
-        chosen.ifPresent(node -> nodes.markFailed(node, timedOut));
+        chosen
+            .filter(node -> !sent.isBatch() || !nodes.isSaving(node))
+            .ifPresent(node -> nodes.markFailed(node, timedOut));
         chosen.ifPresent(failed::add);
         if (++attempts >= ATTEMPTS_BEFORE_NOTICE && failure instanceof ClusterException refusal) {
           Optional.ofNullable(lastingRefusal.getAndSet(null)).ifPresent(it -> it.accept(refusal));
         }
       }
-      backOff(Math.max(retryAfterMillis, backoffMillis));
+      Optional<HttpResponse<byte[]>> late =
+          sent.awaitLateSuccess(withJitter(Math.max(retryAfterMillis, backoffMillis)));
+      if (late.isPresent()) {
+        return late.get();
+      }
     }
+  }
+
+  static Duration longer(Duration timeout, Duration first) {
+    return Collections.min(
+        List.of(timeout.multipliedBy(2), first.multipliedBy(MAX_TIMEOUT_GROWTH)));
   }
 
   private void pin(Duration timeout) throws IOException {
@@ -315,11 +357,11 @@ public final class ClusterConnection implements AutoCloseable {
   }
 
   private void vote(Duration timeout) throws IOException, InterruptedException {
-    var calls = new ArrayList<CompletableFuture<HttpResponse<byte[]>>>();
+    var ballots = new ArrayList<Exchange>();
     var vote =
         new IdentityVote((url, path) -> {
-          calls.add(start(url, ApiRequest.get(path)));
-          return calls.getLast();
+          ballots.add(calls.start(new Target(url, Optional.empty()), ApiRequest.get(path)));
+          return ballots.getLast().reply();
         });
     try {
       pinned.complete(vote.decide(urls, timeout));
@@ -327,7 +369,7 @@ public final class ClusterConnection implements AutoCloseable {
       failedVote = undecided;
       throw undecided;
     } finally {
-      calls.forEach(call -> call.cancel(true));
+      ballots.forEach(Exchange::cancel);
     }
   }
 
@@ -346,34 +388,10 @@ public final class ClusterConnection implements AutoCloseable {
     if (node.getHost() == null || !reply.uri().getScheme().equals(node.getScheme())) {
       return Optional.empty();
     }
-    String expected = pinned.join();
     if (nodes.tell(node)) {
-      HttpRequest probe =
-          HttpRequest.newBuilder(URI.create(withoutFinalSlash(node) + "/healthz"))
-              .header(RequestIntegrity.IDENTITY_HEADER, expected)
-              .timeout(CONNECT_TIMEOUT)
-              .build();
-      var _ =
-          http.sendAsync(probe, BodyHandlers.discarding())
-              .thenAccept(answer -> {
-                if (identityIn(answer.headers()).equals(expected)) {
-                  nodes.add(node);
-                }
-              });
+      calls.confirm(node);
     }
     return Optional.of(node);
-  }
-
-  private static boolean answersItsRequest(HttpResponse<?> reply) {
-    Optional<String> answered = reply.headers().firstValue(RequestIntegrity.PATH_HEADER);
-    return answered.isEmpty()
-        || answered.equals(reply.request().headers().firstValue(RequestIntegrity.PATH_HEADER));
-  }
-
-  /// A transient refusal says nothing: a node that is starting does not know its cluster yet.
-  private boolean isFromStranger(HttpResponse<?> reply) {
-    return !identityIn(reply.headers()).equals(pinned.join())
-        && !ClusterException.isTransient(reply.statusCode());
   }
 
   private ClusterException stranger(URI node, HttpResponse<byte[]> reply) {
@@ -381,7 +399,8 @@ public final class ClusterConnection implements AutoCloseable {
     String finding =
         isIdentity(stated)
             ? "it is of cluster %s, so nothing was done there".formatted(stated)
-            : (isSuccess(reply) ? withoutIdentity(reply) : ClusterException.of(reply)).getMessage();
+            : (NodeCalls.isSuccess(reply) ? withoutIdentity(reply) : ClusterException.of(reply))
+                .getMessage();
     return ClusterException.of(
         421, "%s did not answer as cluster %s: %s".formatted(node, pinned.join(), finding));
   }
@@ -428,17 +447,9 @@ public final class ClusterConnection implements AutoCloseable {
             .formatted(reply.uri(), BadInputException.quote(start)));
   }
 
-  /// A node's only redirect leads from a request to its plan.
-  private static boolean isSuccess(HttpResponse<?> reply) {
-    return reply.statusCode() / 100 == 2
-        || (reply.statusCode() == 303
-            && reply.request().method().equals("GET")
-            && reply.uri().getRawPath().contains("/v1/requests/"));
-  }
-
   @Override
   public void close() {
-    http.shutdownNow();
+    calls.close();
   }
 
   static IOException noReply(URI node, Throwable cause) {
@@ -453,107 +464,15 @@ public final class ClusterConnection implements AutoCloseable {
     boolean slowHandshake =
         timedOut && urls.stream().anyMatch(url -> url.getScheme().equals("https"));
     return spent.compareTo(retryTimeout) < 0
-        && (everReached
+        && (calls.everReached()
             || !triedEveryUrl
             || spent.compareTo(slowHandshake ? SLOW_FIRST_CONTACT_TIMEOUT : FIRST_CONTACT_TIMEOUT)
                 < 0);
   }
 
-  private HttpResponse<byte[]> attempt(URI node, ApiRequest request, Duration timeout)
-      throws IOException {
-    long endNanos = System.nanoTime() + timeout.toNanos();
-    var outcome = new CompletableFuture<HttpResponse<byte[]>>();
-    var replies = new ArrayList<CompletableFuture<HttpResponse<byte[]>>>();
-    replies.add(start(node, request));
-    var _ =
-        replies
-            .getFirst()
-            .whenComplete((reply, failure) -> {
-              var _ =
-                  failure == null
-                      ? outcome.complete(reply)
-                      : outcome.completeExceptionally(failure);
-            });
-    try {
-      // The request's own timeout would end with the headers, and a node may pause after them.
-      for (Duration wait = request.hedgeDelay().orElse(timeout);
-          ;
-          wait = replies.size() > 1 ? timeout : HEDGE_CHECK_INTERVAL) {
-        try {
-          return outcome.get(Math.min(wait.toNanos(), endNanos - System.nanoTime()), NANOSECONDS);
-        } catch (TimeoutException late) {
-          if (System.nanoTime() - endNanos >= 0) {
-            throw noReply(node, new HttpTimeoutException("waited " + timeout.toSeconds() + " s"));
-          }
-          hedge(node, request, outcome).ifPresent(replies::add);
-        }
-      }
-    } catch (ExecutionException failure) {
-      throw noReply(node, Objects.requireNonNullElse(failure.getCause(), failure));
-    } catch (InterruptedException interruption) {
-      throw interrupted();
-    } finally {
-      replies.stream().filter(reply -> !reply.isDone()).forEach(reply -> reply.cancel(true));
-    }
-  }
-
   /// How often a request that was due for a hedge has had to go on waiting.
   long hedgesRefused() {
-    return hedges.refusals();
-  }
-
-  /// Sends the request to a second node, if the first is silent and the budget allows. Only a
-  /// success there ends the attempt.
-  private Optional<CompletableFuture<HttpResponse<byte[]>>> hedge(
-      URI silent, ApiRequest request, CompletableFuture<HttpResponse<byte[]>> outcome) {
-    Optional<Duration> delay =
-        request.hedgeDelay().filter(it -> !nodes.hasAnsweredWithin(silent, it));
-    Optional<URI> other = delay.flatMap(_ -> nodes.chooseOtherThan(silent));
-    if (other.isEmpty() || !hedges.tryTake()) {
-      return Optional.empty();
-    }
-    CompletableFuture<HttpResponse<byte[]>> reply = start(other.get(), request);
-    var _ =
-        reply.thenAccept(response -> {
-          if (isFromStranger(response)) {
-            nodes.markForeign(other.get());
-          } else if (isSuccess(response) && !outcome.isDone()) {
-            if (!nodes.hasAnsweredWithin(silent, delay.orElseThrow())) {
-              hedges.noteHedgeWon();
-              nodes.markFailed(silent, false);
-            }
-            outcome.complete(response);
-          }
-        });
-    return Optional.of(reply);
-  }
-
-  private CompletableFuture<HttpResponse<byte[]>> start(URI node, ApiRequest request) {
-    var builder =
-        HttpRequest.newBuilder(URI.create(withoutFinalSlash(node) + request.path()))
-            .method(request.method(), HttpRequest.BodyPublishers.ofByteArray(request.body()));
-    request.headers().forEach(builder::header);
-    builder.header(RequestIntegrity.WANT_DIGEST_HEADER, "sha-256=1");
-    builder.header("Cache-Control", "no-cache");
-    if (request.body().length > 0) {
-      builder.header(RequestIntegrity.DIGEST_HEADER, RequestIntegrity.digest(request.body()));
-      builder.header(RequestIntegrity.PATH_HEADER, request.path().split("\\?", 2)[0]);
-    }
-    if (pinned.isDone() && !request.headers().containsKey(RequestIntegrity.IDENTITY_HEADER)) {
-      builder.header(RequestIntegrity.IDENTITY_HEADER, pinned.join());
-    }
-    token.ifPresent(secret -> builder.header("Authorization", "Bearer " + secret));
-    return http.sendAsync(
-        builder.build(),
-        headers -> {
-          everReached = true;
-          String stated = identityIn(headers.headers());
-          if (!stated.isEmpty() && !stated.equals(pinned.getNow(""))) {
-            var _ = pinned.thenAccept(own -> noteStated(node, stated.equals(own)));
-          }
-          nodes.noteAnswer(node);
-          return BodyHandlers.ofByteArray().apply(headers);
-        });
+    return calls.hedgesRefused();
   }
 
   private void noteStated(URI node, boolean ownCluster) {
@@ -580,15 +499,11 @@ public final class ClusterConnection implements AutoCloseable {
   }
 
   /// Adds up to 50% of jitter, so that clients refused together do not return together.
-  private static void backOff(long millis) throws InterruptedIOException {
-    try {
-      Thread.sleep(millis + ThreadLocalRandom.current().nextLong(millis / 2));
-    } catch (InterruptedException interruption) {
-      throw interrupted();
-    }
+  private static Duration withJitter(long millis) {
+    return Duration.ofMillis(millis + ThreadLocalRandom.current().nextLong(millis / 2));
   }
 
-  private static InterruptedIOException interrupted() {
+  static InterruptedIOException interrupted() {
     Thread.currentThread().interrupt();
     return new InterruptedIOException("interrupted while waiting for the cluster");
   }

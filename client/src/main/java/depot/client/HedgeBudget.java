@@ -6,11 +6,15 @@ package depot.client;
 /// frozen node all move to others, a few at a time. In an overloaded cluster a hedge queues behind
 /// the request that it repeats, and loses; the tokens then come back only as requests succeed.
 final class HedgeBudget {
-  private static final int MAX_HEDGES_IN_A_BURST = 32;
+  private static final int FIRST_HEDGES = 32;
+
+  /// A busy sender saves up this many: a zone that goes silences hundreds of leaders at once.
+  private static final int MAX_HEDGES_IN_A_BURST = 1_024;
+
   private static final int SUCCESSES_PER_HEDGE = 20;
   private static final int MAX_CREDIT = MAX_HEDGES_IN_A_BURST * SUCCESSES_PER_HEDGE;
 
-  private int credit = MAX_CREDIT;
+  private int credit = FIRST_HEDGES * SUCCESSES_PER_HEDGE;
   private long refusals;
 
   synchronized boolean tryTake() {
@@ -30,7 +34,8 @@ final class HedgeBudget {
     credit = Math.min(credit + 1, MAX_CREDIT);
   }
 
-  synchronized void noteHedgeWon() {
+  /// For a hedge that has won, or was not sent after all.
+  synchronized void refund() {
     credit = Math.min(credit + SUCCESSES_PER_HEDGE, MAX_CREDIT);
   }
 }

@@ -145,7 +145,10 @@ public final class LoadClient {
   public BatchAcknowledgment save(int partition, String id, int index, Drops drops)
       throws IOException {
     return partitions.put(
-        partition, "%s/batches/%s?sender=%s".formatted(path(partition, id), index, sender), drops);
+        partition,
+        "%s/batches/%s?sender=%s".formatted(path(partition, id), index, sender),
+        LoadManifest.receiptIdOf(id, index),
+        drops);
   }
 
   /// The same for a batch of the very rows whose hash has opened the load. A purge may have

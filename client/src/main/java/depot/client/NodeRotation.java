@@ -2,6 +2,7 @@ package depot.client;
 
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -21,6 +22,7 @@ final class NodeRotation {
   private static final long AVOID_AFTER_ERROR_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long AVOID_AFTER_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long PROBE_INTERVAL_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long SAVING_NANOS = Duration.ofMillis(500).toNanos();
 
   private final LongSupplier nanoClock;
   private final RandomGenerator random;
@@ -28,6 +30,10 @@ final class NodeRotation {
   /// Those that the user gave come first. Each maps to when it may be tried again.
   private final Map<URI, Long> avoidUntilNanos = new LinkedHashMap<>();
 
+  /// The same nodes, to draw from.
+  private final List<URI> known = new ArrayList<>();
+
+  private final Map<URI, Long> savedAtNanos = new ConcurrentHashMap<>();
   private final Map<URI, Long> answeredAtNanos = new ConcurrentHashMap<>();
 
   /// The addresses that came from a node and not from the user, each with when it may be probed
@@ -41,8 +47,9 @@ final class NodeRotation {
   }
 
   synchronized void add(URI node) {
-    if (avoidUntilNanos.size() < MAX_NODES) {
-      avoidUntilNanos.putIfAbsent(node, nanoClock.getAsLong());
+    if (known.size() < MAX_NODES
+        && avoidUntilNanos.putIfAbsent(node, nanoClock.getAsLong()) == null) {
+      known.add(node);
     }
   }
 
@@ -64,6 +71,7 @@ final class NodeRotation {
   synchronized void markForeign(URI node) {
     if (wasTold(node)) {
       avoidUntilNanos.remove(node);
+      known.remove(node);
     }
     markFailed(node, true);
   }
@@ -84,12 +92,46 @@ final class NodeRotation {
     return atNanos != null && nanoClock.getAsLong() - atNanos < time.toNanos();
   }
 
-  /// Any other node that has not failed recently.
-  synchronized Optional<URI> chooseOtherThan(URI node) {
-    List<URI> others = usable(nanoClock.getAsLong()).filter(it -> !it.equals(node)).toList();
-    return others.isEmpty()
-        ? Optional.empty()
-        : Optional.of(others.get(random.nextInt(others.size())));
+  void noteSaved(URI node) {
+    savedAtNanos.put(node, nanoClock.getAsLong());
+  }
+
+  /// Whether it has just acknowledged a batch. The failure of another is then no reason to send all
+  /// its shards' batches through other nodes, which would add to an overload.
+  boolean isSaving(URI node) {
+    Long atNanos = savedAtNanos.get(node);
+    return atNanos != null && nanoClock.getAsLong() - atNanos < SAVING_NANOS;
+  }
+
+  Optional<URI> lastToAnswer(List<URI> candidates) {
+    long now = nanoClock.getAsLong();
+    return candidates.stream()
+        .filter(answeredAtNanos::containsKey)
+        .min(Comparator.comparingLong(node -> now - answeredAtNanos.getOrDefault(node, now)));
+  }
+
+  /// Whether the user gave it, or it has been confirmed.
+  synchronized boolean isKnown(URI node) {
+    return avoidUntilNanos.containsKey(node);
+  }
+
+  /// Whether it is known, and has not failed recently.
+  synchronized boolean isUsable(URI node) {
+    Long untilNanos = avoidUntilNanos.get(node);
+    return untilNanos != null && untilNanos - nanoClock.getAsLong() <= 0;
+  }
+
+  /// Up to so many usable nodes, from a random place on.
+  synchronized List<URI> sample(int count, Set<URI> except) {
+    var sample = new ArrayList<URI>();
+    int first = random.nextInt(known.size());
+    for (int i = 0; i < known.size() && sample.size() < count; i++) {
+      URI node = known.get((first + i) % known.size());
+      if (isUsable(node) && !except.contains(node)) {
+        sample.add(node);
+      }
+    }
+    return sample;
   }
 
   private Stream<URI> usable(long nowNanos) {
@@ -111,15 +153,14 @@ final class NodeRotation {
     if (preferred.isPresent() && avoidUntilNanos.getOrDefault(preferred.get(), now) - now <= 0) {
       return preferred.get();
     }
-    List<URI> usable = usable(now).toList();
-    if (usable.isEmpty()) {
-      return Collections.min(
-              avoidUntilNanos.entrySet(), Comparator.comparingLong(node -> node.getValue() - now))
-          .getKey();
-    }
-    return usable.stream()
+    return usable(now)
         .filter(node -> preferred.isEmpty() && !failed.contains(node))
         .findFirst()
-        .orElseGet(() -> usable.get(random.nextInt(usable.size())));
+        .or(() -> sample(1, Set.of()).stream().findFirst())
+        .orElseGet(() ->
+            Collections.min(
+                    avoidUntilNanos.entrySet(),
+                    Comparator.comparingLong(node -> node.getValue() - now))
+                .getKey());
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.formats.DropBinary;
 import depot.formats.GeoJsonPolygons;
+import depot.formats.RequestIntegrity;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
@@ -13,17 +14,15 @@ import depot.plan.ShardId;
 import depot.spatial.Area;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -76,7 +75,6 @@ public final class PartitionClient {
   public record VersionInfo(int partition, long version, String digest, long currentVersion) {}
 
   private final ClusterConnection connection;
-  private final Map<Integer, URI> leaders = new ConcurrentHashMap<>();
 
   public PartitionClient(ClusterConnection connection) {
     this.connection = connection;
@@ -152,10 +150,15 @@ public final class PartitionClient {
   /// @throws ClusterException also with status 409 if the cluster is too old for them
   public BatchAcknowledgment save(int partition, String id, Drops drops) throws IOException {
     return put(
-        partition, "/v1/partitions/%s/batches/%s".formatted(partition, pathSegment(id)), drops);
+        partition,
+        "/v1/partitions/" + partition + "/batches/" + pathSegment(id),
+        id.getBytes(UTF_8),
+        drops);
   }
 
-  BatchAcknowledgment put(int partition, String path, Drops drops) throws IOException {
+  /// @param receiptId the bytes whose hash chooses the batch's shard
+  BatchAcknowledgment put(int partition, String path, byte[] receiptId, Drops drops)
+      throws IOException {
     byte[] block = DropBinary.encode(drops);
     ApiRequest request =
         ApiRequest.of("PUT", path, DropBinary.MEDIA_TYPE, block)
@@ -163,25 +166,26 @@ public final class PartitionClient {
             .withTimeout(SMALL_BATCH_TIMEOUT.plusMillis(block.length / MIN_BYTES_PER_MILLISECOND))
             .hedgedAfter(
                 SMALL_BATCH_HEDGE_DELAY.plusMillis(block.length / USUAL_BYTES_PER_MILLISECOND));
-    URI leader = leaders.get(partition);
-    HttpResponse<byte[]> reply =
-        connection.send(leader == null ? request : request.preferring(leader));
+    long idHash = ByteBuffer.wrap(RequestIntegrity.sha256(receiptId)).getLong();
+    HttpResponse<byte[]> reply = connection.sendBatch(request, partition, idHash);
     JsonNode saved = ClusterConnection.json(reply);
     long version = wholeNumber(saved, "version");
     long shard = saved.has("shard") ? wholeNumber(saved, "shard") : 0;
     if (version < 1
         || shard < 0
-        || shard > Integer.MAX_VALUE
+        || shard > ShardId.MAX_NUMBER
         || wholeNumber(saved, "partition") != partition
         || wholeNumber(saved, "drops") != drops.size()) {
       throw ClusterConnection.notFromNode(reply);
     }
-    reply
-        .headers()
-        .firstValue(LEADER_HEADER)
-        .flatMap(address -> connection.learn(address, reply))
-        .ifPresent(url -> leaders.put(partition, url));
-    return new BatchAcknowledgment(partition, version, drops.size(), (int) shard);
+    var acknowledgment = new BatchAcknowledgment(partition, version, drops.size(), (int) shard);
+    connection
+        .routes()
+        .note(
+            acknowledgment,
+            reply.headers().firstValue("Idempotent-Replayed").isPresent(),
+            reply.headers().firstValue(LEADER_HEADER).flatMap(it -> connection.learn(it, reply)));
+    return acknowledgment;
   }
 
   /// Negative if the member is absent, or of another type.

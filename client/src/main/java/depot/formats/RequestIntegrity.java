@@ -39,7 +39,7 @@ public final class RequestIntegrity {
     return "sha-256=:" + Base64.getEncoder().encodeToString(sha256(body)) + ":";
   }
 
-  static byte[] sha256(byte[] bytes) {
+  public static byte[] sha256(byte[] bytes) {
     try {
       return MessageDigest.getInstance("SHA-256").digest(bytes);
     } catch (NoSuchAlgorithmException e) {

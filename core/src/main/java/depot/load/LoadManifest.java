@@ -1,5 +1,7 @@
 package depot.load;
 
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 
 /// What a load holds, declared before any of it is sent. Batch `n` of a load is always its rows
@@ -115,6 +117,17 @@ public record LoadManifest(
   /// Whether its id is only the start of its hash, and so no name.
   public boolean isNamedByHash() {
     return id.length() == PLACES_HEX_DIGITS && hasPlacesOf(id);
+  }
+
+  /// The bytes by whose hash a partition knows a load's batch. No UTF-8 text begins as they do,
+  /// which keeps them apart from the ids that clients choose.
+  public static byte[] receiptIdOf(String loadId, int index) {
+    byte[] name = loadId.getBytes(StandardCharsets.UTF_8);
+    return ByteBuffer.allocate(1 + Integer.BYTES + name.length)
+        .put((byte) 0xFF)
+        .putInt(index)
+        .put(name)
+        .array();
   }
 
   /// @throws IllegalArgumentException if the text cannot be the id of a load
