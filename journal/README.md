@@ -14,6 +14,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Several appends in flight](decisions/appends-in-flight.md) | On a link of 40 ms, up to six evenly spaced appends take a busy partition's write from 76 ms to 46 |
 | [Reading the code as an attacker](decisions/attack-reviews.md) | What independent readings found, what they suspect, and what held |
 | [The scheduled answer is ready before it is asked](decisions/background-search.md) | A background search hands over a draft, and the published plan still gives the ids and the moves |
+| [Backups and restores of a partition that has split](decisions/backups-of-shards.md) | Shards are stored from the root down; a restore stages them all, and shard 0's installation decides it |
 | [The baseline](decisions/baseline.md) | The commit and the figures that later work is measured against |
 | [A batch counts once, for ever](decisions/batch-ids.md) | Receipts in the same file as the drops |
 | [A plan on billions of drops in four dimensions](decisions/billions-in-four-dimensions.md) | Branch and bound over long boxes; a late proof lowers its bound to end in time |
@@ -21,6 +22,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Capacities: an assignment of boxes, and prices beside the rows](decisions/capacities.md) |  |
 | [Catching up before voting](decisions/catching-up.md) | Copy from a peer's files, with no leader |
 | [The changed tests of 0.4.0, read by someone who wrote none](decisions/changed-tests-of-0-4.md) | An independent reader's verdict on each changed test, and which fixes were taken out to see a test fail |
+| [A backup reads only what is new, or is about to be relied on](decisions/checking-backups.md) | Senders read their files back; a slice is scrubbed in each run; a backup goes only once the files that it lacks have been read |
 | [Backups by the cluster](decisions/cluster-backups.md) |  |
 | [The factors that plans reach on a cluster](decisions/cluster-factors.md) | Every target for the factor, met or missed |
 | [Which disk is foreign](decisions/cluster-identity.md) | Decide before touching the disk; a running cluster prevails, or else the later one with a quorum |
@@ -29,6 +31,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Constraint generation: from the net's radius to the true one](decisions/constraint-generation.md) | Audit and repair periodically, and keep the target radius until time runs short |
 | [What the fixes of 0.3.0 cost the main job](decisions/cost-of-the-fixes.md) |  |
 | [Counting real copies](decisions/counting-copies.md) | `healthy`, `ready` and removal ask the disks, of plans too |
+| [Cuts over shards](decisions/cuts-over-shards.md) | A cut follows seals down the tree, and the read of the records beside it says whether its map was old; no trip is added |
 | [Dated drops, windows and expiry](decisions/dates.md) |  |
 | [A declared loss covers only replicas that have not run since](decisions/declared-losses.md) | It covers only replicas that have not run since, and never comes from a disk |
 | [The matrix of disk faults, and power loss at every point](decisions/disk-fault-matrix.md) | Why random faults missed the loss of data; every fault on every file, and power loss at every point |
@@ -63,6 +66,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [The limits of three copies are stated, and tested as stated](decisions/limits-of-three-copies.md) | Sixteen listed losses and wrong answers are no faults of the code. Their tests now assert what happens |
 | [Starting from given sites, and limiting moves](decisions/limits-on-moves.md) | The local phase of a warm start takes the limit, and the final audit checks it |
 | [A saved batch keeps its answer when the reader changes](decisions/literal-reading.md) | A frozen, literal reading recognizes it; counts in batches are refused |
+| [A load over many shards](decisions/loads-across-shards.md) | A batch reads its load after its lookups, so they carry no fence; a plan counts its open loads at its pinned versions |
 | [A load counts once](decisions/loads.md) | A stated id and a manifest, in place of guessing whether a file was seen |
 | [Cached nets and warm starts after batches are lost](decisions/lost-batches.md) | A digest of its batches beside each version |
 | [Raising the lower bound](decisions/lower-bounds.md) | Weighted drops from a linear programme, proved feasible in one pass |
@@ -96,6 +100,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [The order of publication](decisions/publication-order.md) | One comparison in the catalog's log, and reservations for fairness |
 | [A purge goes by area, and one node examines the plans](decisions/purge-by-area.md) | N4, TO4, TL1, ST3: what a purge remembers in order to recognise a removed place, and why it ends |
 | [A purge waits only for what may still happen](decisions/purge-time.md) |  |
+| [A sealed shard that is too large for its disk is purged run by run](decisions/purging-run-by-run.md) | Pending removals are applied to one run at a time, and stay pending for the others |
 | [A test of plan quality](decisions/quality-gate.md) | Ceilings on radius and factor, with counted work in place of time |
 | [A dead or frozen node costs under a second](decisions/quick-failover.md) | Takeover by agreement, pins with no leader, and calls that end when there is a successor |
 | [The Raft layer's packages, and one place for threads and times](decisions/raft-packages-threads-and-times.md) | A contract over five packages; `Threads`, `PeriodicTask` and `Timing` |
@@ -133,6 +138,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [The bound in a solid volume](decisions/solid-volumes.md) | Rows on a rotated lattice, weights fitted to soft balls, and one proof |
 | [Splitting a partition into shards](decisions/splitting-partitions.md) | A child remembers its ancestors' seals, and every cut checks them; a start needs no rule of its own |
 | [A standby for each planner](decisions/standby-planner.md) | It holds the latest draft in memory, and resumes on the lost planner's cut |
+| [A replica's copy is streamed](decisions/streaming-a-copy.md) | A window of pieces that grows while they come quickly; old versions are left out only while writes wait |
 | [Which summary](decisions/summaries.md) | A grid net, whose error is the same in any tree, over farthest-point and a pruned r-net |
 | [An acknowledgment rests on three disks](decisions/three-disks.md) | Three replicas, or two and the catalog as their witness. So a start may miss a member, and one survivor can go on |
 | [The main job on 99 machines in three zones](decisions/three-zones-run.md) | What the rehearsals, the shorter last step and the workers give on separate machines |
@@ -253,6 +259,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The library trusted an earlier plan of other drops](bugs/earlier-plan-of-other-drops.md) | PL1 |
 | [Directories of early development builds were opened, and then failed](bugs/early-builds.md) | KL29 |
 | [An edge at longitude 180 missed the drops at -180](bugs/edge-at-longitude-180.md) | K28 |
+| [An emptied file went unnoticed among the parts of one load](bugs/emptied-part-of-a-load.md) | A3 |
 | [After a restore, an erasure that had taken nothing took later drops](bugs/empty-erasures-in-backups.md) | K3 |
 | [An empty key replayed an old plan](bugs/empty-key.md) | Empty key |
 | [A few connections with no token silenced a node](bugs/endless-input.md) | KL27 |
@@ -298,6 +305,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A foreign log file was believed (KL2)](bugs/foreign-log-file.md) | KL2 |
 | [A restore took any receipts, from the ingest token, for ever](bugs/forged-receipts.md) | SE2, ST6, KN2 |
 | [More ways in which a deleted replica revived an old list of members (no id)](bugs/forgetting-a-group.md) | no id |
+| [After a purge, other rows under a load's small batch were acknowledged](bugs/forgotten-batch-of-a-load.md) | A5 |
 | [A map that the catalog has forgotten spreads to every node](bugs/forgotten-map.md) | JB3, WF4 |
 | [A forgotten change of members (RB1)](bugs/forgotten-members.md) | RB1 |
 | [Nobody asked a newcomer that the map had forgotten (no id)](bugs/forgotten-newcomer.md) | no id |
@@ -509,6 +517,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [`up` from another directory read other files (TL5)](bugs/relative-node-options.md) | TL5 |
 | [A removal was confirmed while the only node with the store was down](bugs/removal-without-the-store.md) | K13 |
 | [The schedule left removals out of the store](bugs/removals-behind-a-failing-backup.md) | BA3, TB3 |
+| [In mid-upgrade, a removal had no guard, and an expiry rewrote the backups](bugs/removals-in-mid-upgrade.md) | A1, A2 |
 | [Removals that the backups lacked](bugs/removals-that-backups-lacked.md) |  |
 | [A repair went on though its node had returned](bugs/repair-of-returned-node.md) | KN1 |
 | [A repeated erasure exited with 0, and left the address](bugs/repeated-erasure-left-drops.md) | VO8 |
@@ -524,6 +533,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Lost changes in another order passed for the lost history](bugs/resent-in-another-order.md) | VO1 |
 | [A restart beside a dead member stops a group of four](bugs/restart-among-four.md) | KL20, fixed on five machines or more |
 | [In zones of N, 1 and 1, a restart beside a dead node stopped everything](bugs/restart-in-uneven-zones.md) | CO1, UG1 |
+| [After a restart, an expiry replaced an older backup](bugs/restart-takes-expiry-for-removal.md) | A4 |
 | [After a restore into more partitions, the others took expired drops](bugs/restore-into-more-partitions.md) | BA2, RE2 |
 | [`verify` rejected a restored plan from before an added partition](bugs/restored-plan-and-added-partition.md) | VO10, WO7, WO7b, WO7c, WD12 |
 | [`restore --resume` began a restore beside other drops (TL3)](bugs/resume-beside-other-drops.md) | TL3 |
@@ -636,6 +646,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Two plans that were written at once were mixed](bugs/two-plans-at-once.md) | XF6 |
 | [Two processes under one name both voted](bugs/two-processes-one-name.md) | KL1 |
 | [Two tests raced with their own set-up](bugs/two-races-in-tests.md) | FencingTest, BatchAllowanceTest |
+| [An undone expiry kept an erasure from a backup](bugs/undone-expiry-blocks-erasure.md) | RC1 |
 | [A peer that had not heard of a second process still accepted the first](bugs/unheard-of-starts.md) | KL1 |
 | [One lost disk stopped a partition after a move was called off](bugs/unhosted-member.md) | RA3 |
 | [A drain that was called off hid a catalog of one copy](bugs/unlisted-catalog-leader.md) | TO8 |

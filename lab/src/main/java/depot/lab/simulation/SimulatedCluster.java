@@ -48,7 +48,11 @@ final class SimulatedCluster {
       int zones,
       int partitions,
       Space space,
-      Duration repairDelay) {
+      Duration repairDelay,
+      long splitAtBytes) {
+    /// A few dozen batches, so that a trial has about a dozen splits.
+    private static final long SMALL_SHARD_BYTES = 16_000;
+
     /// In a crowd, the seeds hold the catalog, the first of them plan, and the others hold the
     /// data.
     List<NodeRole> rolesOf(int node) {
@@ -67,7 +71,7 @@ final class SimulatedCluster {
       return Crowd.isCrowd(nodes) ? nodes - seeds : nodes;
     }
 
-    static Shape draw(RandomGenerator random) {
+    static Shape draw(RandomGenerator random, boolean splits) {
       int nodes = random.nextInt(4, 9);
       return new Shape(
           nodes,
@@ -76,7 +80,8 @@ final class SimulatedCluster {
           random.nextInt(3) == 0 ? 3 : 1,
           random.nextInt(2, 7),
           Space.values()[random.nextInt(Space.values().length)],
-          Duration.ofSeconds(random.nextBoolean() ? 4 : 30));
+          Duration.ofSeconds(random.nextBoolean() ? 4 : 30),
+          splits ? SMALL_SHARD_BYTES : DataPolicy.DEFAULT_SPLIT_AT_BYTES);
     }
   }
 
@@ -145,7 +150,7 @@ final class SimulatedCluster {
         shape.repairDelay,
         Optional.empty(),
         Question.MAX_SECONDS,
-        DataPolicy.NONE,
+        DataPolicy.NONE.splittingAt(shape.splitAtBytes),
         Optional.empty());
   }
 

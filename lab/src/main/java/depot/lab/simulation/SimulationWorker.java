@@ -29,14 +29,15 @@ public final class SimulationWorker {
 
   private SimulationWorker() {}
 
-  /// @param arguments the level of the log, and the seeds
+  /// @param arguments the level of the log, whether shards split, and the seeds
   public static void main(String[] arguments) throws IOException {
     Level level = Level.toLevel(arguments[0]);
     Thread watchdog = new Thread(SimulationWorker::watch, "watchdog");
     watchdog.setDaemon(true);
     watchdog.start();
-    for (String seed : List.of(arguments).subList(1, arguments.length)) {
-      SimulationResult result = run(Long.parseLong(seed), level);
+    for (String seed : List.of(arguments).subList(2, arguments.length)) {
+      SimulationResult result =
+          run(Long.parseLong(seed), Boolean.parseBoolean(arguments[1]), level);
       System.out.println(RESULT_PREFIX + JsonMapper.shared().writeValueAsString(result));
       for (Path disk : DurableFiles.list(Path.of(""))) {
         DurableFiles.deleteTree(disk);
@@ -44,14 +45,14 @@ public final class SimulationWorker {
     }
   }
 
-  private static SimulationResult run(long seed, Level level) {
+  private static SimulationResult run(long seed, boolean splits, Level level) {
     Integer crowd = Integer.getInteger(CROWD_PROPERTY);
     if (crowd != null) {
       var trial = new CrowdTrial(seed, crowd);
       captureLog(level, trial::report);
       return trial.run();
     }
-    var trial = new SimulatedTrial(seed);
+    var trial = new SimulatedTrial(seed, splits);
     captureLog(level, trial::report);
     return trial.run();
   }

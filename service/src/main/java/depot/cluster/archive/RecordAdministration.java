@@ -6,7 +6,6 @@ import depot.cluster.partition.Marks;
 import depot.cluster.partition.Marks.Mark;
 import depot.cluster.partition.PartitionHost;
 import depot.plan.Coverage;
-import depot.plan.ShardId;
 import depot.runtime.Timing;
 import depot.store.Digest;
 import java.util.ArrayList;
@@ -34,12 +33,19 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
     }
   }
 
+  /// A shard took batches again that its descendant has, while it lacked its seal.
+  public static final class SavedTwiceException extends RuntimeException {
+    SavedTwiceException(String reason) {
+      super(reason);
+    }
+  }
+
   /// Takes some partitions as they stand, and returns those of them that had lost changes.
   ///
-  /// Each first skips past its newest mark, since no partition's version falls from plan to plan.
-  /// It also disowns the lost versions that are known, whose numbers now stand for other drops.
+  /// Each such shard first skips past its newest mark, since no version falls from plan to plan. It
+  /// also disowns the lost versions that are known, whose numbers now stand for other drops.
   public SortedSet<Integer> acceptLosses(Set<Integer> accepted, ExpectedRevision expected)
-      throws ArchiveUnavailableException {
+      throws ArchiveUnavailableException, InterruptedException {
     Comparison found = records.surveyLosses(new TreeSet<>(accepted));
     requireAnswers(found, accepted);
     SortedSet<Integer> lost = found.lacking().partitions();
@@ -47,15 +53,24 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
       return lost;
     }
     Marks recorded = found.records().marks();
-    expected.require(revisionOf(recorded.restrictedTo(lost)), false);
-    Marks disowned = records.lostVersions(found.lacking());
+    expected.require(
+        revisionOf(recorded.restrictedTo(lost).plus(found.lacking().outside(recorded.shards()))),
+        false);
+    var repair = new LineageRepair(records, partitions);
+    for (int partition : lost) {
+      repair.run(partition);
+    }
+    Marks gone = records.ofShardsThatAreGone(found.lacking());
+    Marks lacking = found.lacking().outside(gone.shards());
+    Marks disowned = records.lostVersions(lacking);
+
     List<Optional<Coverage>> skipped =
         BoundedFanOut.map(
-            List.copyOf(lost),
-            partition ->
+            List.copyOf(lacking.shards()),
+            shard ->
                 skipPast(
-                    recorded.restrictedTo(Set.of(partition)).list().getLast(),
-                    disowned.restrictedTo(Set.of(partition))));
+                    recorded.plus(lacking).restrictedToShards(Set.of(shard)).list().getLast(),
+                    disowned.restrictedToShards(Set.of(shard))));
     var marks = new ArrayList<Mark>();
     for (Optional<Coverage> pinned : skipped) {
       marks.addAll(Marks.of(pinned.orElseThrow(() -> unavailable("a partition"))).list());
@@ -63,6 +78,10 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
     var accept = new RecordCommand.AcceptLoss(found.records().serial(), new Marks(marks));
     var _ = records.submit(accept, Timing.CLIENT_COMMIT);
     acceptLateNotes(recorded, marks);
+    if (!gone.list().isEmpty()) {
+      long seen = records.read(Timing.CLIENT_COMMIT).serial();
+      var _ = records.submit(new RecordCommand.ForgetShards(seen, gone), Timing.CLIENT_COMMIT);
+    }
     log.warn("An operator has accepted the loss of changes in partitions {}", lost);
     return lost;
   }
@@ -76,7 +95,7 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
     var again = new ArrayList<Mark>();
     for (Mark mark : reached) {
       List<Mark> left =
-          now.marks().restrictedTo(Set.of(mark.shard().asPartition())).list().stream()
+          now.marks().restrictedToShards(Set.of(mark.shard())).list().stream()
               .filter(it -> it.version() <= mark.version() && !it.equals(mark))
               .toList();
       if (!left.isEmpty() && seen.list().containsAll(left)) {
@@ -157,9 +176,10 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
   /// @return false if that was abandoned
   public boolean finishRestore(int partition) throws ArchiveUnavailableException {
     Coverage pinned =
-        partitions
-            .pin(ShardId.only(partition), Timing.CLIENT_COMMIT)
-            .orElseThrow(() -> unavailable("partition " + partition));
+        records
+            .pinPartition(partition, Timing.CLIENT_COMMIT)
+            .orElseThrow(() -> unavailable("partition " + partition))
+            .coverage();
     var finish = new RecordCommand.FinishRestore(Marks.of(pinned));
     return !records.submit(finish, Timing.CLIENT_COMMIT).abandoned().contains(partition);
   }

@@ -2,6 +2,8 @@ package depot.cluster.catalog;
 
 import depot.cluster.catalog.CatalogState.Command;
 import depot.cluster.catalog.CatalogState.Verdict;
+import depot.cluster.rpc.Backoff;
+import depot.cluster.rpc.Crowd;
 import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.LeaderSearches;
@@ -17,6 +19,7 @@ import depot.raft.Replica;
 import depot.raft.ReplicaStatus;
 import depot.runtime.Timing;
 import depot.search.Deadline;
+import depot.shard.ShardTree;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -201,6 +204,43 @@ public final class CatalogClient implements Catalog {
         .orElse(new Outcome.Accepted());
   }
 
+  @Override
+  public boolean openSplits(int partition, ShardTree tree, Duration timeout)
+      throws InterruptedException {
+    return split(partition, tree, timeout) instanceof Outcome.Accepted;
+  }
+
+  /// Gives a partition these splits, as a restore does, and waits until this node's map has them
+  /// all open. It may be repeated.
+  public Outcome split(int partition, ShardTree tree, Duration timeout)
+      throws InterruptedException {
+    Deadline deadline = Timeouts.after(timeout);
+    var change =
+        new MapChange.SplitShards(
+            tree.splitByParent().entrySet().stream()
+                .map(it ->
+                    new MapChange.SplitShards.Split(partition, it.getKey(), it.getValue().id()))
+                .toList());
+    Backoff backoff = peers.detector().backoff();
+    while (!cache
+        .map()
+        .tree(partition)
+        .splitByParent()
+        .entrySet()
+        .containsAll(tree.splitByParent().entrySet())) {
+      if (confirmAndRefresh(change, deadline.timeLeft())) {
+        Optional<String> obstacle = change.obstacleIn(cache.map());
+        if (obstacle.isPresent()) {
+          return new Outcome.Refused(obstacle.get());
+        }
+      }
+      if (!backoff.await(deadline)) {
+        return new Outcome.Unknown();
+      }
+    }
+    return new Outcome.Accepted();
+  }
+
   /// Whether a change was accepted, and this node's map is now the catalog's, and at least as new.
   public boolean confirmAndRefresh(MapChange change, Duration timeout) {
     return commitAndRefresh(change, timeout)
@@ -282,7 +322,7 @@ public final class CatalogClient implements Catalog {
           searches.noteAnswer(GroupId.CATALOG);
           return verdict;
         }
-        if (answer.isEmpty() && likelyLeader.equals(member)) {
+        if (likelyLeader.equals(member) && (answer.isEmpty() || isInCrowd())) {
           likelyLeader = "";
         }
         Optional<String> leader = answer.flatMap(Answer::leader);
@@ -351,6 +391,10 @@ public final class CatalogClient implements Catalog {
     return known.askedAtNanos - sinceNanos > 0 && !known.member.equals(member);
   }
 
+  private boolean isInCrowd() {
+    return Crowd.isCrowd(cache.map().nodeRecords().size());
+  }
+
   private boolean leads(String member, Deadline deadline) {
     return peers
         .tryCall(
@@ -368,7 +412,13 @@ public final class CatalogClient implements Catalog {
   /// This node may lead though the map does not list it: a move that was called off can end all the
   /// same. With single copies no listed node knows of it, and only this one can move the catalog
   /// back.
+  ///
+  /// In a crowd, a leader that answers stands alone, since to list a suspected member pings it.
   private List<String> likeliestFirst() {
+    String leader = likelyLeader;
+    if (isInCrowd() && !leader.isEmpty() && !peers.detector().isSuspected(leader)) {
+      return List.of(leader);
+    }
     List<String> members =
         Stream.of(
                 cache.map().member(likelyLeader).stream(),

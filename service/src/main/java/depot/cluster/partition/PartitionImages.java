@@ -5,8 +5,6 @@ import depot.plan.ShardId;
 import depot.raft.RaftReply;
 import depot.raft.Replica;
 import depot.raft.ReplicaStatus;
-import depot.runtime.Timing;
-import depot.store.ImageChunk;
 import depot.store.PartitionImage;
 import depot.store.PartitionStore;
 import depot.store.RestoreGap;
@@ -16,8 +14,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
-/// Whole partitions as files, for backups: read from this node's replicas, and restored through any
-/// partition's log.
+/// Whole shards as files, for backups, read from this node's replicas. [PartitionRestores] brings
+/// them back.
 public final class PartitionImages {
   public interface Reader<R> {
     R read(PartitionImage image) throws IOException;
@@ -45,7 +43,8 @@ public final class PartitionImages {
             here.use(
                 mark.version(),
                 store -> {
-                  if (!store.digestAt(mark.version()).equals(Optional.of(mark.digest()))) {
+                  if (store.isRestoring()
+                      || !store.digestAt(mark.version()).equals(Optional.of(mark.digest()))) {
                     return Optional.empty();
                   }
                   try (PartitionImage image = store.image()) {
@@ -119,25 +118,11 @@ public final class PartitionImages {
         .isPresent();
   }
 
-  /// See [PartitionCommand.StageImage]. From any node.
-  public PartitionReply stage(ShardId shard, String restoreId, ImageChunk chunk, Duration timeout)
-      throws InterruptedException {
-    return leaders.submitDespiteBusy(
-        new PartitionCommand.StageImage(shard, restoreId, chunk), Timeouts.after(timeout));
-  }
-
-  /// See [PartitionCommand.ClearRestore]. From any node.
-  public PartitionReply clear(ShardId shard, String restoreId, long savedDrops, Duration timeout)
-      throws InterruptedException {
-    return leaders.submitDespiteBusy(
-        new PartitionCommand.ClearRestore(shard, restoreId, savedDrops), Timeouts.after(timeout));
-  }
-
   /// Notes what an abandoned restore has left a partition without. From any node.
   public PartitionReply note(ShardId shard, List<RestoreGap> gaps, Duration timeout)
       throws InterruptedException {
     return leaders.submitDespiteBusy(
-        new PartitionCommand.Exempt(shard, gaps.stream().map(RestoreGap::hash).toList()),
+        new RemovalCommand.Exempt(shard, gaps.stream().map(RestoreGap::hash).toList()),
         Timeouts.after(timeout));
   }
 
@@ -145,20 +130,6 @@ public final class PartitionImages {
   public PartitionReply findNote(ShardId shard, RestoreGap gap, Duration timeout)
       throws InterruptedException {
     return leaders.submitDespiteBusy(
-        new PartitionCommand.ReadErasureScope(shard, gap.key()), Timeouts.after(timeout));
-  }
-
-  /// See [PartitionCommand.InstallImage]. From any node. Files that the leader rejects are deleted,
-  /// so that they can be sent again.
-  public PartitionReply install(ShardId shard, String restoreId) throws InterruptedException {
-    PartitionReply reply =
-        leaders.submitDespiteBusy(
-            new PartitionCommand.InstallImage(shard, restoreId),
-            Timeouts.after(Timing.IMAGE_CHECK));
-    if (reply.kind() == PartitionReply.Kind.REJECTED) {
-      // If this fails, the next attempt is rejected too, and tries again.
-      var _ = clear(shard, restoreId, 0, Timing.CLIENT_COMMIT);
-    }
-    return reply;
+        new RemovalCommand.ReadErasureScope(shard, gap.key()), Timeouts.after(timeout));
   }
 }

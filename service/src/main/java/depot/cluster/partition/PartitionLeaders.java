@@ -9,45 +9,40 @@ import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.Timeouts;
 import depot.geometry.Days;
 import depot.geometry.Polygon;
-import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.plan.Coverage;
 import depot.plan.ShardId;
+import depot.query.CoveredResult;
 import depot.raft.Replica;
 import depot.runtime.Timing;
 import depot.search.Deadline;
-import depot.store.BatchPart;
+import depot.shard.ShardState;
 import depot.store.Digest;
 import depot.store.LoadBatch;
 import depot.store.LoadQuery;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.YearMonth;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /// Has the shards' leaders carry out commands, from any node. What a client asks names a partition,
 /// and gets its shard here. What concerns one log, such as a pin or a purge, names the shard.
 public final class PartitionLeaders {
-  private static final Duration BUSY_PAUSE = Duration.ofMillis(10);
   private static final int PURGE_PADDING_BYTES = 1 << 20;
-
-  private static final PartitionReply NO_ROOM =
-      PartitionReply.of(Kind.BUSY, "this node has too many batches in flight");
 
   /// No load has this hash.
   static final LoadQuery NO_LOAD = new LoadQuery("", "", "none", "");
 
   private final Topology topology;
   private final Function<ShardId, Optional<HostedPartition>> local;
-  private final BatchAdmission admission = new BatchAdmission();
+  private final BatchRouter batches;
+  private final ShardLookups lookups;
   private final LeaderForwarder forwarder;
   private final QuorumPins quorumPins;
 
@@ -57,21 +52,24 @@ public final class PartitionLeaders {
     this.topology = topology;
     this.local = local;
     this.forwarder = new LeaderForwarder(topology, peers, local);
+    this.lookups = new ShardLookups(topology, peers, local);
+    this.batches = new BatchRouter(topology, forwarder, lookups);
+    OpenLoadCounts.serve(peers, local);
     this.quorumPins = new QuorumPins(topology, peers, local);
   }
 
   /// The refusal that a batch would get now, if any, so that it need not be parsed first.
-  public Optional<PartitionReply> earlyRefusal(int partition) {
-    return admission.hasRoom(partition) ? Optional.empty() : Optional.of(NO_ROOM);
+  public Optional<PartitionReply> earlyRefusal(int partition, Digest batchId) {
+    return batches.earlyRefusal(partition, batchId);
   }
 
-  /// Waits for the leader of a partition that is known to lack one. A batch does so before it takes
-  /// memory or is admitted, which would keep out those of other partitions.
+  /// Waits for the leader of a batch's shard, if that is known to lack one. A batch does so before
+  /// it takes memory or is admitted, which would keep out those of other partitions.
   ///
   /// @return the refusal, if there is still no leader
-  public Optional<PartitionReply> awaitLeader(int partition, Duration timeout)
+  public Optional<PartitionReply> awaitLeader(int partition, Digest batchId, Duration timeout)
       throws InterruptedException {
-    var probe = new PartitionCommand.ListLoads(ShardId.only(partition), NO_LOAD);
+    var probe = new LoadCommand.ListLoads(batches.leafOf(partition, batchId), NO_LOAD);
     return forwarder.awaitLeader(probe, Timeouts.after(timeout))
         ? Optional.empty()
         : Optional.of(PartitionReply.of(Kind.UNKNOWN, "it has no leader"));
@@ -82,13 +80,13 @@ public final class PartitionLeaders {
   /// @param timeout for each part of the batch
   public PartitionReply save(int partition, Batch batch, Duration timeout)
       throws InterruptedException {
-    return save(partition, batch, Optional.empty(), timeout);
+    return batches.save(partition, batch, Optional.empty(), timeout);
   }
 
   /// Saves a batch of a load, under the id that follows from its position in the load.
   public PartitionReply save(int partition, Batch batch, LoadBatch position, Duration timeout)
       throws InterruptedException {
-    return save(partition, batch.in(position), Optional.of(position), timeout);
+    return batches.save(partition, batch.in(position), Optional.of(position), timeout);
   }
 
   /// Has the partition's leader take a batch back, from any node. The answer holds the drops that
@@ -98,12 +96,7 @@ public final class PartitionLeaders {
   public PartitionReply retract(
       int partition, Batch batch, Optional<LoadBatch> inLoad, boolean dryRun, Duration timeout)
       throws InterruptedException {
-    List<PartitionCommand> parts =
-        parts(shardOfBatch(partition), inLoad.map(batch::in).orElse(batch), inLoad).stream()
-            .<PartitionCommand>map(
-                part -> new PartitionCommand.Ordered(new PartitionCommand.Retract(dryRun, part)))
-            .toList();
-    return dryRun ? sumOf(parts, timeout) : submitParts(parts, timeout);
+    return batches.retract(partition, inLoad.map(batch::in).orElse(batch), inLoad, dryRun, timeout);
   }
 
   /// Has the partition's leader remove the drops in some polygons, from any node, unless the
@@ -119,22 +112,23 @@ public final class PartitionLeaders {
       Duration timeout)
       throws InterruptedException {
     Digest digest = Digest.of(List.of(id.getBytes(UTF_8)));
-    var erase = new PartitionCommand.Erase(ShardId.only(partition), dryRun, digest, polygons);
+    var erase = new RemovalCommand.Erase(ShardId.root(partition), dryRun, digest, polygons);
     Deadline deadline = Timeouts.after(timeout);
-    return new ScopedErasures(topology, forwarder, id, expected).submit(erase, deadline);
+    return new ScopedErasures(topology, forwarder, new RemovalWalks(walk(timeout)), id, expected)
+        .submit(erase, deadline);
   }
 
   /// Has the partition's leader remove the dated drops before a month, from any node.
   public PartitionReply expire(int partition, YearMonth before, boolean dryRun, Duration timeout)
       throws InterruptedException {
-    var expire = new PartitionCommand.Expire(ShardId.only(partition), dryRun, Days.monthOf(before));
-    return forwarder.submit(new PartitionCommand.Ordered(expire), Timeouts.after(timeout));
+    var expire = new RemovalCommand.Expire(ShardId.root(partition), dryRun, Days.monthOf(before));
+    return new RemovalWalks(walk(timeout)).expire(expire);
   }
 
   /// The answer's `drops` is the month of the partition's latest expiry, or [Days#NONE].
   public PartitionReply latestExpiry(int partition, Duration timeout) throws InterruptedException {
     return forwarder.submit(
-        new PartitionCommand.ListLoads(ShardId.only(partition), NO_LOAD), Timeouts.after(timeout));
+        new LoadCommand.ListLoads(ShardId.root(partition), NO_LOAD), Timeouts.after(timeout));
   }
 
   /// Begins to purge a shard, from any node. Empty if it has no leader that takes the entries.
@@ -142,7 +136,7 @@ public final class PartitionLeaders {
       throws InterruptedException {
     PartitionReply begun =
         submitDespiteBusy(
-            new PartitionCommand.Recorded(new PartitionCommand.Purge(shard, 0)),
+            new PartitionCommand.Recorded(new RemovalCommand.Purge(shard, 0)),
             Timeouts.after(timeout));
     PartitionReply last = begun;
     for (long padded = 0;
@@ -150,27 +144,27 @@ public final class PartitionLeaders {
         padded += PURGE_PADDING_BYTES) {
       last =
           submitDespiteBusy(
-              new PartitionCommand.Recorded(new PartitionCommand.Purge(shard, PURGE_PADDING_BYTES)),
+              new PartitionCommand.Recorded(new RemovalCommand.Purge(shard, PURGE_PADDING_BYTES)),
               Timeouts.after(timeout));
     }
     return last.kind() == Kind.DONE
-        ? Optional.of(new PurgePoint(shard.asPartition(), begun.version(), begun.drops()))
+        ? Optional.of(new PurgePoint(shard.code(), begun.version(), begun.drops()))
         : Optional.empty();
   }
 
   /// See [PartitionStore#sealRemovedPlaces]. From any node; empty if the shard does not answer.
   public Optional<Long> sealRemovedPlaces(ShardId shard, Duration timeout) {
-    return versionAfter(new PartitionCommand.SealPlaces(shard), timeout);
+    return versionAfter(new RemovalCommand.SealPlaces(shard), timeout);
   }
 
   /// The same for [PartitionStore#endPurge]. Returns the seal.
   public Optional<Long> endPurge(ShardId shard, long seal, Duration timeout) {
-    return versionAfter(new PartitionCommand.EndPurge(shard, seal), timeout);
+    return versionAfter(new RemovalCommand.EndPurge(shard, seal), timeout);
   }
 
   /// The same for [PartitionStore#forgetRemovedPlaces]. Returns the seal.
   public Optional<Long> forgetRemovedPlaces(ShardId shard, long seal, Duration timeout) {
-    return versionAfter(new PartitionCommand.ForgetPlaces(shard, seal), timeout);
+    return versionAfter(new RemovalCommand.ForgetPlaces(shard, seal), timeout);
   }
 
   private Optional<Long> versionAfter(PartitionCommand command, Duration timeout) {
@@ -184,68 +178,6 @@ public final class PartitionLeaders {
     }
   }
 
-  private PartitionReply sumOf(List<PartitionCommand> counts, Duration timeout)
-      throws InterruptedException {
-    PartitionReply sum = PartitionReply.of(List.of());
-    for (PartitionCommand count : counts) {
-      PartitionReply part = forwarder.submit(count, Timeouts.after(timeout));
-      if (part.kind() != Kind.DONE) {
-        return part;
-      }
-      sum =
-          new PartitionReply(Kind.DONE, part.version(), sum.drops() + part.drops(), 0, part.text());
-    }
-    return sum;
-  }
-
-  private PartitionReply save(
-      int partition, Batch batch, Optional<LoadBatch> inLoad, Duration timeout)
-      throws InterruptedException {
-    if (!admission.tryEnter(partition)) {
-      return NO_ROOM;
-    }
-    boolean leaderWasBusy = false;
-    try {
-      PartitionReply reply = submitParts(parts(shardOfBatch(partition), batch, inLoad), timeout);
-      leaderWasBusy = reply.kind() == Kind.BUSY;
-      return reply;
-    } finally {
-      admission.leave(partition, leaderWasBusy);
-    }
-  }
-
-  /// The shard that has a batch, or else takes it. Saving and retracting must agree on it.
-  private static ShardId shardOfBatch(int partition) {
-    return ShardId.only(partition);
-  }
-
-  private static List<PartitionCommand.Save> parts(
-      ShardId shard, Batch batch, Optional<LoadBatch> inLoad) {
-    long request = ThreadLocalRandom.current().nextLong();
-    int count = batch.blocks().size();
-    return IntStream.range(0, count)
-        .mapToObj(index ->
-            new PartitionCommand.Save(
-                shard,
-                new BatchPart(batch.key(), index, count),
-                request,
-                inLoad,
-                ByteBuffer.wrap(batch.blocks().get(index))))
-        .toList();
-  }
-
-  private PartitionReply submitParts(List<? extends PartitionCommand> parts, Duration timeout)
-      throws InterruptedException {
-    PartitionReply answer = PartitionReply.of(Kind.INCOMPLETE, "it has no drops");
-    for (int index = 0; index < parts.size() && answer.kind() == Kind.INCOMPLETE; index++) {
-      answer = forwarder.submit(parts.get(index), Timeouts.after(timeout));
-    }
-    // A repeat of an evicted part may still be on its way, and would complete the batch.
-    return answer.kind() == Kind.INCOMPLETE
-        ? PartitionReply.of(Kind.UNKNOWN, answer.text())
-        : answer;
-  }
-
   /// Has the partition's leader begin a load, from any node. The answer holds the load.
   public PartitionReply openLoad(int partition, LoadManifest manifest, Duration timeout)
       throws InterruptedException {
@@ -256,8 +188,7 @@ public final class PartitionLeaders {
   public PartitionReply openLoad(
       int partition, LoadManifest manifest, ExpectedRevision expected, Duration timeout)
       throws InterruptedException {
-    return changeLoad(
-        new PartitionCommand.OpenLoad(ShardId.root(partition), manifest), expected, timeout);
+    return ShardWalk.orRefusal(() -> loadsOf(partition, timeout).open(manifest, expected));
   }
 
   /// Ends a load as it stands. The answer holds the load.
@@ -266,36 +197,54 @@ public final class PartitionLeaders {
   public PartitionReply closeLoad(
       int partition, String id, ExpectedRevision expected, Duration timeout)
       throws InterruptedException {
-    return changeLoad(
-        new PartitionCommand.CloseLoad(ShardId.root(partition), id), expected, timeout);
-  }
-
-  private PartitionReply changeLoad(
-      PartitionCommand change, ExpectedRevision expected, Duration timeout)
-      throws InterruptedException {
-    var strict = new PartitionCommand.Strict(change);
-    PartitionReply reply =
-        forwarder.submit(
-            new PartitionCommand.AtRevision(expected, strict), Timeouts.after(timeout));
-    if (reply.kind() == Kind.CONFLICT) {
-      expected.require(reply.version(), false);
-    }
-    return reply;
+    return ShardWalk.orRefusal(() -> loadsOf(partition, timeout).close(id, expected));
   }
 
   /// The answer holds a page of loads, read through the log and so never stale.
   public PartitionReply listLoads(int partition, LoadQuery query, Duration timeout)
       throws InterruptedException {
-    return forwarder.submit(
-        new PartitionCommand.ListLoads(ShardId.root(partition), query), Timeouts.after(timeout));
+    return ShardWalk.orRefusal(() -> loadsOf(partition, timeout).list(query));
   }
 
-  /// Ends a restore as it stands, which the strict rules would refuse. The answer holds the load.
-  public PartitionReply abandonRestore(int partition, String restoreId, Duration timeout)
+  /// The answer's `drops` are those of all the partition's shards.
+  public PartitionReply countDrops(int partition, Duration timeout) throws InterruptedException {
+    ShardWalk walk = walk(timeout);
+    var pin = new PartitionCommand.Pin(ShardId.root(partition));
+    return ShardWalk.orRefusal(() -> {
+      PartitionReply root =
+          ShardWalk.requireDone(pinEitherWay(pin.shard(), Timeouts.after(timeout)));
+      List<PartitionReply> below =
+          walk.goesOn(pin, root) ? walk.below(partition, PartitionCommand.Pin::new) : List.of();
+      long drops = root.drops() + below.stream().mapToLong(PartitionReply::drops).sum();
+      return new PartitionReply(Kind.DONE, root.version(), drops, 0, "");
+    });
+  }
+
+  public PartitionWalks walks() {
+    return new PartitionWalks(topology, forwarder);
+  }
+
+  private LoadWalks loadsOf(int partition, Duration timeout) {
+    return new LoadWalks(walk(timeout), ShardId.root(partition));
+  }
+
+  private ShardWalk walk(Duration timeout) {
+    return new ShardWalk(topology, forwarder, timeout);
+  }
+
+  /// Seals a shard whose children are open. The answer's state has the seal.
+  public PartitionReply seal(ShardId shard, long split, Duration timeout)
       throws InterruptedException {
-    return submitDespiteBusy(
-        new PartitionCommand.CloseLoad(ShardId.only(partition), restoreId),
-        Timeouts.after(timeout));
+    return submitDespiteBusy(new PartitionCommand.Seal(shard, split), Timeouts.after(timeout));
+  }
+
+  OverdueSeals overdueSeals() {
+    return forwarder.overdueSeals;
+  }
+
+  /// A shard's state in any running replica, which may be behind. Empty if none answers.
+  public Optional<ShardState> stateOf(ShardId shard) {
+    return lookups.stateOf(shard);
   }
 
   /// Raises a shard to a version without changing a drop. Returns whether it is there or above.
@@ -310,6 +259,14 @@ public final class PartitionLeaders {
     return reached.kind() == Kind.DONE;
   }
 
+  /// Returns whether the shard was still at that version, and is known to have the lineage now.
+  public boolean adoptLineage(ShardId shard, long version, long lineage, Duration timeout)
+      throws InterruptedException {
+    var command = new PartitionCommand.AdoptLineage(shard, version, lineage);
+    PartitionReply reply = submitDespiteBusy(command, Timeouts.after(timeout));
+    return reply.kind() == Kind.DONE && reply.state().lineage().equals(OptionalLong.of(lineage));
+  }
+
   /// Ends the exports of a version. Returns whether that is known to be done.
   public boolean disown(ShardId shard, long version, Duration timeout) throws InterruptedException {
     var command = new PartitionCommand.Disown(shard, version);
@@ -318,15 +275,26 @@ public final class PartitionLeaders {
 
   /// See [PartitionAccess#pin].
   public Optional<Coverage> pin(ShardId shard, Duration timeout) {
+    return pinWithState(shard, timeout).map(CoveredResult::coverage);
+  }
+
+  /// See [PartitionAccess#pinWithState].
+  Optional<CoveredResult<ShardStates>> pinWithState(ShardId shard, Duration timeout) {
     Deadline deadline = Timeouts.after(timeout);
     try {
       PartitionReply answer = pinEitherWay(shard, deadline);
       return answer.kind() == Kind.DONE
           ? Optional.of(
-              Coverage.of(
-                      new Coverage.Entry(
-                          shard.asPartition(), answer.version(), answer.drops(), answer.digest()))
-                  .withOpenLoads(answer.loads().stream().map(Load::asOpenLoad).toList()))
+              new CoveredResult<>(
+                  Coverage.of(
+                          new Coverage.Entry(
+                              shard, answer.version(), answer.drops(), answer.digest()))
+                      .withOpenLoads(
+                          answer.loads().stream()
+                              .flatMap(load -> load.asPinnedShare().stream())
+                              .map(it -> it.heldBy(shard))
+                              .toList()),
+                  ShardStates.of(shard, answer.state())))
           : Optional.empty();
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
@@ -400,11 +368,6 @@ public final class PartitionLeaders {
 
   PartitionReply submitDespiteBusy(PartitionCommand command, Deadline deadline)
       throws InterruptedException {
-    PartitionReply answer = forwarder.submit(command, deadline);
-    while (answer.kind() == Kind.BUSY && !deadline.passed()) {
-      Thread.sleep(BUSY_PAUSE);
-      answer = forwarder.submit(command, deadline);
-    }
-    return answer;
+    return forwarder.submitDespiteBusy(command, deadline);
   }
 }

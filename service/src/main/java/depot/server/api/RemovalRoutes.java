@@ -3,8 +3,10 @@ package depot.server.api;
 import depot.client.RemovalAcknowledgment;
 import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.Topology;
+import depot.cluster.partition.Batch;
 import depot.cluster.partition.PartitionLeaders;
 import depot.cluster.partition.PartitionReply;
+import depot.cluster.partition.PurgePoint;
 import depot.cluster.purge.NodePurge;
 import depot.files.PolygonValidator;
 import depot.formats.GeoJsonPolygons;
@@ -65,7 +67,7 @@ public final class RemovalRoutes {
             partition,
             id,
             false,
-            batch -> batch.key().id(),
+            Batch.hashOf(id),
             batch ->
                 leaders.retract(
                     partition,
@@ -90,7 +92,7 @@ public final class RemovalRoutes {
             partition,
             call.path("id"),
             false,
-            batch -> LoadRoutes.position(call, batch).batchId(),
+            LoadRoutes.batchId(call),
             batch ->
                 leaders.retract(
                     partition,
@@ -147,15 +149,18 @@ public final class RemovalRoutes {
   private HttpReply beginPurge(HttpCall call) throws InterruptedException {
     call.requireOnlyParameters();
     int partition = batches.partition(call);
+    // The other shards follow in the nodes' steps.
+    PartitionReply walked = leaders.walks().finish(partition, Timing.CLIENT_COMMIT);
+    Optional<PurgePoint> begun =
+        walked.kind() == PartitionReply.Kind.DONE
+            ? leaders.beginPurge(ShardId.root(partition), Timing.CLIENT_COMMIT)
+            : Optional.empty();
     return HttpReply.json(
         200,
-        leaders
-            .beginPurge(ShardId.only(partition), Timing.CLIENT_COMMIT)
-            .orElseThrow(() ->
-                new ProblemException(
-                    503,
-                    "partition %s takes no writes now; it is safe to ask again"
-                        .formatted(partition))));
+        begun.orElseThrow(() ->
+            new ProblemException(
+                503,
+                "partition %s takes no writes now; it is safe to ask again".formatted(partition))));
   }
 
   private HttpReply purgeNode(HttpCall call) {
@@ -234,20 +239,25 @@ public final class RemovalRoutes {
   /// @throws ProblemException unless it is done
   static ObjectNode describe(int partition, String conflict, PartitionReply outcome) {
     return switch (outcome.kind()) {
-      case DONE ->
-          JsonMapper.shared()
-              .createObjectNode()
-              .put("partition", partition)
-              .put("version", outcome.version())
-              .put("removed", outcome.drops());
+      case DONE -> {
+        ObjectNode body =
+            JsonMapper.shared()
+                .createObjectNode()
+                .put("partition", partition)
+                .put("version", outcome.version())
+                .put("removed", outcome.drops());
+        yield outcome.shard() == 0 ? body : body.put("shard", outcome.shard());
+      }
       case CONFLICT ->
-          throw new ProblemException(
-                  409,
-                  "%s, as version %s of partition %s; nothing was changed"
-                      .formatted(conflict, outcome.version(), partition))
-              .with("version", outcome.version());
+          throw PartitionRoutes.withShard(
+              outcome,
+              new ProblemException(
+                      409,
+                      "%s, as version %s of partition %s; nothing was changed"
+                          .formatted(conflict, outcome.version(), partition))
+                  .with("version", outcome.version()));
       case REJECTED, FORGOTTEN -> throw new ProblemException(409, outcome.text());
-      case BUSY, INCOMPLETE, REFUSED, UNKNOWN, NOT_LEADER ->
+      case BUSY, INCOMPLETE, REFUSED, UNKNOWN, NOT_LEADER, PASSED ->
           throw new ProblemException(
               outcome.kind() == PartitionReply.Kind.BUSY ? 429 : 503,
               "partition %s has not confirmed the removal: %s. It is safe to send it again"

@@ -4,6 +4,7 @@ import static depot.cli.CommandRun.depot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cli.CommandRun;
+import depot.plan.Coverage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -129,7 +130,10 @@ class VerifyInSharesTest {
 
   @Test
   void theRangesOfAClustersSharesAdjoinAndTheLastHasNoEnd() {
-    var whole = List.of(new ClusterDrops.Range(0, 1, 0, 10), new ClusterDrops.Range(7, 1, 0, 2));
+    var whole =
+        List.of(
+            new ClusterDrops.Range(new Coverage.Entry(0, 1, 10), 0, 10),
+            new ClusterDrops.Range(new Coverage.Entry(7, 1, 2), 0, 2));
 
     assertThat(
             IntStream.rangeClosed(1, 3)
