@@ -6,6 +6,7 @@ import depot.cluster.membership.ClusterStatus;
 import depot.geometry.Space;
 import depot.lab.faults.history.Promise;
 import depot.lab.faults.history.Violation;
+import depot.server.DataPolicy;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -52,7 +53,7 @@ final class CrowdTrial {
             nodes / 3,
             Space.GEO,
             Duration.ofMinutes(10),
-            Long.MAX_VALUE);
+            DataPolicy.DEFAULT_SPLIT_AT_BYTES);
     cluster = new SimulatedCluster(shape, new SimulatedNetwork(loop, ZONE_LATENCY), this::report);
     for (int node = 0; node < nodes; node++) {
       double cores = node < SEEDS ? nodes / NODES_PER_SEED_CORE : 1;

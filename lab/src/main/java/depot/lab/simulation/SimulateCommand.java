@@ -80,7 +80,7 @@ public final class SimulateCommand implements Callable<Integer> {
     Path directory = Files.createTempDirectory(parent, "depot-simulation");
     try {
       if (crowd != null) {
-        var launcher = new SimulationLauncher(directory, Optional.empty());
+        var launcher = new SimulationLauncher(directory, Optional.empty(), false);
         return summarize(
             replay == null
                 ? launcher.runCrowd(crowd, firstSeed, "off", SimulateCommand::print)

@@ -55,7 +55,7 @@ class SimulationIT {
   @Test
   void aCrowdFormsGivesItsStatusAndReturnsFromAPowerCut() throws IOException, InterruptedException {
     assertThat(
-            new SimulationLauncher(directory, Optional.empty())
+            new SimulationLauncher(directory, Optional.empty(), false)
                 .runCrowd(150, 1, "off", System.out::println))
         .singleElement()
         .satisfies(result -> assertThat(result.violations()).isEmpty());
