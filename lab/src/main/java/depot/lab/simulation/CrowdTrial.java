@@ -70,7 +70,7 @@ final class CrowdTrial {
     loop.runUntil(() -> !script.isAlive());
     cluster.machines().forEach(machine -> machine.kill(true));
     return new SimulationResult(
-        seed, loop.trace(), loop.nowNanos() / 1e9, Map.of(), 0, 0, violations);
+        seed, loop.trace(), loop.nowNanos() / 1e9, Map.of(), 0, 0, 0, violations);
   }
 
   private void runScript() {
