@@ -60,19 +60,19 @@ public final class ImageBuilder implements AutoCloseable {
             // No restored receipt is masked, so the secret is not used.
             new Salt(nextContent().high(), seed),
             () -> {
-              store.restore(restore.id(), page, List.of());
+              store.restores().restore(restore.id(), page, List.of());
               return page;
             });
     merge();
   }
 
   public void addLoad(Load load) throws IOException {
-    store.restore(restore.id(), List.of(), List.of(load));
+    store.restores().restore(restore.id(), List.of(), List.of(load));
   }
 
   /// The same in a shard of a partition that has split.
   public void addShareOf(Load load) {
-    store.restoreShareOf(load);
+    store.restores().restoreShareOf(load);
   }
 
   /// The caller closes it.
@@ -80,7 +80,7 @@ public final class ImageBuilder implements AutoCloseable {
   /// @param lineage that of the images of its ancestors
   /// @param split if it has children
   public PartitionImage finish(long lineage, Optional<ShardTree.Split> split) throws IOException {
-    store.finishRestore(restore.id(), store.version());
+    store.restores().finishRestore(restore.id(), store.version());
     store.recordLineage(lineage);
     if (split.isPresent()) {
       store.seal(split.get().id());

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.geometry.Points;
-import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.load.Load;
@@ -15,10 +14,8 @@ import depot.plan.OpenLoad;
 import depot.plan.ShardId;
 import depot.query.PartitionSnapshot;
 import depot.shard.ShardState;
-import depot.spatial.Area;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,7 +26,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 
 /// One partition on disk: a multiset of drops, whose version counts its batches and removals.
 ///
@@ -57,28 +53,21 @@ public final class PartitionStore implements AutoCloseable {
     R make() throws IOException, InterruptedException;
   }
 
-  /// What [#beginPurge] returns if only the log can hold removed drops. No removal has this
-  /// version.
-  public static final long REMOVED_IN_LOG_ONLY = 1;
-
-  /// A few seconds of work.
-  private static final long MAX_ERASURE_EDGE_TESTS = 200_000_000;
-
   private final ShardId shard;
   private final int partition;
-  private final Space space;
   private final Path directory;
   private final InstantSource clock;
   private final PartitionContents contents;
   private final Compactor compaction;
   private final VersionDigests digests;
-  private final Remover remover;
+  private final StoreRestores restores;
+  private final StorePurges purges;
+  private final StoreRemovals removals;
   private final ShardLoads shares;
   private final SnapshotReader snapshots;
   private final StagedImage staged;
   private final Set<PartitionImage> openImages = ConcurrentHashMap.newKeySet();
 
-  private long purgedRemoval;
   private volatile boolean closed;
 
   /// Opens a partition's first shard.
@@ -107,7 +96,6 @@ public final class PartitionStore implements AutoCloseable {
     StoreManifest manifest = StoreManifest.read(shard, checkpoint);
     this.shard = shard;
     this.partition = shard.partition();
-    this.space = space;
     this.clock = clock;
     this.directory =
         Files.createTempDirectory(Files.createDirectories(scratch), shard.code() + "-");
@@ -122,7 +110,11 @@ public final class PartitionStore implements AutoCloseable {
     var views = new RemovalViews(settings.heap());
     this.compaction = new Compactor(this, contents, views, directory, settings, clock);
     this.digests = new VersionDigests(this, contents);
-    this.remover = new Remover(contents, space, shard);
+    var remover = new Remover(contents, space, shard);
+    this.restores =
+        new StoreRestores(this, contents, shard, space, directory, remover, compaction, staged);
+    this.purges = new StorePurges(this, contents, remover, compaction, openImages);
+    this.removals = new StoreRemovals(this, contents, shard, remover, compaction);
     this.shares = new ShardLoads(contents, remover, shard.isRoot());
     this.snapshots = new SnapshotReader(shard, contents, digests, views, clock);
   }
@@ -160,6 +152,18 @@ public final class PartitionStore implements AutoCloseable {
     requireOpen();
     notifyAll();
     return contents.save(part, inLoad, drops, expiredAbove);
+  }
+
+  public StoreRestores restores() {
+    return restores;
+  }
+
+  public StorePurges purges() {
+    return purges;
+  }
+
+  public StoreRemovals removals() {
+    return removals;
   }
 
   public ShardId shard() {
@@ -211,155 +215,9 @@ public final class PartitionStore implements AutoCloseable {
     }
   }
 
-  /// Takes a batch back, once all its parts have come again, and ends its load if it has one. A dry
-  /// run counts what this part alone would take.
-  ///
-  /// @throws RefusedException if there is no such load, or the batch cannot be retracted
-  public synchronized RemovalResult retract(
-      BatchPart part, Optional<LoadBatch> inLoad, Drops drops, boolean dryRun, EntryRules rules)
-      throws IOException {
-    requireOpen();
-    return noted(remover.retract(part, inLoad, drops, dryRun, rules));
-  }
-
-  RemovalResult retract(BatchPart part, Optional<LoadBatch> inLoad, Points drops, boolean dryRun)
-      throws IOException {
-    return retract(part, inLoad, Drops.of(drops), dryRun, EntryRules.STRICT);
-  }
-
-  /// Removes the drops that are now in some polygons, unless the id was used before.
-  ///
-  /// @throws RefusedException if a restore is under way, or there is no room for the polygons
-  public synchronized RemovalResult erase(
-      Digest id, List<Polygon> polygons, ErasureScope scope, boolean dryRun, EntryRules rules)
-      throws IOException {
-    requireOpen();
-    return noted(remover.erase(id, polygons, scope, dryRun, rules));
-  }
-
-  public RemovalResult erase(Digest id, List<Polygon> polygons, boolean dryRun, EntryRules rules)
-      throws IOException {
-    return erase(id, polygons, ErasureScope.UNKNOWN, dryRun, rules);
-  }
-
-  /// Notes, in an empty version, the [hashes][ErasureScope#hashOf] of erasures from before this
-  /// partition was opened. They take nothing if they are sent again.
-  public synchronized void exemptFrom(List<Long> erasures) throws IOException {
-    requireOpen();
-    notifyAll();
-    remover.exemptFrom(erasures);
-  }
-
-  /// Empty unless this partition has made an erasure with the id of this [key][ErasureScope#keyOf].
-  ///
-  /// @throws RefusedException if a restore is under way
-  public synchronized Optional<ErasureScope.Found> scopeOfErasure(BatchKey key) throws IOException {
-    requireOpen();
-    return remover.scopeOfErasure(key);
-  }
-
-  RemovalResult erase(Digest id, List<Polygon> polygons, boolean dryRun) throws IOException {
-    return erase(id, polygons, dryRun, EntryRules.STRICT);
-  }
-
-  /// Removes the dated drops before a [month][Days#monthOf], and refuses any such from now on.
-  ///
-  /// @throws RefusedException if a restore is under way
-  public synchronized RemovalResult expire(int before, boolean dryRun, EntryRules rules)
-      throws IOException {
-    requireOpen();
-    return noted(remover.expire(before, dryRun, rules));
-  }
-
-  public RemovalResult expire(int before, boolean dryRun) throws IOException {
-    return expire(before, dryRun, EntryRules.STRICT);
-  }
-
-  /// Whether an erasure, or its repeat, goes on to the children.
-  public synchronized boolean passesOn(Digest id, List<Polygon> polygons) {
-    return remover.passesOn(id, polygons);
-  }
-
-  /// Does not wait for a batch that is being saved.
-  public UnfinishedWalks unfinishedWalks() {
-    return contents.walks;
-  }
-
-  /// Notes that an erasure, and the expiries up to a month, have reached every leaf. This makes no
-  /// version.
-  public synchronized void finishWalks(Optional<Digest> erasure, int expiredBefore) {
-    contents.walks = contents.walks.without(erasure, expiredBefore);
-  }
-
-  /// The drops that the erasure with an id has taken; 0 if there is none.
-  public synchronized long erasedBy(Digest id) {
-    return contents.removedUnder(Remover.erasureKey(id, List.of()).id());
-  }
-
-  /// The same for the expiry before a month.
-  public synchronized long expiredBy(int before) {
-    return contents.removedUnder(Expiry.key(before).id());
-  }
-
   /// The month of the latest expiry, or [Days#NONE].
   public synchronized int expiredBefore() {
     return contents.expiredBefore;
-  }
-
-  /// Counts what an erasure would take from the current version, without holding batches up.
-  ///
-  /// @throws RefusedException as [#erase] does, and if counting is too much work for a log entry
-  public RemovalResult countErasure(Digest id, List<Polygon> polygons, EntryRules rules)
-      throws IOException {
-    List<SortedRun> live;
-    RemovalTable pending;
-    Supplier<Drops> newest;
-    long version;
-    synchronized (this) {
-      requireOpen();
-      Optional<RemovalResult> repeated = remover.repeatOfErasure(id, polygons, true);
-      if (repeated.isPresent()) {
-        return repeated.get();
-      }
-      version = contents.version();
-      live = contents.runs.live();
-      pending = new RemovalTable(contents.removals.pendingAmong(live));
-      newest = contents.memtableUpTo(version);
-      live.forEach(SortedRun::retain);
-    }
-    try {
-      Drops unflushed = newest.get();
-      Area area = Area.metered(unflushed.space(), polygons, edgeTestLimit());
-      long drops =
-          Segment.of(unflushed).clippedTo(area).drops()
-              + pending.erasureOf(area, live).map(Removal::drops).orElse(0L);
-      if (rules.areStrict() && drops > 0) {
-        synchronized (this) {
-          contents.removals.requireRoomFor(polygons);
-        }
-      }
-      return new RemovalResult.Removed(version, drops, false);
-    } finally {
-      live.forEach(SortedRun::release);
-    }
-  }
-
-  private IntConsumer edgeTestLimit() {
-    var done = new long[1];
-    return tests -> {
-      done[0] += tests;
-      if (done[0] > MAX_ERASURE_EDGE_TESTS) {
-        throw new RefusedException(
-            "an erasure may test drops against edges %s times in a partition, and these polygons need more in partition %s; nothing was erased there. Simplify them, or erase a few at a time"
-                .formatted(MAX_ERASURE_EDGE_TESTS, partition));
-      }
-    };
-  }
-
-  private RemovalResult noted(RemovalResult result) {
-    compaction.noteRemoval();
-    notifyAll();
-    return result;
   }
 
   /// Makes a version readable whose pending retractions are too large for a view, by rewriting the
@@ -378,99 +236,6 @@ public final class PartitionStore implements AutoCloseable {
   public void applyRemovals(long version, LongSupplier freeBytes, Runnable yieldPoint)
       throws IOException, InterruptedException {
     compaction.applyRemovals(version, freeBytes, yieldPoint);
-  }
-
-  /// Deletes the parts of unfinished batches and retractions, whose senders must start again.
-  /// Returns the version of the latest removal, [#REMOVED_IN_LOG_ONLY], or 0 if there is nothing to
-  /// purge.
-  public synchronized long beginPurge(EntryRules rules) throws IOException {
-    requireOpen();
-    long removal = contents.removals.latestUpTo(contents.version());
-    // A log can have a removed drop that its partition never saved, or has lost. Earlier entries
-    // allowed for that only after a retraction or a restore.
-    boolean inLog =
-        contents.unpurged.isPresent()
-            || contents.loads.retracted() > 0
-            || contents.loads.anyRestore();
-    if (removal > 0 || (inLog && rules.areStrict())) {
-      contents.forgetPendingParts();
-    }
-    return removal == 0 && inLog ? REMOVED_IN_LOG_ONLY : removal;
-  }
-
-  /// From now on, it keeps for the next purge what [#removedPlaces] would otherwise lack.
-  public synchronized void recordRemovedPlaces() {
-    remover.beginRecording();
-  }
-
-  /// Sets the places recorded so far apart, and returns the version under which to forget them.
-  public synchronized long sealRemovedPlaces() {
-    remover.beginRecording();
-    remover.record(places -> places.sealedAt(contents.version()));
-    return contents.version();
-  }
-
-  /// The erased polygons and the retracted rows that no purge has forgotten. Empty if the version
-  /// has not been reached.
-  public synchronized Optional<RemovedPlaces> removedPlaces(long version) {
-    return closed || version > contents.version()
-        ? Optional.empty()
-        : Optional.of(remover.removedPlaces());
-  }
-
-  /// The version of the latest expiry that took drops and did not record their places, as below
-  /// format level 6; or 0. Until a purge of format level 7 has followed it, any plan may have been
-  /// given one of those places, and it counts as later than every version. Empty if the version
-  /// given has not been reached.
-  public synchronized Optional<Long> lastUnrecordedExpiry(long version) {
-    if (closed || version > contents.version()) {
-      return Optional.empty();
-    }
-    long expiry = remover.lastUnrecordedExpiry();
-    return Optional.of(expiry == 0 || contents.hasPurgedExpiry(expiry) ? expiry : Long.MAX_VALUE);
-  }
-
-  /// Ends a purge of format level 7: [forgets][#forgetRemovedPlaces] what it sealed, and the hashes
-  /// and polygons that could give a removed drop away. It notes in an empty version that it has
-  /// followed any [unrecorded expiry][#lastUnrecordedExpiry].
-  public synchronized void endPurge(long seal) throws IOException {
-    requireOpen();
-    notifyAll();
-    contents.keepsLastRemoval = true;
-    forgetRemovedPlaces(seal);
-    remover.forgetUpTo(seal);
-    contents.loads.rewrite();
-    long expiry = remover.lastUnrecordedExpiry();
-    if (expiry > 0 && expiry <= seal) {
-      contents.notePurgedExpiry(expiry);
-    }
-  }
-
-  /// Forgets the places that were sealed up to a version. The polygons that took drops stay.
-  public synchronized void forgetRemovedPlaces(long seal) {
-    remover.record(places -> places.forgetting(seal));
-  }
-
-  public synchronized boolean hasForgottenRemovedPlaces(long seal) {
-    return contents.unpurged.filter(places -> places.forgottenUpTo() >= seal).isPresent();
-  }
-
-  /// Gives up every version before a removal, and says whether its drops are now in no working
-  /// file. Once they are not, no later checkpoint has them.
-  public synchronized boolean purge(long removal) throws IOException {
-    if (!closed
-        && Math.max(contents.version(), REMOVED_IN_LOG_ONLY) >= removal
-        && contents.purge(removal)
-        && openImages.isEmpty()
-        && !compaction.isMerging()) {
-      purgedRemoval = Math.max(purgedRemoval, removal);
-    }
-    return purgedRemoval >= removal;
-  }
-
-  /// The latest removal for which [#purge] has succeeded since the store was opened.
-  public synchronized long purgedRemoval() {
-    return purgedRemoval;
   }
 
   /// Whether a version that has been passed can never be read again.
@@ -575,90 +340,6 @@ public final class PartitionStore implements AutoCloseable {
         : Optional.of(new ErasureHistory(contents).page(version, after));
   }
 
-  /// Restores receipts and then loads from a backup, for an [ImageBuilder] or a log from before
-  /// format level 7. Those with known ids are skipped, and so are all once the restore has ended.
-  ///
-  /// @throws RefusedException unless the load `restoreId` has saved all of the backup's drops
-  public synchronized void restore(
-      String restoreId, List<BackupReceipt> receipts, List<Load> loads, EntryRules rules)
-      throws IOException {
-    requireOpen();
-    notifyAll();
-    if (contents.loads.requireDropsRestored(restoreId).isOpen() || rules == EntryRules.ORIGINAL) {
-      contents.restoreReceipts(receipts);
-      loads.forEach(load -> contents.restoreLoad(load, rules));
-    }
-  }
-
-  void restore(String restoreId, List<BackupReceipt> receipts, List<Load> loads)
-      throws IOException {
-    restore(restoreId, receipts, loads, EntryRules.STRICT);
-  }
-
-  /// For an [ImageBuilder]; see [PartitionContents#restoreShareOf].
-  synchronized void restoreShareOf(Load listed) {
-    contents.restoreShareOf(listed);
-  }
-
-  /// Ends a restore. This makes no new version.
-  ///
-  /// @param version the one that was found complete
-  /// @throws RefusedException if it is no restore, or the partition has changed since
-  public synchronized Load finishRestore(String restoreId, long version) {
-    Load load = contents.loads.require(restoreId);
-    if (!load.manifest().restore()) {
-      throw new RefusedException("load '%s' is not a restore".formatted(restoreId));
-    } else if (load.isOpen() && version != contents.version()) {
-      throw new RefusedException("it changed while its restore was being checked", true);
-    }
-    return contents.loads.close(restoreId, EntryRules.ORIGINAL);
-  }
-
-  /// Ends an unfinished restore and retracts its drops. Only logs of format level 6 have it.
-  ///
-  /// @throws RefusedException if it is no restore, or has brought batch ids, which would then stand
-  ///   for absent drops
-  public synchronized Load discardRestore(String restoreId) throws IOException {
-    requireOpen();
-    Load load = contents.loads.require(restoreId);
-    if (load.manifest().restore() && load.isOpen() && contents.drops() > 0) {
-      if (contents.runs.live().stream()
-          .flatMap(run -> run.receipts().stream())
-          .anyMatch(BatchReceipt::restored)) {
-        throw new RefusedException("partition %s has batch ids of its backup".formatted(partition));
-      }
-      remover.retractRestore(restoreId);
-      compaction.noteRemoval();
-      notifyAll();
-    }
-    return finishRestore(restoreId, contents.version());
-  }
-
-  /// Takes back all that an open restore has brought: staged files, and from before format level 7
-  /// also drops, receipts and loads. It stays open. One that has ended, or whose image is
-  /// installed, is left as it is.
-  ///
-  /// @param savedDrops how many drops the caller has a copy of
-  /// @throws RefusedException if there is no such restore, or it has more drops
-  public synchronized void clearRestore(String restoreId, long savedDrops) throws IOException {
-    requireOpen();
-    Load load = contents.loads.require(restoreId);
-    if (!load.manifest().restore() || !load.isOpen() || isSealed()) {
-      return;
-    } else if (contents.drops() > savedDrops) {
-      throw new RefusedException(
-          "partition %s has %s restored drops, of which only %s were saved; see 'depot admin --help'"
-              .formatted(partition, contents.drops(), savedDrops));
-    }
-    staged.clear();
-    if (contents.version() > 0) {
-      remover.retractRestore(restoreId);
-      contents.loads.keepOnly(load);
-      compaction.noteRemoval();
-      notifyAll();
-    }
-  }
-
   /// The current version, for a backup. No purge ends until it is closed.
   public synchronized PartitionImage image() throws IOException {
     requireOpen();
@@ -684,86 +365,6 @@ public final class PartitionStore implements AutoCloseable {
 
   public synchronized long lastErasure() {
     return contents.lastErasure;
-  }
-
-  /// Keeps a chunk of the image that a restore brings, if it is the next of its file. Returns how
-  /// much of that file is here; all of it, once the restore has ended.
-  ///
-  /// @throws RefusedException if there is no such restore
-  public synchronized long stage(String restoreId, ImageChunk chunk) throws IOException {
-    requireOpen();
-    return awaitsImage(restoreId) ? staged.append(chunk) : chunk.fileBytes();
-  }
-
-  /// A checkpoint of the staged image, in which the restore is complete, or else is still open for
-  /// the children of a sealed root. It lasts until this store is closed. Empty if it awaits none.
-  ///
-  /// @throws RefusedException if there is no such restore, or some of the image is missing
-  public synchronized Optional<Path> assembleImage(String restoreId) throws IOException {
-    requireOpen();
-    return awaitsImage(restoreId)
-        ? Optional.of(staged.assemble(shard, contents.loads.require(restoreId).manifest()))
-        : Optional.empty();
-  }
-
-  /// Reads the whole staged image, once, without holding anything up. See [ImageCheck].
-  ///
-  /// @return its state, or the shard's own if it awaits none
-  /// @throws RefusedException as [#assembleImage] does, and if the image is not sound
-  public ShardState checkImage(String restoreId) throws IOException {
-    try {
-      Optional<Path> image;
-      StagedImage.Check check;
-      Load restore;
-      synchronized (this) {
-        requireOpen();
-        check = staged.check();
-        if (!awaitsImage(restoreId)) {
-          return shardState();
-        } else if (check.passed().isPresent()) {
-          return check.passed().get();
-        }
-        image = assembleImage(restoreId);
-        restore = contents.loads.require(restoreId);
-      }
-      ShardState state =
-          ImageCheck.requireSound(image.orElseThrow(), shard, space, restore, directory);
-      DurableFiles.deleteTree(image.get());
-      check.pass(state);
-      return state;
-    } catch (RefusedException | UncheckedIOException other) {
-      throw other;
-    } catch (RuntimeException | InternalError fault) {
-      // Whatever these files cause is no damage of this replica.
-      throw new RefusedException(
-          "what partition %s was sent is not a sound image, so none of it was installed: %s. Run the restore again"
-              .formatted(shard, fault.getMessage()));
-    }
-  }
-
-  private boolean awaitsImage(String restoreId) {
-    Load load = contents.loads.require(restoreId);
-    if (!load.manifest().restore()) {
-      throw new RefusedException("load '%s' is not a restore".formatted(restoreId));
-    } else if (isSealed()) {
-      return false;
-    } else if (load.isOpen() && contents.version() > 0) {
-      throw new RefusedException(
-          "the restore of partition %s is being abandoned, or an earlier release left it half done, and it cannot go on; restore into a new cluster, or see 'depot admin abandon-restore'"
-              .formatted(partition));
-    }
-    return load.isOpen();
-  }
-
-  /// Ends a restore as it stands, unless it has ended. This makes no new version.
-  ///
-  /// @param sealed whether the caller has found a sealed image installed
-  /// @throws RefusedException if it is no restore, or that is not so
-  public synchronized Load endRestore(String restoreId, boolean sealed) {
-    if (contents.loads.require(restoreId).isOpen() && sealed != isSealed()) {
-      throw new RefusedException("its restore has gone on meanwhile", true);
-    }
-    return finishRestore(restoreId, contents.version());
   }
 
   public synchronized boolean isRestoring() {
@@ -983,7 +584,11 @@ public final class PartitionStore implements AutoCloseable {
     return files;
   }
 
-  private void requireOpen() throws IOException {
+  boolean isClosed() {
+    return closed;
+  }
+
+  void requireOpen() throws IOException {
     if (closed) {
       throw new IOException("the store of partition %s is closed".formatted(partition));
     }

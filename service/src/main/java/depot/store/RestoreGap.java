@@ -2,7 +2,7 @@ package depot.store;
 
 /// What an abandoned restore has left a partition without, though it has drops of the backup.
 ///
-/// Each is noted as an [exemption][PartitionStore#exemptFrom] from an erasure that no client can
+/// Each is noted as an [exemption][StoreRemovals#exemptFrom] from an erasure that no client can
 /// name, so every later backup has it. Only format level 6 left the first two.
 public enum RestoreGap {
   /// The loads that its batches belong to.
@@ -26,7 +26,7 @@ public enum RestoreGap {
     return hash;
   }
 
-  /// [PartitionStore#scopeOfErasure] finds this in a partition that has the gap.
+  /// [StoreRemovals#scopeOfErasure] finds this in a partition that has the gap.
   public BatchKey key() {
     Digest id = Remover.exemptionId(hash);
     return new BatchKey(id, id);

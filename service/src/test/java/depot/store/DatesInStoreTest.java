@@ -53,13 +53,14 @@ class DatesInStoreTest {
                       ? null
                       : retract(fixture, "" + earlier, sent.get(earlier));
           case 4 -> {
-            removal = fixture.store.erase(StoreFixture.digest("" + step), POSITIVE_X, false);
+            removal =
+                fixture.store.removals().erase(StoreFixture.digest("" + step), POSITIVE_X, false);
             left.replaceAll(
                 (_, drops) -> where(drops, row -> drops.places().coordinate(row, 0) <= 0));
           }
           case 5 -> {
             int first = Days.firstOf(++month);
-            removal = fixture.store.expire(month, false);
+            removal = fixture.store.removals().expire(month, false);
             left.replaceAll((_, drops) ->
                 where(drops, row -> drops.day(row) == Days.NONE || drops.day(row) >= first));
           }
@@ -96,7 +97,7 @@ class DatesInStoreTest {
       restore(fixture, OLD, List.of());
       Drops kept = OLD.on(LocalDate.of(2024, 2, 1));
       save(fixture, "kept", kept);
-      fixture.store.expire(JANUARY + 1, false);
+      fixture.store.removals().expire(JANUARY + 1, false);
       fixture.restore(fixture.checkpoint());
 
       fixture.store.applyRemovals(fixture.store.version(), () -> 0);
@@ -109,16 +110,16 @@ class DatesInStoreTest {
   @Test
   void anExpiryThatALaterMonthHadCoveredKeepsItsAnswer() throws IOException {
     try (var fixture = new StoreFixture(PLANE, StoreFixture.TINY)) {
-      fixture.store.expire(JANUARY, false);
-      fixture.store.expire(JANUARY + 5, false);
+      fixture.store.removals().expire(JANUARY, false);
+      fixture.store.removals().expire(JANUARY + 5, false);
       var answer = new RemovalResult.Removed(2, 0, true);
-      assertThat(fixture.store.expire(JANUARY + 1, false)).isEqualTo(answer);
+      assertThat(fixture.store.removals().expire(JANUARY + 1, false)).isEqualTo(answer);
 
       save(fixture, "later", OLD.undated());
-      fixture.store.expire(JANUARY + 9, false);
+      fixture.store.removals().expire(JANUARY + 9, false);
       fixture.restore(fixture.checkpoint());
 
-      assertThat(fixture.store.expire(JANUARY + 1, false)).isEqualTo(answer);
+      assertThat(fixture.store.removals().expire(JANUARY + 1, false)).isEqualTo(answer);
     }
   }
 
@@ -127,7 +128,7 @@ class DatesInStoreTest {
     try (var fixture = new StoreFixture(PLANE, StoreFixture.TINY)) {
       BatchKey key = part("large", OLD).batch();
       fixture.store.save(new BatchPart(key, 0, 2), Optional.empty(), OLD);
-      fixture.store.expire(JANUARY + 1, false);
+      fixture.store.removals().expire(JANUARY + 1, false);
 
       assertThatThrownBy(
               () -> fixture.store.save(new BatchPart(key, 1, 2), Optional.empty(), OLD.undated()))
@@ -156,8 +157,8 @@ class DatesInStoreTest {
         new BatchPart(new BatchKey(position.batchId(), position.batchId()), 0, 1),
         Optional.of(position),
         drop);
-    fixture.store.restore("restore", receipts, List.of());
-    fixture.store.finishRestore("restore", fixture.store.version());
+    fixture.store.restores().restore("restore", receipts, List.of());
+    fixture.store.restores().finishRestore("restore", fixture.store.version());
   }
 
   private static Drops read(StoreFixture fixture, long version) {
@@ -197,7 +198,9 @@ class DatesInStoreTest {
 
   private static RemovalResult retract(StoreFixture fixture, String id, Drops drops)
       throws IOException {
-    return fixture.store.retract(
-        part(id, drops), Optional.empty(), drops, false, EntryRules.STRICT);
+    return fixture
+        .store
+        .removals()
+        .retract(part(id, drops), Optional.empty(), drops, false, EntryRules.STRICT);
   }
 }

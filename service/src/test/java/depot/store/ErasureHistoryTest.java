@@ -83,7 +83,7 @@ class ErasureHistoryTest {
           beforeErasure = rig.store.statistics().drops() < before ? sent.size() : beforeErasure;
         }
         case 5 -> {
-          rig.store.endPurge(rig.store.sealRemovedPlaces());
+          rig.store.purges().endPurge(rig.store.purges().sealRemovedPlaces());
           forgotten = Math.max(forgotten, beforeErasure);
         }
         case 6 -> rig.compactFully();
@@ -110,7 +110,7 @@ class ErasureHistoryTest {
     save(BATCH);
     long version = rig.store.version();
     List<BackupReceipt> pieces = rig.store.erasures(version, Optional.empty()).orElseThrow();
-    rig.store.endPurge(2);
+    rig.store.purges().endPurge(2);
 
     restore(history ->
         Stream.concat(
@@ -183,7 +183,7 @@ class ErasureHistoryTest {
         return garbled;
       });
       try {
-        rig.store.retract(part(0), Optional.empty(), BATCH, false);
+        rig.store.removals().retract(part(0), Optional.empty(), BATCH, false);
       } catch (RefusedException refusal) {
         assertThat(refusal).hasMessageContaining("depot erase");
       }
@@ -245,8 +245,9 @@ class ErasureHistoryTest {
     restore(UnaryOperator.identity());
 
     assertThatThrownBy(() ->
-            rig.store.retract(
-                part(0), Optional.empty(), Drops.of(BATCH), false, EntryRules.ORIGINAL))
+            rig.store
+                .removals()
+                .retract(part(0), Optional.empty(), Drops.of(BATCH), false, EntryRules.ORIGINAL))
         .isInstanceOf(RefusedException.class);
   }
 
@@ -278,15 +279,19 @@ class ErasureHistoryTest {
       double angle = 2 * Math.PI * (vertex % (vertices - 1)) / (vertices - 1);
       ring.addAll(Points.of(SPACE, x + Math.cos(angle) / 4, y + Math.sin(angle) / 4));
     }
-    rig.store.erase(
-        StoreFixture.digest("" + erasures++), List.of(new Polygon(List.of(ring.build()))), false);
+    rig.store
+        .removals()
+        .erase(
+            StoreFixture.digest("" + erasures++),
+            List.of(new Polygon(List.of(ring.build()))),
+            false);
     left.forEach(drops -> drops.removeIf(List.of(x, y)::equals));
   }
 
   private void retract(int batch) throws IOException {
     var removed =
         (RemovalResult.Removed)
-            rig.store.retract(part(batch), Optional.empty(), sent.get(batch), false);
+            rig.store.removals().retract(part(batch), Optional.empty(), sent.get(batch), false);
     assertThat(removed.repeated() ? 0 : removed.drops()).isEqualTo(left.get(batch).size());
     left.get(batch).clear();
   }
@@ -316,10 +321,10 @@ class ErasureHistoryTest {
     for (List<BackupReceipt> file : List.of(receipts, history)) {
       for (var page :
           file.stream().gather(Gatherers.windowFixed(BackupReceipt.MAX_PER_PAGE)).toList()) {
-        rig.store.restore(id, page, List.of());
+        rig.store.restores().restore(id, page, List.of());
       }
     }
-    rig.store.finishRestore(id, rig.store.version());
+    rig.store.restores().finishRestore(id, rig.store.version());
   }
 
   private static List<BackupReceipt> all(

@@ -118,16 +118,16 @@ class LoadsInStoreTest {
       List<BackupReceipt> receipts = old.store.receipts(1, Optional.empty()).orElseThrow();
 
       fresh.store.openLoad(RESTORE);
-      assertThatThrownBy(() -> fresh.store.restore("r", receipts, List.of()))
+      assertThatThrownBy(() -> fresh.store.restores().restore("r", receipts, List.of()))
           .hasMessageContaining("all of its drops");
       save(fresh, RESTORE, 0);
       fresh.restore(fresh.checkpoint());
       assertThatThrownBy(() -> fresh.offer("batch", ROW))
           .isInstanceOfSatisfying(
               RefusedException.class, refusal -> assertThat(refusal.isTemporary()).isTrue());
-      fresh.store.restore("r", receipts, List.of());
-      fresh.store.restore("r", receipts, List.of());
-      fresh.store.finishRestore("r", fresh.store.version());
+      fresh.store.restores().restore("r", receipts, List.of());
+      fresh.store.restores().restore("r", receipts, List.of());
+      fresh.store.restores().finishRestore("r", fresh.store.version());
 
       assertThat(fresh.offer("batch", ROW)).isEqualTo(new SaveResult.Saved(2, 1));
       assertThat(fresh.offer("later", ROW)).isEqualTo(new SaveResult.Saved(3, 1));
@@ -153,9 +153,12 @@ class LoadsInStoreTest {
       }
       fresh.store.openLoad(RESTORE);
       save(fresh, RESTORE, 0);
-      fresh.store.restore(
-          "r", old.store.receipts(1, Optional.empty()).orElseThrow(), old.store.loads(ALL));
-      fresh.store.finishRestore("r", fresh.store.version());
+      fresh
+          .store
+          .restores()
+          .restore(
+              "r", old.store.receipts(1, Optional.empty()).orElseThrow(), old.store.loads(ALL));
+      fresh.store.restores().finishRestore("r", fresh.store.version());
 
       assertThat(fresh.store.openLoads()).singleElement().returns(1L, Load::savedRows);
     }
@@ -172,13 +175,13 @@ class LoadsInStoreTest {
             IntStream.range(page * 9_000, (page + 1) * 9_000)
                 .mapToObj(id -> new BackupReceipt(StoreFixture.key("" + id, ROW), 1))
                 .toList();
-        rig.store.restore("r", some, List.of());
+        rig.store.restores().restore("r", some, List.of());
         expected.addAll(some);
         if (page == 2) {
           rig.compactFully();
         }
       }
-      rig.store.finishRestore("r", rig.store.version());
+      rig.store.restores().finishRestore("r", rig.store.version());
       rig.offer("in the tail", ROW);
       expected.add(new BackupReceipt(StoreFixture.key("in the tail", ROW), 1));
       long version = rig.store.version();

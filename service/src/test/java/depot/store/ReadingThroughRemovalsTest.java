@@ -133,12 +133,15 @@ class ReadingThroughRemovalsTest {
           case 2, 3 -> retract(random.nextInt(sent.size()));
           case 4, 5 -> {
             Rectangle erased = rectangle();
-            fixture.store.erase(StoreFixture.digest("e" + step), erased.polygons(), false);
+            fixture
+                .store
+                .removals()
+                .erase(StoreFixture.digest("e" + step), erased.polygons(), false);
             left.values().forEach(rows -> rows.removeIf(erased::holds));
           }
           case 6 -> {
             int first = Days.firstOf(++month);
-            fixture.store.expire(month, false);
+            fixture.store.removals().expire(month, false);
             left.values()
                 .forEach(rows -> rows.removeIf(it -> it.day != Days.NONE && it.day < first));
           }
@@ -203,8 +206,10 @@ class ReadingThroughRemovalsTest {
 
     private void retract(int batch) throws IOException {
       left.remove(batch);
-      fixture.store.retract(
-          part(batch), Optional.empty(), sent.get(batch), false, EntryRules.STRICT);
+      fixture
+          .store
+          .removals()
+          .retract(part(batch), Optional.empty(), sent.get(batch), false, EntryRules.STRICT);
     }
 
     private BatchPart part(int batch) {

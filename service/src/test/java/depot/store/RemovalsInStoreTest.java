@@ -129,17 +129,17 @@ class RemovalsInStoreTest {
   void aPurgeEndsThoughNobodyReadsThePinsBeforeALaterRemoval() throws Exception {
     try (var fixture = new StoreFixture(SPACE, StoreFixture.TINY)) {
       fixture.add(Points.of(SPACE, 1, 1, 5, 5, 9, 9));
-      fixture.store.erase(StoreFixture.digest("first"), List.of(box(0, 0, 2)), false);
-      long removal = fixture.store.beginPurge(EntryRules.STRICT);
+      fixture.store.removals().erase(StoreFixture.digest("first"), List.of(box(0, 0, 2)), false);
+      long removal = fixture.store.purges().beginPurge(EntryRules.STRICT);
       fixture.add(Points.of(SPACE, 7, 7));
       long pinned = fixture.store.pin().version();
-      fixture.store.erase(StoreFixture.digest("second"), List.of(box(4, 4, 2)), false);
+      fixture.store.removals().erase(StoreFixture.digest("second"), List.of(box(4, 4, 2)), false);
       fixture.compactFully();
-      assertThat(fixture.store.purge(removal)).isFalse();
+      assertThat(fixture.store.purges().purge(removal)).isFalse();
 
       fixture.compactFully();
 
-      assertThat(fixture.store.purge(removal)).isTrue();
+      assertThat(fixture.store.purges().purge(removal)).isTrue();
       assertThat(fixture.read(pinned).orElseThrow())
           .containsOnlyKeys(List.of(5.0, 5.0), List.of(7.0, 7.0), List.of(9.0, 9.0));
     }
@@ -166,9 +166,9 @@ class RemovalsInStoreTest {
           }
         }
         for (long removal : model.removals) {
-          var _ = fixture.store.purge(removal);
+          var _ = fixture.store.purges().purge(removal);
           fixture.compactFully();
-          assertThat(fixture.store.purge(removal)).as("seed %s", seed).isTrue();
+          assertThat(fixture.store.purges().purge(removal)).as("seed %s", seed).isTrue();
           pins.removeIf(pin -> pin.version() < removal);
           if (!pins.isEmpty()) {
             check(fixture, model, pins.get(random.nextInt(pins.size())), seed);
@@ -183,11 +183,15 @@ class RemovalsInStoreTest {
     try (var fixture = new StoreFixture(SPACE, StoreFixture.TINY)) {
       Points first = Points.of(SPACE, 1, 1, 5, 5);
       fixture.add(first);
-      fixture.store.erase(StoreFixture.digest("e"), List.of(box(0, 0, 2)), false);
+      fixture.store.removals().erase(StoreFixture.digest("e"), List.of(box(0, 0, 2)), false);
       fixture.add(Points.of(SPACE, 1, 1, 5, 5));
       fixture.compactFully();
 
-      assertThat(fixture.store.erase(StoreFixture.digest("e"), List.of(box(0, 0, 2)), false))
+      assertThat(
+              fixture
+                  .store
+                  .removals()
+                  .erase(StoreFixture.digest("e"), List.of(box(0, 0, 2)), false))
           .as("a late copy")
           .isEqualTo(new RemovalResult.Removed(2, 1, true));
       assertThat(retract(fixture, "1", first, false))
@@ -222,7 +226,7 @@ class RemovalsInStoreTest {
     try (var fixture = new StoreFixture(SPACE, StoreFixture.TINY)) {
       fixture.add(Points.of(SPACE, 1, 1, 5, 5));
       fixture.add(Points.of(SPACE, 1, 1, 5, 5, 7, 7));
-      fixture.store.erase(StoreFixture.digest("e"), List.of(box(0, 0, 2)), false);
+      fixture.store.removals().erase(StoreFixture.digest("e"), List.of(box(0, 0, 2)), false);
       retract(fixture, "2", fixture.batches.getLast(), false);
 
       fixture.store.applyRemovals(4, () -> 0);
@@ -269,7 +273,7 @@ class RemovalsInStoreTest {
       fixture.add(Points.of(SPACE, 1, 1, 5, 5));
       assertThat(Files.readAllBytes(fixture.checkpoint().resolve("manifest")))
           .startsWith('D', 'M', 'A', 'N', 3);
-      fixture.store.erase(StoreFixture.digest("e"), List.of(box(0, 0, 2)), false);
+      fixture.store.removals().erase(StoreFixture.digest("e"), List.of(box(0, 0, 2)), false);
       assertThat(Files.readAllBytes(fixture.checkpoint().resolve("manifest")))
           .startsWith('D', 'M', 'A', 'N', 4);
     }
@@ -297,12 +301,19 @@ class RemovalsInStoreTest {
     } else {
       BatchKey key = StoreFixture.key(id, drops);
       assertThat(
-              fixture.store.retract(
-                  new BatchPart(key, 0, 2), Optional.empty(), drops.select(new int[] {0}), false))
+              fixture
+                  .store
+                  .removals()
+                  .retract(
+                      new BatchPart(key, 0, 2),
+                      Optional.empty(),
+                      drops.select(new int[] {0}),
+                      false))
           .isEqualTo(new RemovalResult.Incomplete());
       eraseAny(fixture, model, random);
       Points rest = drops.select(IntStream.range(1, drops.size()).toArray());
-      result = fixture.store.retract(new BatchPart(key, 1, 2), Optional.empty(), rest, false);
+      result =
+          fixture.store.removals().retract(new BatchPart(key, 1, 2), Optional.empty(), rest, false);
     }
     model.left.get(batch).clear();
     assertThat(result)
@@ -327,9 +338,9 @@ class RemovalsInStoreTest {
     }
     long version = model.versions.size();
     long removed = model.endVersion();
-    assertThat(fixture.store.erase(id, List.of(box), true))
+    assertThat(fixture.store.removals().erase(id, List.of(box), true))
         .isEqualTo(new RemovalResult.Removed(version - 1, removed, false));
-    assertThat(fixture.store.erase(id, List.of(box), false))
+    assertThat(fixture.store.removals().erase(id, List.of(box), false))
         .isEqualTo(new RemovalResult.Removed(version, removed, false));
   }
 
@@ -348,8 +359,10 @@ class RemovalsInStoreTest {
 
   private static RemovalResult retract(
       StoreFixture fixture, String id, Points drops, boolean dryRun) throws IOException {
-    return fixture.store.retract(
-        new BatchPart(StoreFixture.key(id, drops), 0, 1), Optional.empty(), drops, dryRun);
+    return fixture
+        .store
+        .removals()
+        .retract(new BatchPart(StoreFixture.key(id, drops), 0, 1), Optional.empty(), drops, dryRun);
   }
 
   static Polygon box(double x, double y, double side) {

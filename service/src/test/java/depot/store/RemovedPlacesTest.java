@@ -39,23 +39,23 @@ class RemovedPlacesTest {
   @Test
   void retractedRowsAndEmptyErasuresOutlastACheckpointButNotTheirPurge() throws IOException {
     Polygon taking = Polygon.rectangle(1, 1, 3, 3);
-    fixture.store.recordRemovedPlaces();
+    fixture.store.purges().recordRemovedPlaces();
     fixture.offer("taken", Points.of(Space.GEO, 2, 2));
     erase("a", taking);
     erase("b", EMPTY_AREA);
     saveAndRetract("home", HOME);
-    long seal = fixture.store.sealRemovedPlaces();
+    long seal = fixture.store.purges().sealRemovedPlaces();
     saveAndRetract("later", OTHER);
     fixture.compactFully();
     fixture.restore(fixture.checkpoint());
     assertThat(places().erased()).isEqualTo(Map.of(taking, 2L, EMPTY_AREA, 3L));
     assertThat(places().retracted().mayContain(HOME, 0)).isTrue();
-    assertThat(fixture.store.hasForgottenRemovedPlaces(seal)).isFalse();
+    assertThat(fixture.store.purges().hasForgottenRemovedPlaces(seal)).isFalse();
 
-    fixture.store.forgetRemovedPlaces(seal);
+    fixture.store.purges().forgetRemovedPlaces(seal);
     fixture.restore(fixture.checkpoint());
 
-    assertThat(fixture.store.hasForgottenRemovedPlaces(seal)).isTrue();
+    assertThat(fixture.store.purges().hasForgottenRemovedPlaces(seal)).isTrue();
     assertThat(places().erased()).containsOnlyKeys(taking);
     assertThat(places().retracted().mayContain(HOME, 0)).isFalse();
     assertThat(places().retracted().mayContain(OTHER, 0)).as("after the seal").isTrue();
@@ -69,13 +69,13 @@ class RemovedPlacesTest {
       fixture.store.save(new BatchPart(new BatchKey(id, id), 0, 1), Optional.empty(), drops);
     }
 
-    fixture.store.expire(Days.monthOf(Days.of(day)) + 1, false);
+    fixture.store.removals().expire(Days.monthOf(Days.of(day)) + 1, false);
     fixture.compactFully();
     fixture.restore(fixture.checkpoint());
 
     assertThat(places().retracted().mayContain(HOME, 0)).isTrue();
     assertThat(places().retracted().mayContain(OTHER, 0)).isFalse();
-    fixture.store.forgetRemovedPlaces(fixture.store.sealRemovedPlaces());
+    fixture.store.purges().forgetRemovedPlaces(fixture.store.purges().sealRemovedPlaces());
     assertThat(places().retracted().isEmpty()).isTrue();
   }
 
@@ -85,16 +85,16 @@ class RemovedPlacesTest {
     var id = new Digest(1, 1);
     fixture.store.save(
         new BatchPart(new BatchKey(id, id), 0, 1), Optional.empty(), Drops.of(HOME).on(day));
-    long earlySeal = fixture.store.sealRemovedPlaces();
-    fixture.store.expire(Days.monthOf(Days.of(day)) + 1, false, EntryRules.ORIGINAL);
-    fixture.store.forgetRemovedPlaces(fixture.store.sealRemovedPlaces());
-    fixture.store.endPurge(earlySeal);
-    assertThat(fixture.store.lastUnrecordedExpiry(2)).contains(Long.MAX_VALUE);
+    long earlySeal = fixture.store.purges().sealRemovedPlaces();
+    fixture.store.removals().expire(Days.monthOf(Days.of(day)) + 1, false, EntryRules.ORIGINAL);
+    fixture.store.purges().forgetRemovedPlaces(fixture.store.purges().sealRemovedPlaces());
+    fixture.store.purges().endPurge(earlySeal);
+    assertThat(fixture.store.purges().lastUnrecordedExpiry(2)).contains(Long.MAX_VALUE);
 
     for (int purge = 0; purge < 2; purge++) {
-      fixture.store.endPurge(fixture.store.sealRemovedPlaces());
+      fixture.store.purges().endPurge(fixture.store.purges().sealRemovedPlaces());
       fixture.restore(fixture.checkpoint());
-      assertThat(fixture.store.lastUnrecordedExpiry(2)).contains(2L);
+      assertThat(fixture.store.purges().lastUnrecordedExpiry(2)).contains(2L);
       assertThat(fixture.store.version()).isEqualTo(3);
     }
   }
@@ -107,19 +107,19 @@ class RemovedPlacesTest {
     assertThat(Files.readAllBytes(fixture.checkpoint().resolve(StoreManifest.FILE_NAME))[4])
         .isEqualTo((byte) 4);
 
-    long seal = fixture.store.sealRemovedPlaces();
+    long seal = fixture.store.purges().sealRemovedPlaces();
     assertThat(places().retracted().mayContain(OTHER, 0)).isTrue();
-    fixture.store.forgetRemovedPlaces(seal);
+    fixture.store.purges().forgetRemovedPlaces(seal);
     assertThat(places().retracted().isEmpty()).isTrue();
   }
 
   @Test
   void purgesThatFailLoseNoPlace() throws IOException {
-    fixture.store.recordRemovedPlaces();
+    fixture.store.purges().recordRemovedPlaces();
     Points rows = random(1, 10);
     for (int row = 0; row < rows.size(); row++) {
       saveAndRetract("r" + row, rows.select(row));
-      fixture.store.sealRemovedPlaces();
+      fixture.store.purges().sealRemovedPlaces();
     }
 
     assertThat(hits(places().retracted(), rows)).isEqualTo(10);
@@ -168,17 +168,17 @@ class RemovedPlacesTest {
   }
 
   private RemovedPlaces places() {
-    return fixture.store.removedPlaces(fixture.store.version()).orElseThrow();
+    return fixture.store.purges().removedPlaces(fixture.store.version()).orElseThrow();
   }
 
   private void erase(String id, Polygon polygon) throws IOException {
-    fixture.store.erase(StoreFixture.digest(id), List.of(polygon), false);
+    fixture.store.removals().erase(StoreFixture.digest(id), List.of(polygon), false);
   }
 
   private void saveAndRetract(String id, Points rows) throws IOException {
     fixture.offer(id, rows);
     var part = new BatchPart(StoreFixture.key(id, rows), 0, 1);
-    fixture.store.retract(part, Optional.empty(), rows, false);
+    fixture.store.removals().retract(part, Optional.empty(), rows, false);
   }
 
   private static Points random(long seed, int count) {

@@ -61,8 +61,11 @@ class RestoredImagesTest {
     String large = first.firstKey();
     byte[] bytes = first.firstEntry().getValue();
     int staged = bytes.length / 3;
-    rig.store.stage(
-        RESTORE.id(), new ImageChunk(large, bytes.length, 0, ByteBuffer.wrap(bytes, 0, staged)));
+    rig.store
+        .restores()
+        .stage(
+            RESTORE.id(),
+            new ImageChunk(large, bytes.length, 0, ByteBuffer.wrap(bytes, 0, staged)));
     rig.restore(rig.checkpoint());
 
     send(build(StoreFixture.PARTITION, SPACE, 1));
@@ -103,15 +106,15 @@ class RestoredImagesTest {
             build(StoreFixture.PARTITION + 1, SPACE, 1),
             build(StoreFixture.PARTITION, Space.GEO, 1))) {
       send(unsound);
-      assertThatThrownBy(() -> rig.store.checkImage(RESTORE.id()))
+      assertThatThrownBy(() -> rig.store.restores().checkImage(RESTORE.id()))
           .isInstanceOf(RefusedException.class);
-      rig.store.clearRestore(RESTORE.id(), 0);
+      rig.store.restores().clearRestore(RESTORE.id(), 0);
     }
 
     send(sound);
     install();
     assertThat(rig.store.statistics().drops()).isEqualTo(RESTORE.rows());
-    rig.store.clearRestore(RESTORE.id(), Long.MAX_VALUE);
+    rig.store.restores().clearRestore(RESTORE.id(), Long.MAX_VALUE);
     assertThat(rig.store.statistics().drops()).as("after a late request").isEqualTo(RESTORE.rows());
   }
 
@@ -144,17 +147,19 @@ class RestoredImagesTest {
       rig.store.save(new BatchPart(key, 0, 1), Optional.of(place), drops(SPACE, index));
     }
     var file = new LoadManifest("file", 1, 1, HASH, false);
-    rig.store.restore(
-        RESTORE.id(),
-        RECEIPTS,
-        List.of(new Load(StoreFixture.PARTITION, file, Load.State.OPEN, 0, new TreeMap<>())));
+    rig.store
+        .restores()
+        .restore(
+            RESTORE.id(),
+            RECEIPTS,
+            List.of(new Load(StoreFixture.PARTITION, file, Load.State.OPEN, 0, new TreeMap<>())));
     VersionDigest before = rig.store.latest();
 
-    assertThatThrownBy(() -> rig.store.clearRestore(RESTORE.id(), RESTORE.rows() - 1))
+    assertThatThrownBy(() -> rig.store.restores().clearRestore(RESTORE.id(), RESTORE.rows() - 1))
         .hasMessageContaining("only 239999 were saved");
     assertThat(rig.store.latest()).isEqualTo(before);
-    rig.store.clearRestore(RESTORE.id(), RESTORE.rows());
-    rig.store.clearRestore(RESTORE.id(), RESTORE.rows());
+    rig.store.restores().clearRestore(RESTORE.id(), RESTORE.rows());
+    rig.store.restores().clearRestore(RESTORE.id(), RESTORE.rows());
     rig.store.closeLoad(RESTORE.id(), EntryRules.ORIGINAL);
     rig.restore(rig.checkpoint());
 
@@ -201,13 +206,13 @@ class RestoredImagesTest {
           file.getKey(),
           file.getValue().length,
           (at, length) -> Arrays.copyOfRange(file.getValue(), (int) at, (int) at + length),
-          chunk -> rig.store.stage(RESTORE.id(), chunk));
+          chunk -> rig.store.restores().stage(RESTORE.id(), chunk));
     }
   }
 
   private void install() throws IOException {
-    rig.store.checkImage(RESTORE.id());
-    Path image = rig.store.assembleImage(RESTORE.id()).orElseThrow();
+    rig.store.restores().checkImage(RESTORE.id());
+    Path image = rig.store.restores().assembleImage(RESTORE.id()).orElseThrow();
     rig.restore(Files.move(image, rig.root.resolve("installed")));
   }
 

@@ -55,8 +55,8 @@ class RestoresInStoreTest {
         .hasMessageContaining("is a restore");
     long complete = fresh.store.version();
 
-    fresh.store.restore(id, List.of(receipt("another", ROW)), List.of());
-    assertThatThrownBy(() -> fresh.store.finishRestore(id, complete))
+    fresh.store.restores().restore(id, List.of(receipt("another", ROW)), List.of());
+    assertThatThrownBy(() -> fresh.store.restores().finishRestore(id, complete))
         .hasMessageContaining("changed");
   }
 
@@ -65,7 +65,7 @@ class RestoresInStoreTest {
     String id = restore(List.of(), List.of());
     old.store.openLoad(DAY);
 
-    fresh.store.restore(id, List.of(receipt("monday", ROW)), old.store.loads(ALL));
+    fresh.store.restores().restore(id, List.of(receipt("monday", ROW)), old.store.loads(ALL));
 
     assertThat(fresh.store.loads(ALL)).hasSize(1);
     fresh.offer("monday", ROW);
@@ -77,8 +77,8 @@ class RestoresInStoreTest {
     Points batch = KEPT.concat(ROW);
     restore(List.of(receipt("batch", batch)), List.of());
 
-    assertThatThrownBy(
-            () -> fresh.store.retract(whole("batch", batch), Optional.empty(), batch, false))
+    assertThatThrownBy(() ->
+            fresh.store.removals().retract(whole("batch", batch), Optional.empty(), batch, false))
         .isInstanceOf(RefusedException.class)
         .hasMessageContaining("lacks 1 of");
     assertThat(current()).isEqualTo(ONLY_KEPT);
@@ -89,15 +89,21 @@ class RestoresInStoreTest {
   void aLogThatRetractsAReceiptWhichItsLoadNeverCountedIsApplied() throws Exception {
     String id = restore(List.of(), List.of());
     fresh.store.openLoad(DAY);
-    fresh.store.restore(
-        id,
-        List.of(new BackupReceipt(part(DAY, 0, ROW).batch(), 1)),
-        List.of(),
-        EntryRules.ORIGINAL);
+    fresh
+        .store
+        .restores()
+        .restore(
+            id,
+            List.of(new BackupReceipt(part(DAY, 0, ROW).batch(), 1)),
+            List.of(),
+            EntryRules.ORIGINAL);
 
     assertThat(
-            fresh.store.retract(
-                part(DAY, 0, ROW), place(DAY, 0), Drops.of(ROW), false, EntryRules.ORIGINAL))
+            fresh
+                .store
+                .removals()
+                .retract(
+                    part(DAY, 0, ROW), place(DAY, 0), Drops.of(ROW), false, EntryRules.ORIGINAL))
         .isEqualTo(new RemovalResult.Removed(3, 0, false));
     assertThat(current()).isEqualTo(ONLY_KEPT);
   }
@@ -108,10 +114,13 @@ class RestoresInStoreTest {
     Points batch = Points.of(SPACE, 1, 2, 1, 2, 7, 7);
     restore(List.of(receipt("batch", batch)), List.of());
     fresh.offer("others", Points.of(SPACE, 1, 2, 8, 8, 8, 8));
-    fresh.store.retract(
-        whole("batch", batch), Optional.empty(), Drops.of(batch), false, EntryRules.ORIGINAL);
+    fresh
+        .store
+        .removals()
+        .retract(
+            whole("batch", batch), Optional.empty(), Drops.of(batch), false, EntryRules.ORIGINAL);
     var corner = new Polygon(List.of(Points.of(SPACE, 6, 6, 20, 6, 6, 20, 6, 6)));
-    fresh.store.erase(StoreFixture.digest("e"), List.of(corner), false);
+    fresh.store.removals().erase(StoreFixture.digest("e"), List.of(corner), false);
     long digest = fresh.store.pin().digest();
     Path checkpoint = fresh.checkpoint();
     StoreManifest now = StoreManifest.read(ShardId.root(StoreFixture.PARTITION), checkpoint);
@@ -158,7 +167,7 @@ class RestoresInStoreTest {
   void aLoadWhoseRetractionBeganWithAnUnsavedBatchStaysRetracted() throws IOException {
     old.store.openLoad(DAY);
     save(old, DAY, 1, KEPT);
-    old.store.retract(part(DAY, 0, ROW), place(DAY, 0), ROW, false);
+    old.store.removals().retract(part(DAY, 0, ROW), place(DAY, 0), ROW, false);
 
     restore(receiptsOf(old), old.store.loads(ALL));
 
@@ -173,10 +182,10 @@ class RestoresInStoreTest {
   /// A batch that is sent again is in its log, though its drops were erased before the backup.
   @Test
   void aRestoredPartitionIsPurged() throws IOException {
-    assertThat(fresh.store.beginPurge(EntryRules.STRICT)).isZero();
+    assertThat(fresh.store.purges().beginPurge(EntryRules.STRICT)).isZero();
     restore(List.of(), List.of());
-    assertThat(fresh.store.beginPurge(EntryRules.STRICT))
-        .isEqualTo(PartitionStore.REMOVED_IN_LOG_ONLY);
+    assertThat(fresh.store.purges().beginPurge(EntryRules.STRICT))
+        .isEqualTo(StorePurges.REMOVED_IN_LOG_ONLY);
   }
 
   /// A backup from before format level 3 has no [ErasureHistory].
@@ -184,12 +193,13 @@ class RestoresInStoreTest {
   void noLoadIsRetractedFromABackupThatLacksItsErasures() throws IOException {
     old.offer("bad geocode", ROW);
     var triangle = new Polygon(List.of(Points.of(SPACE, 0, 0, 4, 0, 0, 4, 0, 0)));
-    old.store.erase(StoreFixture.digest("e"), List.of(triangle), false);
+    old.store.removals().erase(StoreFixture.digest("e"), List.of(triangle), false);
     old.store.openLoad(DAY);
     save(old, DAY, 0, KEPT);
     restore(receiptsOf(old), old.store.loads(ALL));
 
-    assertThatThrownBy(() -> fresh.store.retract(part(DAY, 0, KEPT), place(DAY, 0), KEPT, false))
+    assertThatThrownBy(
+            () -> fresh.store.removals().retract(part(DAY, 0, KEPT), place(DAY, 0), KEPT, false))
         .hasMessageContaining("in which drops had been erased");
     assertThat(fresh.store.statistics().drops()).isEqualTo(KEPT.size());
   }
@@ -201,13 +211,21 @@ class RestoresInStoreTest {
     var restore = new LoadManifest("r", 1, 1, "b".repeat(64), true);
     fresh.store.openLoad(restore);
     fresh.store.save(whole("r0", KEPT), place(restore, 0), Drops.of(KEPT));
-    fresh.store.restore("r", List.of(receipt("batch", ROW), receipt("other", KEPT)), List.of());
+    fresh
+        .store
+        .restores()
+        .restore("r", List.of(receipt("batch", ROW), receipt("other", KEPT)), List.of());
     fresh.store.closeLoad("r", EntryRules.ORIGINAL);
-    fresh.store.retract(
-        whole("batch", ROW), Optional.empty(), Drops.of(ROW), false, EntryRules.ORIGINAL);
+    fresh
+        .store
+        .removals()
+        .retract(whole("batch", ROW), Optional.empty(), Drops.of(ROW), false, EntryRules.ORIGINAL);
     fresh.offer("later", ROW);
-    fresh.store.retract(
-        whole("other", KEPT), Optional.empty(), Drops.of(KEPT), false, EntryRules.ORIGINAL);
+    fresh
+        .store
+        .removals()
+        .retract(
+            whole("other", KEPT), Optional.empty(), Drops.of(KEPT), false, EntryRules.ORIGINAL);
     Path checkpoint = Files.createDirectory(old.root.resolve("earlier"));
     for (String file : List.of("manifest", "0-5.merged")) {
       try (var bytes = getClass().getResourceAsStream("cancelled-drop/" + file)) {
@@ -222,13 +240,13 @@ class RestoresInStoreTest {
     LoadManifest restore = restoreOf(receipts);
     fresh.store.openLoad(restore);
     save(fresh, restore, 0, KEPT);
-    fresh.store.restore(restore.id(), receipts, loads);
+    fresh.store.restores().restore(restore.id(), receipts, loads);
     finish(restore.id());
     return restore.id();
   }
 
   private void finish(String id) {
-    fresh.store.finishRestore(id, fresh.store.version());
+    fresh.store.restores().finishRestore(id, fresh.store.version());
   }
 
   private static LoadManifest restoreOf(List<BackupReceipt> receipts) {

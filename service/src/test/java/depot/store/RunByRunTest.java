@@ -54,7 +54,7 @@ class RunByRunTest {
       remove(both, 0, random);
 
       int steps = 0;
-      while (!tight.store.purge(tight.store.beginPurge(EntryRules.STRICT))) {
+      while (!tight.store.purges().purge(tight.store.purges().beginPurge(EntryRules.STRICT))) {
         assertThat(tight.store.compact(free, () -> {})).as("step %s", steps).isTrue();
         if (steps++ < 8 && random.nextBoolean()) {
           remove(both, random.nextInt(), random);
@@ -83,17 +83,25 @@ class RunByRunTest {
       answers.add(
           switch (Math.floorMod(kind, 4)) {
             case 0 ->
-                it.store.erase(
-                    StoreFixture.digest("e" + left),
-                    List.of(Polygon.rectangle(left, 0, left + 3, 60)),
-                    false,
-                    EntryRules.ORDERED);
-            case 1 -> it.store.expire(month, false, EntryRules.ORDERED);
+                it.store
+                    .removals()
+                    .erase(
+                        StoreFixture.digest("e" + left),
+                        List.of(Polygon.rectangle(left, 0, left + 3, 60)),
+                        false,
+                        EntryRules.ORDERED);
+            case 1 -> it.store.removals().expire(month, false, EntryRules.ORDERED);
             default ->
-                it.store.retract(
-                    part(batch), Optional.empty(), batches.get(batch), false, EntryRules.ORDERED);
+                it.store
+                    .removals()
+                    .retract(
+                        part(batch),
+                        Optional.empty(),
+                        batches.get(batch),
+                        false,
+                        EntryRules.ORDERED);
           });
-      it.store.finishWalks(Optional.of(StoreFixture.digest("e" + left)), month);
+      it.store.removals().finishWalks(Optional.of(StoreFixture.digest("e" + left)), month);
     }
     assertThat(answers.getFirst()).isEqualTo(answers.getLast());
   }

@@ -92,7 +92,9 @@ class ShortOfRoomTest {
   }
 
   private static void retractFirst(StoreFixture fixture, Points drops) throws IOException {
-    fixture.store.retract(
-        new BatchPart(StoreFixture.key("1", drops), 0, 1), Optional.empty(), drops, false);
+    fixture
+        .store
+        .removals()
+        .retract(new BatchPart(StoreFixture.key("1", drops), 0, 1), Optional.empty(), drops, false);
   }
 }

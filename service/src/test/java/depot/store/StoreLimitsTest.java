@@ -49,7 +49,7 @@ class StoreLimitsTest {
       long before = allocatedBytes();
 
       var batch = new BatchPart(StoreFixture.key("first", first), 0, 1);
-      RemovalResult result = rig.store.retract(batch, Optional.empty(), first, false);
+      RemovalResult result = rig.store.removals().retract(batch, Optional.empty(), first, false);
 
       assertThat(allocatedBytes() - before).isLessThan(2 * INDEX_BYTES);
       assertThat(result).isEqualTo(new RemovalResult.Removed(52, 1, false));
@@ -96,14 +96,16 @@ class StoreLimitsTest {
     try (var rig = new StoreFixture(SPACE, StoreFixture.TINY)) {
       rig.add(new Points(SPACE, random.doubles(2 * 100_000, 2, 3).toArray()).concat(ORIGIN));
       Points square = Points.of(SPACE, -1, -1, 1, -1, 1, 1, -1, 1, -1, -1);
-      rig.store.erase(StoreFixture.digest("e"), List.of(new Polygon(List.of(square))), false);
+      rig.store
+          .removals()
+          .erase(StoreFixture.digest("e"), List.of(new Polygon(List.of(square))), false);
       long pinned = 0;
       for (int batch = 0; batch < 60; batch++) {
         rig.add(new Points(SPACE, random.doubles(2 * 50, 2, 3).toArray()));
         pinned = batch == 30 ? rig.store.pin().version() : pinned;
         while (rig.store.compact(() -> 500_000, () -> {})) {}
       }
-      assertThat(rig.store.purge(2)).as("the removal is applied").isFalse();
+      assertThat(rig.store.purges().purge(2)).as("the removal is applied").isFalse();
       assertThat(rig.read(pinned).orElseThrow()).hasSize(100_000 + 31 * 50);
       assertThat(rig.store.liveRuns()).isLessThan(15);
 
@@ -124,13 +126,16 @@ class StoreLimitsTest {
     try (var rig = new StoreFixture(SPACE, StoreSettings.DEFAULT)) {
       rig.add(new Points(SPACE, new SplittableRandom(1).doubles(2 * 50_000).toArray()));
 
-      assertThatThrownBy(
-              () -> rig.store.countErasure(StoreFixture.digest("e"), spiral, EntryRules.STRICT))
+      assertThatThrownBy(() ->
+              rig.store
+                  .removals()
+                  .countErasure(StoreFixture.digest("e"), spiral, EntryRules.STRICT))
           .isInstanceOf(RefusedException.class)
           .hasMessageContaining("Simplify");
       assertThat(
-              rig.store.countErasure(
-                  StoreFixture.digest("e"), List.of(circle(2)), EntryRules.STRICT))
+              rig.store
+                  .removals()
+                  .countErasure(StoreFixture.digest("e"), List.of(circle(2)), EntryRules.STRICT))
           .isEqualTo(new RemovalResult.Removed(1, 50_000, false));
     }
   }
@@ -178,7 +183,9 @@ class StoreLimitsTest {
         rig.restore(rig.checkpoint());
       }
       var part = new BatchPart(StoreFixture.key("night-17", row), 0, 1);
-      rig.store.retract(part, Optional.of(new LoadBatch("night-17", 0, 1, "")), row, false);
+      rig.store
+          .removals()
+          .retract(part, Optional.of(new LoadBatch("night-17", 0, 1, "")), row, false);
       assertThat(rig.store.openLoad(nightly("again", 17)).isOpen()).isTrue();
     }
   }
@@ -246,7 +253,7 @@ class StoreLimitsTest {
         while (rig.store.compact(() -> freeBytes, () -> {})) {}
       }
 
-      assertThat(rig.store.purge(2)).as("the removal is applied").isFalse();
+      assertThat(rig.store.purges().purge(2)).as("the removal is applied").isFalse();
       assertThat(rig.read(rig.store.version()).orElseThrow()).hasSize(104_000 - (int) erased);
       assertThat(rig.store.liveRuns()).isLessThan(10);
       rig.restore(rig.checkpoint());
@@ -282,7 +289,7 @@ class StoreLimitsTest {
     double side = hundredths / 100.0;
     var square = new Polygon(List.of(Points.of(SPACE, 0, 0, side, 0, side, side, 0, side, 0, 0)));
     long before = rig.store.statistics().drops();
-    rig.store.erase(StoreFixture.digest("square " + hundredths), List.of(square), false);
+    rig.store.removals().erase(StoreFixture.digest("square " + hundredths), List.of(square), false);
     return before - rig.store.statistics().drops();
   }
 
@@ -292,7 +299,7 @@ class StoreLimitsTest {
 
   private static void erase(StoreFixture rig, int night, Polygon polygon) throws IOException {
     rig.offer("bad geocode " + night, ORIGIN);
-    rig.store.erase(StoreFixture.digest("night " + night), List.of(polygon), false);
+    rig.store.removals().erase(StoreFixture.digest("night " + night), List.of(polygon), false);
   }
 
   private static long allocatedBytes() {

@@ -32,7 +32,7 @@ class WaitingForARewriteTest {
       Points drops = RemovalsInStoreTest.largeBatch();
       var batch = new BatchPart(StoreFixture.key("a", drops), 0, 1);
       var _ = fixture.store.save(batch, drops);
-      var _ = fixture.store.retract(batch, Optional.empty(), drops, false);
+      var _ = fixture.store.removals().retract(batch, Optional.empty(), drops, false);
 
       KnownBug.expectFailure(
           "K53",
@@ -65,8 +65,13 @@ class WaitingForARewriteTest {
       Points drops = RemovalsInStoreTest.largeBatch();
       var _ = store.save(new BatchPart(StoreFixture.key("a", drops), 0, 1), drops);
       var _ =
-          store.retract(
-              new BatchPart(StoreFixture.key("a", drops), 0, 1), Optional.empty(), drops, false);
+          store
+              .removals()
+              .retract(
+                  new BatchPart(StoreFixture.key("a", drops), 0, 1),
+                  Optional.empty(),
+                  drops,
+                  false);
       var query =
           new FutureTask<>(() -> {
             store.applyRemovals(

@@ -45,7 +45,7 @@ class WeightsInStoreTest {
             }
           }
           case 4 -> {
-            fixture.store.erase(StoreFixture.digest("" + step), POSITIVE_X, false);
+            fixture.store.removals().erase(StoreFixture.digest("" + step), POSITIVE_X, false);
             left.replaceAll((_, drops) -> notErased(drops));
           }
           case 5, 6 ->
@@ -86,7 +86,7 @@ class WeightsInStoreTest {
       assertThat(save(fixture, "a", heavy)).isEqualTo(new SaveResult.Saved(1, 1));
       retract(fixture, "a", heavy);
       assertThat(save(fixture, "b", heavy)).isEqualTo(new SaveResult.Saved(3, 1));
-      fixture.store.erase(StoreFixture.digest("all"), POSITIVE_X, false);
+      fixture.store.removals().erase(StoreFixture.digest("all"), POSITIVE_X, false);
       assertThat(save(fixture, "c", heavy)).isEqualTo(new SaveResult.Saved(5, 1));
     }
   }
@@ -102,9 +102,11 @@ class WeightsInStoreTest {
           new BatchPart(new BatchKey(position.batchId(), position.batchId()), 0, 1),
           Optional.of(position),
           Drops.weighted(PLACE, 4));
-      fixture.store.restore(
-          "restore", List.of(new BackupReceipt(part("a", heavy).batch(), 1)), List.of());
-      fixture.store.finishRestore("restore", fixture.store.version());
+      fixture
+          .store
+          .restores()
+          .restore("restore", List.of(new BackupReceipt(part("a", heavy).batch(), 1)), List.of());
+      fixture.store.restores().finishRestore("restore", fixture.store.version());
 
       assertThatThrownBy(() -> retract(fixture, "a", heavy))
           .hasMessageContaining("or their weights");
@@ -130,6 +132,9 @@ class WeightsInStoreTest {
   }
 
   private static void retract(StoreFixture fixture, String id, Drops drops) throws IOException {
-    fixture.store.retract(part(id, drops), Optional.empty(), drops, false, EntryRules.STRICT);
+    fixture
+        .store
+        .removals()
+        .retract(part(id, drops), Optional.empty(), drops, false, EntryRules.STRICT);
   }
 }

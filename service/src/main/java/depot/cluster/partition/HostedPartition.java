@@ -201,7 +201,7 @@ record HostedPartition(
     if (!replica.status().phase().running()) {
       return Optional.of("a replica that is not running");
     }
-    if (!machine.use(store -> Optional.of(store.purge(point.removal()))).orElse(false)) {
+    if (!machine.use(store -> Optional.of(store.purges().purge(point.removal()))).orElse(false)) {
       return Optional.of("runs that are still to be rewritten");
     }
     Map<Long, Long> purgedSerials = machine.purgedSerials();
@@ -349,7 +349,7 @@ record HostedPartition(
   }
 
   Optional<RemovedPlaces> removedPlaces(long version) {
-    return use(version, store -> store.removedPlaces(version));
+    return use(version, store -> store.purges().removedPlaces(version));
   }
 
   private static <R> R readAndClose(SnapshotHandle handle, Function<PartitionSnapshot, R> reader) {

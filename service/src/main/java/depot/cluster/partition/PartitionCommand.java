@@ -211,7 +211,7 @@ sealed interface PartitionCommand
     }
   }
 
-  /// The same as [Strict], after [PartitionStore#recordRemovedPlaces].
+  /// The same as [Strict], after [StorePurges#recordRemovedPlaces].
   record Recorded(PartitionCommand entry) implements PartitionCommand {
     @Override
     public ShardId shard() {

@@ -217,7 +217,10 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   public boolean remembersRemovedPlaces(ShardId shard, long seal) {
     return find(shard)
         .filter(here ->
-            here.machine().store().filter(it -> it.hasForgottenRemovedPlaces(seal)).isEmpty())
+            here.machine()
+                .store()
+                .filter(it -> it.purges().hasForgottenRemovedPlaces(seal))
+                .isEmpty())
         .isPresent();
   }
 

@@ -67,11 +67,11 @@ public final class PartitionImages {
                         : Optional.of(store.lastRemoval())));
   }
 
-  /// See [PartitionStore#lastUnrecordedExpiry]. Of this node's replica.
+  /// See [StorePurges#lastUnrecordedExpiry]. Of this node's replica.
   public Optional<Long> lastUnrecordedExpiry(ShardId shard, long version) {
     return local
         .apply(shard)
-        .flatMap(here -> here.use(version, store -> store.lastUnrecordedExpiry(version)));
+        .flatMap(here -> here.use(version, store -> store.purges().lastUnrecordedExpiry(version)));
   }
 
   /// How many loads this node's replica has retracted; 0 if it does not run.

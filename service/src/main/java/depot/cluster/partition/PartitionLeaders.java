@@ -152,17 +152,17 @@ public final class PartitionLeaders {
         : Optional.empty();
   }
 
-  /// See [PartitionStore#sealRemovedPlaces]. From any node; empty if the shard does not answer.
+  /// See [StorePurges#sealRemovedPlaces]. From any node; empty if the shard does not answer.
   public Optional<Long> sealRemovedPlaces(ShardId shard, Duration timeout) {
     return versionAfter(new RemovalCommand.SealPlaces(shard), timeout);
   }
 
-  /// The same for [PartitionStore#endPurge]. Returns the seal.
+  /// The same for [StorePurges#endPurge]. Returns the seal.
   public Optional<Long> endPurge(ShardId shard, long seal, Duration timeout) {
     return versionAfter(new RemovalCommand.EndPurge(shard, seal), timeout);
   }
 
-  /// The same for [PartitionStore#forgetRemovedPlaces]. Returns the seal.
+  /// The same for [StorePurges#forgetRemovedPlaces]. Returns the seal.
   public Optional<Long> forgetRemovedPlaces(ShardId shard, long seal, Duration timeout) {
     return versionAfter(new RemovalCommand.ForgetPlaces(shard, seal), timeout);
   }

@@ -137,7 +137,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       return use(current ->
               Optional.of(
                   command instanceof RestoreCommand.CheckImage(ShardId _, String id)
-                      ? PartitionReply.of(List.of()).withState(current.checkImage(id))
+                      ? PartitionReply.of(List.of()).withState(current.restores().checkImage(id))
                       : withState(command, rehearse(current, command), current)))
           .orElseThrow(this::unusable);
     } catch (RefusedException refusal) {
@@ -151,8 +151,8 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       throws IOException {
     PartitionCommand entry = command.unwrapped();
     if (entry instanceof RemovalCommand.Erase erase) {
-      return answer(current.countErasure(erase.id(), erase.polygons(), command.rules()))
-          .withRemovedBefore(current.erasedBy(erase.id()));
+      return answer(current.removals().countErasure(erase.id(), erase.polygons(), command.rules()))
+          .withRemovedBefore(current.removals().erasedBy(erase.id()));
     } else if (entry instanceof RemovalCommand.Retract(boolean dryRun, var batch) && dryRun) {
       Optional<PartitionReply> diversion =
           BatchGate.diversion(current, BatchGate.lookupOf(command), entry);
@@ -160,10 +160,10 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
           ? diversion.get()
           : retract(current, batch, dropsOf(batch), true, command.rules());
     } else if (entry instanceof RemovalCommand.Expire expiry) {
-      return answer(current.expire(expiry.before(), true))
-          .withRemovedBefore(current.expiredBy(expiry.before()));
+      return answer(current.removals().expire(expiry.before(), true))
+          .withRemovedBefore(current.removals().expiredBy(expiry.before()));
     } else if (entry instanceof RestoreCommand.InstallImage(ShardId _, String id)) {
-      var _ = current.checkImage(id);
+      var _ = current.restores().checkImage(id);
     }
     return PartitionReply.of(List.of());
   }
@@ -177,7 +177,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   @Override
   public void checkpoint(Path directory) throws IOException {
     PartitionStore current = store().orElseThrow(this::unusable);
-    long purged = current.purgedRemoval();
+    long purged = current.purges().purgedRemoval();
     current.checkpoint(directory);
     purgedInCheckpoint = purged;
     checkpointed = names(directory);
@@ -302,7 +302,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   private PartitionReply withState(
       PartitionCommand command, PartitionReply reply, PartitionStore current) {
     return command.unwrapped() instanceof RemovalCommand.Erase erase
-            && !current.passesOn(erase.id(), erase.polygons())
+            && !current.removals().passesOn(erase.id(), erase.polygons())
         ? reply
         : withState(reply, current);
   }
@@ -344,17 +344,19 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
     return switch (command) {
       case PartitionCommand.Strict(var entry) -> step(entry, EntryRules.STRICT);
       case RestoreCommand.FinishRestore(ShardId _, String id, long version) ->
-          current -> Optional.of(PartitionReply.of(List.of(current.finishRestore(id, version))));
+          current ->
+              Optional.of(
+                  PartitionReply.of(List.of(current.restores().finishRestore(id, version))));
       case RestoreCommand.DiscardRestore(ShardId _, String id) ->
-          current -> Optional.of(PartitionReply.of(List.of(current.discardRestore(id))));
+          current -> Optional.of(PartitionReply.of(List.of(current.restores().discardRestore(id))));
       case RestoreCommand.ClearRestore(ShardId _, String id, long savedDrops) ->
           current -> {
-            current.clearRestore(id, savedDrops);
+            current.restores().clearRestore(id, savedDrops);
             return Optional.of(PartitionReply.of(List.of()));
           };
       case RemovalCommand.Exempt(ShardId _, var erasures) ->
           current -> {
-            current.exemptFrom(erasures);
+            current.removals().exemptFrom(erasures);
             return Optional.of(PartitionReply.of(List.of()));
           };
       case PartitionCommand.Recorded _, PartitionCommand.Ordered _ ->
@@ -366,23 +368,27 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       case RemovalCommand.EndPurge(ShardId _, long seal) ->
           current -> {
             forgetPurgedCheckpoints();
-            current.endPurge(seal);
+            current.purges().endPurge(seal);
             return Optional.of(new PartitionReply(Kind.DONE, seal, 0, 0, ""));
           };
       case RemovalCommand.SealPlaces _ ->
           current ->
-              Optional.of(new PartitionReply(Kind.DONE, current.sealRemovedPlaces(), 0, 0, ""));
+              Optional.of(
+                  new PartitionReply(Kind.DONE, current.purges().sealRemovedPlaces(), 0, 0, ""));
       case RemovalCommand.ForgetPlaces(ShardId _, long seal) ->
           current -> {
             forgetPurgedCheckpoints();
-            current.forgetRemovedPlaces(seal);
+            current.purges().forgetRemovedPlaces(seal);
             return Optional.of(new PartitionReply(Kind.DONE, seal, 0, 0, ""));
           };
       case RestoreCommand.StageImage(ShardId _, String id, var chunk) ->
-          current -> Optional.of(new PartitionReply(Kind.DONE, 0, current.stage(id, chunk), 0, ""));
+          current ->
+              Optional.of(
+                  new PartitionReply(Kind.DONE, 0, current.restores().stage(id, chunk), 0, ""));
       case RestoreCommand.CheckImage _ -> _ -> Optional.of(PartitionReply.of(List.of()));
       case RestoreCommand.EndRestore(ShardId _, String id, boolean sealed) ->
-          current -> Optional.of(PartitionReply.of(List.of(current.endRestore(id, sealed))));
+          current ->
+              Optional.of(PartitionReply.of(List.of(current.restores().endRestore(id, sealed))));
       case RestoreCommand.InstallImage(ShardId _, String id) ->
           current -> Optional.of(installImage(current, id));
       case PartitionCommand.Pin _ -> current -> Optional.of(pin(current));
@@ -420,8 +426,9 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
           current -> Optional.of(PartitionReply.of(current.applyToLoads(step, loads, purged)));
       case WalkCommand.FinishWalks(ShardId _, var erasure, int expiredBefore) ->
           current -> {
-            current.finishWalks(erasure, expiredBefore);
-            return Optional.of(WalkCommand.FinishWalks.answer(current.unfinishedWalks()));
+            current.removals().finishWalks(erasure, expiredBefore);
+            return Optional.of(
+                WalkCommand.FinishWalks.answer(current.removals().unfinishedWalks()));
           };
       case PartitionCommand.Seal(ShardId _, long split) ->
           current -> {
@@ -429,10 +436,12 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
             return Optional.of(new PartitionReply(Kind.DONE, current.version(), 0, 0, ""));
           };
       case RemovalCommand.Erase(ShardId _, boolean dryRun, var id, var polygons, var scope) ->
-          current -> Optional.of(answer(current.erase(id, polygons, scope, dryRun, rules)));
+          current ->
+              Optional.of(answer(current.removals().erase(id, polygons, scope, dryRun, rules)));
       case RemovalCommand.ReadErasureScope(ShardId _, var erasure) ->
           current ->
               current
+                  .removals()
                   .scopeOfErasure(erasure)
                   .map(found ->
                       new PartitionReply(
@@ -444,11 +453,12 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
                   .or(() -> Optional.of(PartitionReply.of(List.of())));
       case LoadCommand.AtRevision change -> atRevision(change);
       case RemovalCommand.Expire(ShardId _, boolean dryRun, int before) ->
-          current -> Optional.of(answer(current.expire(before, dryRun, rules)));
+          current -> Optional.of(answer(current.removals().expire(before, dryRun, rules)));
       case RemovalCommand.Purge _ ->
           current -> {
             forgetPurgedCheckpoints();
-            return Optional.of(new PartitionReply(Kind.DONE, current.beginPurge(rules), 0, 0, ""));
+            return Optional.of(
+                new PartitionReply(Kind.DONE, current.purges().beginPurge(rules), 0, 0, ""));
           };
       case LoadCommand.OpenLoad(ShardId _, var manifest) ->
           current -> Optional.of(PartitionReply.of(List.of(current.openLoad(manifest, rules))));
@@ -467,7 +477,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
                       current.loads(query)));
       case RestoreCommand.Restore(ShardId _, String restoreId, var loads, var receipts) ->
           current -> {
-            current.restore(restoreId, receipts, loads, rules);
+            current.restores().restore(restoreId, receipts, loads, rules);
             return Optional.of(PartitionReply.of(List.of()));
           };
     };
@@ -475,7 +485,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
 
   private static StoreAction<PartitionReply> recordingPlaces(StoreAction<PartitionReply> step) {
     return current -> {
-      current.recordRemovedPlaces();
+      current.purges().recordRemovedPlaces();
       return step.run(current);
     };
   }
@@ -506,7 +516,7 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
   }
 
   private PartitionReply installImage(PartitionStore current, String restoreId) throws IOException {
-    Optional<Path> image = current.assembleImage(restoreId);
+    Optional<Path> image = current.restores().assembleImage(restoreId);
     if (image.isPresent()) {
       store = new PartitionStore(shard, space, image.get(), scratch, settings, clock);
       forgetPurgedCheckpoints();
@@ -564,7 +574,8 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
       boolean dryRun,
       EntryRules rules)
       throws IOException {
-    RemovalResult result = current.retract(batch.part(), batch.inLoad(), block, dryRun, rules);
+    RemovalResult result =
+        current.removals().retract(batch.part(), batch.inLoad(), block, dryRun, rules);
     if (!dryRun
         && result instanceof RemovalResult.Removed(long version, long drops, boolean repeated)) {
       boolean replayed = isReplay(version, !repeated, batch.request());

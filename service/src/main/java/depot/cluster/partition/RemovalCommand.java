@@ -118,7 +118,7 @@ sealed interface RemovalCommand extends PartitionCommand {
     }
   }
 
-  /// See [PartitionStore#exemptFrom].
+  /// See [StoreRemovals#exemptFrom].
   record Exempt(ShardId shard, List<Long> erasures) implements RemovalCommand {
     public Exempt {
       erasures = List.copyOf(erasures);
@@ -142,7 +142,7 @@ sealed interface RemovalCommand extends PartitionCommand {
     }
   }
 
-  /// Begins a purge; see [PartitionStore#beginPurge]. A log is trimmed by whole files, so padding
+  /// Begins a purge; see [StorePurges#beginPurge]. A log is trimmed by whole files, so padding
   /// fills the one that has the removed drops.
   record Purge(ShardId shard, int paddingBytes) implements RemovalCommand {
     @Override
@@ -166,7 +166,7 @@ sealed interface RemovalCommand extends PartitionCommand {
     }
   }
 
-  /// See [PartitionStore#sealRemovedPlaces], whose result is the version in its answer.
+  /// See [StorePurges#sealRemovedPlaces], whose result is the version in its answer.
   record SealPlaces(ShardId shard) implements RemovalCommand {
     @Override
     public byte[] encode() {
@@ -179,7 +179,7 @@ sealed interface RemovalCommand extends PartitionCommand {
     }
   }
 
-  /// See [PartitionStore#forgetRemovedPlaces].
+  /// See [StorePurges#forgetRemovedPlaces].
   record ForgetPlaces(ShardId shard, long seal) implements RemovalCommand {
     @Override
     public byte[] encode() {
@@ -192,7 +192,7 @@ sealed interface RemovalCommand extends PartitionCommand {
     }
   }
 
-  /// See [PartitionStore#endPurge].
+  /// See [StorePurges#endPurge].
   record EndPurge(ShardId shard, long seal) implements RemovalCommand {
     @Override
     public byte[] encode() {

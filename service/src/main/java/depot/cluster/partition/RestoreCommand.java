@@ -61,7 +61,7 @@ sealed interface RestoreCommand extends PartitionCommand {
     }
   }
 
-  /// See [PartitionStore#endRestore].
+  /// See [StoreRestores#endRestore].
   record EndRestore(ShardId shard, String restoreId, boolean sealed) implements RestoreCommand {
     @Override
     public byte[] encode() {
@@ -89,7 +89,7 @@ sealed interface RestoreCommand extends PartitionCommand {
     }
   }
 
-  /// See [PartitionStore#clearRestore].
+  /// See [StoreRestores#clearRestore].
   record ClearRestore(ShardId shard, String restoreId, long savedDrops) implements RestoreCommand {
     @Override
     public byte[] encode() {
@@ -154,7 +154,7 @@ sealed interface RestoreCommand extends PartitionCommand {
     }
   }
 
-  /// See [PartitionStore#discardRestore].
+  /// See [StoreRestores#discardRestore].
   record DiscardRestore(ShardId shard, String restoreId) implements RestoreCommand {
     @Override
     public byte[] encode() {

@@ -79,7 +79,7 @@ public final class WalkKeeper {
     watch.endedAtNanos = endedAtNanos;
     var work =
         new Work(
-            store.unfinishedWalks(),
+            store.removals().unfinishedWalks(),
             loads.stream().filter(Load::isUnfinished).toList(),
             loads.stream()
                 .filter(load -> now - endedAtNanos.getOrDefault(load, now) > listing.toNanos())

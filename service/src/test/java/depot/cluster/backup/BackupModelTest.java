@@ -177,18 +177,20 @@ class BackupModelTest {
           it -> it == partition,
           drop -> drop.batch().equals(batch),
           it ->
-              it.retract(
-                  LocalPartitions.part(batch),
-                  onlyBatchOf(load.id()),
-                  rowsOf(batch),
-                  false,
-                  rules));
+              it.removals()
+                  .retract(
+                      LocalPartitions.part(batch),
+                      onlyBatchOf(load.id()),
+                      rowsOf(batch),
+                      false,
+                      rules));
     }
   }
 
   /// It may be interrupted before its last step.
   private void purge() throws IOException {
-    cluster.partitions.forEach(it -> it.forgetRemovedPlaces(it.sealRemovedPlaces()));
+    cluster.partitions.forEach(
+        it -> it.purges().forgetRemovedPlaces(it.purges().sealRemovedPlaces()));
     if (random.nextBoolean()) {
       take(1);
     }
@@ -206,7 +208,10 @@ class BackupModelTest {
     int west = random.nextInt(12);
     var id = new Digest(step, 1);
     List<Polygon> area = List.of(Polygon.rectangle(west, 0, west + 0.9, 2));
-    remove(_ -> true, drop -> (int) drop.x() == west, it -> it.erase(id, area, false, rules));
+    remove(
+        _ -> true,
+        drop -> (int) drop.x() == west,
+        it -> it.removals().erase(id, area, false, rules));
   }
 
   private void retract() throws IOException {
@@ -216,12 +221,13 @@ class BackupModelTest {
           partition -> partition == one.partition(),
           drop -> drop.batch().equals(one.batch()),
           it ->
-              it.retract(
-                  LocalPartitions.part(one.batch()),
-                  Optional.empty(),
-                  rowsOf(one.batch()),
-                  false,
-                  rules));
+              it.removals()
+                  .retract(
+                      LocalPartitions.part(one.batch()),
+                      Optional.empty(),
+                      rowsOf(one.batch()),
+                      false,
+                      rules));
     }
   }
 
@@ -232,7 +238,7 @@ class BackupModelTest {
         .filter(drop -> Days.monthOf(drop.day()) < before)
         .forEach(drop -> removable.add(drop.x()));
     for (int partition = 0; partition < cluster.partitions.size(); partition++) {
-      send(new Sent(partition, it -> it.expire(before, false)));
+      send(new Sent(partition, it -> it.removals().expire(before, false)));
     }
   }
 
@@ -356,7 +362,7 @@ class BackupModelTest {
 
   private void deliver(Sent request) throws IOException {
     PartitionStore partition = cluster.partitions.get(request.partition());
-    partition.recordRemovedPlaces();
+    partition.purges().recordRemovedPlaces();
     request.request().sendTo(partition);
   }
 

@@ -176,10 +176,11 @@ class BackupReadsTest {
   }
 
   private void erase(int partition, Polygon area) throws IOException {
-    cluster.partitions.get(partition).recordRemovedPlaces();
+    cluster.partitions.get(partition).purges().recordRemovedPlaces();
     cluster
         .partitions
         .get(partition)
+        .removals()
         .erase(new Digest(1, 1), List.of(area), false, EntryRules.STRICT);
   }
 }

@@ -49,7 +49,7 @@ class ExpiredDropsInBackupsTest {
     save(3);
     expireBefore(3);
     cluster.add();
-    cluster.partitions.get(1).expire(Days.monthOf(dayIn(3)), false);
+    cluster.partitions.get(1).removals().expire(Days.monthOf(dayIn(3)), false);
     restartIf(restart);
 
     cluster.storeRemovals();
@@ -119,13 +119,14 @@ class ExpiredDropsInBackupsTest {
   @ValueSource(booleans = {false, true})
   void aRestartTakesNeitherAnUnfinishedPurgeNorManyPolygonsForALaterRemoval(boolean purge)
       throws Exception {
-    partition().recordRemovedPlaces();
+    partition().purges().recordRemovedPlaces();
     if (purge) {
       save(3);
-      partition().endPurge(partition().sealRemovedPlaces());
+      partition().purges().endPurge(partition().purges().sealRemovedPlaces());
     } else {
       for (int erasure = 0; erasure < 6; erasure++) {
         partition()
+            .removals()
             .erase(
                 new Digest(erasure, 2),
                 List.of(circleAround(20 + 3 * erasure)),
@@ -140,7 +141,7 @@ class ExpiredDropsInBackupsTest {
     partition()
         .withSalt(
             new Salt(7, new Digest(7, 7)),
-            () -> partition().expire(Days.monthOf(dayIn(2)), false, EntryRules.ORDERED));
+            () -> partition().removals().expire(Days.monthOf(dayIn(2)), false, EntryRules.ORDERED));
     save(4);
 
     restartIf(true);
@@ -178,6 +179,7 @@ class ExpiredDropsInBackupsTest {
   void soDoesARetraction(boolean restart) throws IOException {
     expireBefore(2);
     partition()
+        .removals()
         .retract(LocalPartitions.part("1"), Optional.empty(), drop(1), false, EntryRules.ORDERED);
     restartIf(restart);
 
@@ -195,12 +197,13 @@ class ExpiredDropsInBackupsTest {
   }
 
   private void expireBefore(int month) throws IOException {
-    partition().expire(Days.monthOf(dayIn(month)), false, EntryRules.ORDERED);
+    partition().removals().expire(Days.monthOf(dayIn(month)), false, EntryRules.ORDERED);
   }
 
   private void erase(int x) throws IOException {
-    partition().recordRemovedPlaces();
+    partition().purges().recordRemovedPlaces();
     partition()
+        .removals()
         .erase(
             new Digest(x, 1),
             List.of(Polygon.rectangle(x - 0.1, 0, x + 0.1, 2)),

@@ -46,7 +46,7 @@ class ForgettingTest {
   @BeforeEach
   void start(@TempDir Path directory) throws IOException {
     cluster = new LocalPartitions(directory, 1);
-    partition().recordRemovedPlaces();
+    partition().purges().recordRemovedPlaces();
   }
 
   @AfterEach
@@ -99,10 +99,10 @@ class ForgettingTest {
     save("large", large(1000));
     retract("large", large(1000));
     erase("empty", 9);
-    long seal = partition().sealRemovedPlaces();
+    long seal = partition().purges().sealRemovedPlaces();
     erase("late", 2);
 
-    partition().endPurge(seal);
+    partition().purges().endPurge(seal);
 
     assertThat(retract("other", at(2))).isEqualTo(new RemovalResult.Removed(7, 0, false));
     assertThat(retract("small", at(1))).isEqualTo(new RemovalResult.Removed(8, 1, false));
@@ -113,7 +113,7 @@ class ForgettingTest {
     save("before", large(1000));
     erase("e", 1000);
     save("returned", at(1000));
-    partition().endPurge(partition().sealRemovedPlaces());
+    partition().purges().endPurge(partition().purges().sealRemovedPlaces());
     // The erasure is still pending in this backup.
     cluster.restore(cluster.take(1).id());
 
@@ -166,6 +166,7 @@ class ForgettingTest {
     assertThat(partition().openLoad(big, EntryRules.STRICT).hasAllRows()).isTrue();
     assertThatThrownBy(() ->
             partition()
+                .removals()
                 .retract(
                     part(head.batchId(), large(1000)),
                     Optional.of(head),
@@ -202,8 +203,8 @@ class ForgettingTest {
     partition().openLoad(restore, EntryRules.STRICT);
     save(new LoadBatch(restore.id(), 0, LARGE, ""), large(1000));
     var receipt = new BackupReceipt(part(idOf("home"), at(1000)).batch(), 1);
-    partition().restore(restore.id(), List.of(receipt), List.of(), EntryRules.STRICT);
-    partition().finishRestore(restore.id(), partition().version());
+    partition().restores().restore(restore.id(), List.of(receipt), List.of(), EntryRules.STRICT);
+    partition().restores().finishRestore(restore.id(), partition().version());
     erase("e", 1000);
 
     purge();
@@ -214,10 +215,10 @@ class ForgettingTest {
   }
 
   private void purge() throws IOException {
-    long removal = partition().beginPurge(EntryRules.STRICT);
-    partition().endPurge(partition().sealRemovedPlaces());
+    long removal = partition().purges().beginPurge(EntryRules.STRICT);
+    partition().purges().endPurge(partition().purges().sealRemovedPlaces());
     partition().compact(() -> Long.MAX_VALUE, () -> {});
-    assertThat(partition().purge(removal)).isTrue();
+    assertThat(partition().purges().purge(removal)).isTrue();
   }
 
   private String filesOfANewBackup() throws IOException {
@@ -248,12 +249,13 @@ class ForgettingTest {
   private RemovalResult retract(String id, Drops drops) throws Exception {
     return salted(() ->
         partition()
+            .removals()
             .retract(part(idOf(id), drops), Optional.empty(), drops, false, EntryRules.ORDERED));
   }
 
   private RemovalResult erase(String id, double x) throws Exception {
     List<Polygon> around = List.of(Polygon.rectangle(x - 0.25, 0, x + 0.25, 2));
-    return salted(() -> partition().erase(idOf(id), around, false, EntryRules.ORDERED));
+    return salted(() -> partition().removals().erase(idOf(id), around, false, EntryRules.ORDERED));
   }
 
   private <R> R salted(PartitionStore.Change<R> change) throws Exception {

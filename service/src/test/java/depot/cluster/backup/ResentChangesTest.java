@@ -117,6 +117,7 @@ class ResentChangesTest {
     save("far", 3);
     save("later", 1);
     partition()
+        .removals()
         .erase(
             new Digest(2, 2),
             List.of(Polygon.rectangle(2.5, 0, 3.5, 2)),
@@ -138,6 +139,7 @@ class ResentChangesTest {
     save("later", 1);
 
     partition()
+        .removals()
         .erase(
             new Digest(2, 2),
             List.of(Polygon.rectangle(2.5, 0, 3.5, 2)),
@@ -181,21 +183,23 @@ class ResentChangesTest {
 
   @Test
   void anAddedPartitionsOwnBackupKnowsTheErasuresThatCameBeforeIt() throws IOException {
-    partition().exemptFrom(List.of(ErasureScope.hashOf(ErasureScope.keyOf(TICKET, AROUND_1))));
+    partition()
+        .removals()
+        .exemptFrom(List.of(ErasureScope.hashOf(ErasureScope.keyOf(TICKET, AROUND_1))));
     save("a", 1);
     cluster.restore(cluster.take(4).id());
 
     erase();
     assertThat(cluster.drops()).containsExactly(1.0);
 
-    partition().erase(new Digest(2, 2), AROUND_1, false, EntryRules.ORDERED);
+    partition().removals().erase(new Digest(2, 2), AROUND_1, false, EntryRules.ORDERED);
     assertThat(cluster.drops()).isEmpty();
   }
 
   @Test
   void anExemptionIsNoBatchThatAClusterCouldLack() throws IOException {
-    partition().exemptFrom(List.of(7L, 8L));
-    partition().exemptFrom(List.of(9L));
+    partition().removals().exemptFrom(List.of(7L, 8L));
+    partition().removals().exemptFrom(List.of(9L));
     save("a", 1);
     long backup = cluster.take(4).id();
     loseEverything();
@@ -211,9 +215,9 @@ class ResentChangesTest {
   void aBatchCountsOnceAfterItsRestoredDropsWereDiscarded() throws IOException {
     restoreDrops();
 
-    partition().discardRestore(RESTORE.id());
+    partition().restores().discardRestore(RESTORE.id());
     save("a", 1);
-    partition().discardRestore(RESTORE.id());
+    partition().restores().discardRestore(RESTORE.id());
 
     assertThat(partition().statistics().drops()).isOne();
     assertThat(cluster.dropsOfBackup(cluster.take(4).id())).containsExactly(1.0);
@@ -234,7 +238,7 @@ class ResentChangesTest {
     Coverage.Entry pinned = partition().pin();
     long bytes = partition().statistics().liveBytes();
 
-    partition().discardRestore(restore.id());
+    partition().restores().discardRestore(restore.id());
     save("a", 1);
 
     assertThat(partition().statistics().liveBytes()).isLessThan(bytes / 10);
@@ -242,7 +246,8 @@ class ResentChangesTest {
     assertThat(cluster.drops()).containsExactly(1.0);
     assertThat(partition().digestAt(pinned.version())).contains(pinned.digest());
     assertThat(partition().hasMergedAway(pinned.version())).isFalse();
-    assertThat(partition().purge(partition().beginPurge(EntryRules.STRICT))).isTrue();
+    assertThat(partition().purges().purge(partition().purges().beginPurge(EntryRules.STRICT)))
+        .isTrue();
     assertThat(partition().statistics().retainedBytes()).isZero();
     assertThat(cluster.dropsOfBackup(cluster.take(4).id())).containsExactly(1.0);
   }
@@ -251,9 +256,9 @@ class ResentChangesTest {
   void dropsAreNotDiscardedOnceSomeOfTheirBatchIdsAreRestored() throws IOException {
     restoreDrops();
     var receipt = new BackupReceipt(LocalPartitions.part("a").batch(), 1);
-    partition().restore(RESTORE.id(), List.of(receipt), List.of(), EntryRules.STRICT);
+    partition().restores().restore(RESTORE.id(), List.of(receipt), List.of(), EntryRules.STRICT);
 
-    assertThatThrownBy(() -> partition().discardRestore(RESTORE.id()))
+    assertThatThrownBy(() -> partition().restores().discardRestore(RESTORE.id()))
         .isInstanceOf(RefusedException.class);
     assertThat(cluster.drops()).hasSize(2);
   }
@@ -264,7 +269,7 @@ class ResentChangesTest {
     cluster.storeRemovals();
     assertThat(cluster.drops()).containsExactly(1.0).containsAll(cluster.dropsOfBackup(backup));
 
-    partition().erase(new Digest(2, 2), AROUND_1, false, EntryRules.ORDERED);
+    partition().removals().erase(new Digest(2, 2), AROUND_1, false, EntryRules.ORDERED);
     cluster.storeRemovals();
     assertThat(cluster.dropsOfBackup(backup)).isEmpty();
   }
@@ -283,7 +288,7 @@ class ResentChangesTest {
   private void loseEverything() throws IOException {
     cluster.close();
     cluster.add();
-    partition().recordRemovedPlaces();
+    partition().purges().recordRemovedPlaces();
   }
 
   private void save(String id, int x) throws IOException {
@@ -296,7 +301,7 @@ class ResentChangesTest {
   }
 
   private void erase() throws IOException {
-    partition().erase(TICKET, AROUND_1, false, EntryRules.ORDERED);
+    partition().removals().erase(TICKET, AROUND_1, false, EntryRules.ORDERED);
   }
 
   private PartitionStore partition() {

@@ -124,7 +124,7 @@ class SaltedReceiptsTest {
 
   @Test
   void anOlderBackupKeepsItsDropsThroughEmptyErasuresOfOneArea() throws Exception {
-    partition().recordRemovedPlaces();
+    partition().purges().recordRemovedPlaces();
     save("a", 1);
     long older = cluster.take(4).id();
     save("b", 2);
@@ -152,12 +152,14 @@ class SaltedReceiptsTest {
 
   private RemovalResult retract(String id, int x) throws Exception {
     return apply(() ->
-        partition().retract(part(id, x), Optional.empty(), dropAt(x), false, EntryRules.ORDERED));
+        partition()
+            .removals()
+            .retract(part(id, x), Optional.empty(), dropAt(x), false, EntryRules.ORDERED));
   }
 
   private RemovalResult erase(String id, int x) throws Exception {
     List<Polygon> around = List.of(Polygon.rectangle(x - 0.5, 0, x + 0.5, 2));
-    return apply(() -> partition().erase(idOf(id), around, false, EntryRules.ORDERED));
+    return apply(() -> partition().removals().erase(idOf(id), around, false, EntryRules.ORDERED));
   }
 
   private <R> R apply(PartitionStore.Change<R> change) throws Exception {

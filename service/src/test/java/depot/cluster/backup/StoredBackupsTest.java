@@ -198,14 +198,15 @@ class StoredBackupsTest {
     int month = Days.monthOf(Days.of(LocalDate.of(2026, 1, 1)));
     erase(2);
     save(0, 4);
-    cluster.partitions.getFirst().expire(month, false);
+    cluster.partitions.getFirst().removals().expire(month, false);
     erase(7);
     assertThat(cluster.dropsOfBackup(1)).containsExactly(1.0);
 
     cluster.restore(1);
     PartitionStore restored = cluster.partitions.getFirst();
-    assertThat(restored.expire(month, false)).isEqualTo(new RemovalResult.Removed(3, 0, true));
-    assertThat(restored.removedPlaces(3).orElseThrow().erased()).hasSize(2);
+    assertThat(restored.removals().expire(month, false))
+        .isEqualTo(new RemovalResult.Removed(3, 0, true));
+    assertThat(restored.purges().removedPlaces(3).orElseThrow().erased()).hasSize(2);
     save(0, 2);
     erase(2);
     assertThat(cluster.drops()).containsExactly(1.0, 2.0);
@@ -271,8 +272,12 @@ class StoredBackupsTest {
   }
 
   private void eraseIn(int partition, int id, List<Polygon> area) throws IOException {
-    cluster.partitions.get(partition).recordRemovedPlaces();
-    cluster.partitions.get(partition).erase(new Digest(id, 1), area, false, EntryRules.STRICT);
+    cluster.partitions.get(partition).purges().recordRemovedPlaces();
+    cluster
+        .partitions
+        .get(partition)
+        .removals()
+        .erase(new Digest(id, 1), area, false, EntryRules.STRICT);
   }
 
   private static Polygon around(int x) {
@@ -283,6 +288,7 @@ class StoredBackupsTest {
     cluster
         .partitions
         .get(1)
+        .removals()
         .retract(LocalPartitions.part("row"), IN_LOAD, ROW, false, EntryRules.STRICT);
     cluster.storeRemovals();
   }

@@ -118,13 +118,15 @@ class StoredPartitionTest {
     try (PartitionStore store = open(empty())) {
       store.save(part(0), Optional.empty(), drops(50, 0));
       try (var _ = store.image()) {
-        store.erase(
-            new Digest(1, 1), List.of(Polygon.rectangle(0, 0, 9, 9)), false, EntryRules.STRICT);
+        store
+            .removals()
+            .erase(
+                new Digest(1, 1), List.of(Polygon.rectangle(0, 0, 9, 9)), false, EntryRules.STRICT);
         assertThat(store.compact(() -> Long.MAX_VALUE, () -> {})).isTrue();
         assertThat(weights(store)).isEmpty();
-        assertThat(store.purge(2)).isFalse();
+        assertThat(store.purges().purge(2)).isFalse();
       }
-      assertThat(store.purge(2)).isTrue();
+      assertThat(store.purges().purge(2)).isTrue();
     }
   }
 
@@ -137,14 +139,18 @@ class StoredPartitionTest {
     for (PartitionStore store : stores) {
       switch (kind) {
         case 0 ->
-            store.erase(
-                new Digest(step, 1),
-                List.of(Polygon.rectangle(corner, corner, corner + 1, corner + 1)),
-                false,
-                EntryRules.STRICT);
+            store
+                .removals()
+                .erase(
+                    new Digest(step, 1),
+                    List.of(Polygon.rectangle(corner, corner, corner + 1, corner + 1)),
+                    false,
+                    EntryRules.STRICT);
         case 1 ->
-            store.retract(part(old), Optional.empty(), batches.get(old), false, EntryRules.STRICT);
-        case 2 -> store.expire(Days.monthOf(FIRST_DAY + step), false);
+            store
+                .removals()
+                .retract(part(old), Optional.empty(), batches.get(old), false, EntryRules.STRICT);
+        case 2 -> store.removals().expire(Days.monthOf(FIRST_DAY + step), false);
         default -> store.save(part(batches.size()), Optional.empty(), fresh);
       }
     }
@@ -178,7 +184,7 @@ class StoredPartitionTest {
       byte[] bytes = file.getValue().read(objects);
       for (int at = 0; at < bytes.length; ) {
         PartitionStore unfinished = store;
-        assertThatThrownBy(() -> unfinished.assembleImage("restore"))
+        assertThatThrownBy(() -> unfinished.restores().assembleImage("restore"))
             .isInstanceOf(RefusedException.class);
         var chunk =
             new ImageChunk(
@@ -186,7 +192,7 @@ class StoredPartitionTest {
                 bytes.length,
                 at,
                 ByteBuffer.wrap(bytes, at, Math.min(500, bytes.length - at)));
-        at = (int) store.stage("restore", chunk);
+        at = (int) store.restores().stage("restore", chunk);
         if (random.nextInt(8) == 0) {
           Path checkpoint = empty();
           store.checkpoint(checkpoint);
@@ -196,11 +202,11 @@ class StoredPartitionTest {
           store.close();
           store = open(checkpoint);
         }
-        assertThat(store.stage("restore", chunk)).isEqualTo(at);
+        assertThat(store.restores().stage("restore", chunk)).isEqualTo(at);
       }
     }
     try (PartitionStore staged = store) {
-      return open(staged.assembleImage("restore").orElseThrow());
+      return open(staged.restores().assembleImage("restore").orElseThrow());
     }
   }
 

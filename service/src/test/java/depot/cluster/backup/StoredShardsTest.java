@@ -138,7 +138,7 @@ class StoredShardsTest {
     storeRemovals();
 
     restore(2);
-    assertThat(shard(0).unfinishedWalks().erasure()).isPresent();
+    assertThat(shard(0).removals().unfinishedWalks().erasure()).isPresent();
   }
 
   private PartitionStore shard(int number) {
@@ -171,6 +171,7 @@ class StoredShardsTest {
   private void retract(int x) throws IOException {
     BatchPart batch = LocalPartitions.part("batch " + x);
     shardOf(batch)
+        .removals()
         .retract(
             batch,
             Optional.empty(),
@@ -183,12 +184,13 @@ class StoredShardsTest {
     for (int number : shards.keySet()) {
       eraseIn(number, x);
     }
-    shard(0).finishWalks(Optional.of(new Digest(x, 1)), 0);
+    shard(0).removals().finishWalks(Optional.of(new Digest(x, 1)), 0);
   }
 
   private void eraseIn(int number, int x) throws IOException {
-    shard(number).recordRemovedPlaces();
+    shard(number).purges().recordRemovedPlaces();
     shard(number)
+        .removals()
         .erase(
             new Digest(x, 1),
             List.of(Polygon.rectangle(x - 0.1, 0, x + 0.1, 2)),

@@ -150,7 +150,7 @@ class AnyPartitionLogTest {
           store.expiredBefore(),
           store.loads(RandomPartitionCommands.ALL_LOADS),
           store.receipts(version, Optional.empty()),
-          HexFormat.of().formatHex(store.removedPlaces(version).orElseThrow().encode()),
+          HexFormat.of().formatHex(store.purges().removedPlaces(version).orElseThrow().encode()),
           Segment.of(Space.GEO, drops.snapshot().segments()).toDrops());
     }
   }

@@ -34,7 +34,7 @@ import depot.server.api.ExpiryRoutes;
 import depot.server.api.PartitionRoutes;
 import depot.server.api.RouteFixture;
 import depot.store.BatchPart;
-import depot.store.PartitionStore;
+import depot.store.StorePurges;
 import depot.store.StoreSettings;
 import depot.store.UnknownFormatException;
 import java.io.IOException;
@@ -144,7 +144,7 @@ class PartitionHostTest {
   @Test
   void aPurgeWaitsForTheCheckpointsBeforeItsOwnAndForNoLaterOne() throws Exception {
     PartitionHost host = hosts.getFirst();
-    var point = new PurgePoint(0, PartitionStore.REMOVED_IN_LOG_ONLY, 0);
+    var point = new PurgePoint(0, StorePurges.REMOVED_IN_LOG_ONLY, 0);
     save("a", 5);
     await().atMost(TIMEOUT).until(() -> host.purge(point), Optional.of("its checkpoint")::equals);
     group.checkpoint("n0", root.resolve("purged"));

@@ -132,7 +132,7 @@ class PartitionRestoresTest {
     try (FakeShards fresh = begin()) {
       done(restore(fresh));
 
-      assertThat(fresh.store(0).unfinishedWalks().erasure()).isEmpty();
+      assertThat(fresh.store(0).removals().unfinishedWalks().erasure()).isEmpty();
       assertThat(fresh.load("load"))
           .matches(Load::isOpen)
           .returns(10L * BATCH_ROWS, Load::savedRows);

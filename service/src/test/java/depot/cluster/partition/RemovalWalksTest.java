@@ -111,7 +111,7 @@ class RemovalWalksTest {
         .atMost(TIMEOUT)
         .until(() -> {
           keeper.run();
-          return shards.store(0).unfinishedWalks().equals(UnfinishedWalks.NONE);
+          return shards.store(0).removals().unfinishedWalks().equals(UnfinishedWalks.NONE);
         });
 
     assertThat(shards.drops()).isEqualTo(40);
