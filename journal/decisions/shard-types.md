@@ -27,7 +27,7 @@ Placement, membership, fences and the search for leaders go by group. Commands, 
 
 ## What assumes one shard
 
-About 100 calls in 48 files. The compiler lists them once the two methods are deleted.
+There were about 100 calls in 48 files. All have been replaced, and the two methods are deleted.
 
 | Work | Where |
 |---|---|

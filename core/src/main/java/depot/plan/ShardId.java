@@ -4,9 +4,6 @@ import depot.shard.ShardTree;
 import java.util.List;
 
 /// One shard of a partition. The name means the same in every cluster and backup.
-///
-/// Code that is right only for a partition of one shard says so by calling [#only] or
-/// [#asPartition].
 public record ShardId(int partition, int number) implements Comparable<ShardId> {
   /// The last of the thirteenth level below the root, which has 8,192 shards.
   public static final int MAX_NUMBER = (1 << 14) - 2;
@@ -54,22 +51,6 @@ public record ShardId(int partition, int number) implements Comparable<ShardId> 
 
   public List<ShardId> children() {
     return ShardTree.childrenOf(number).stream().map(it -> new ShardId(partition, it)).toList();
-  }
-
-  /// The shard of a partition, for a caller that is right only while there is just one.
-  public static ShardId only(int partition) {
-    return root(partition);
-  }
-
-  /// The inverse of [#only], for a format or a caller that has no place for a shard's number.
-  ///
-  /// @throws IllegalStateException for any shard but the root, which would be mistaken for it
-  public int asPartition() {
-    if (number != 0) {
-      throw new IllegalStateException(
-          "shard %s cannot stand for all of partition %s".formatted(number, partition));
-    }
-    return partition;
   }
 
   @Override

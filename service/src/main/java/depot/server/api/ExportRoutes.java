@@ -47,6 +47,8 @@ public final class ExportRoutes {
     }
   }
 
+  record ShardVersion(int shard, long version) {}
+
   private final Semaphore pagesInFlight = new Semaphore(MAX_PAGES_IN_FLIGHT, true);
   private final Topology topology;
   private final PartitionLeaders leaders;
@@ -265,7 +267,15 @@ public final class ExportRoutes {
       throw PartitionRoutes.unavailable(partition);
     }
     if (reason.isPresent()) {
-      throw new ProblemException(409, reason.get()).with("version", pinned.versionOf(partition));
+      var refusal =
+          new ProblemException(409, reason.get()).with("version", pinned.versionOf(partition));
+      throw pinned.entries().size() == 1
+          ? refusal
+          : refusal.with(
+              "shards",
+              pinned.entries().stream()
+                  .map(it -> new ShardVersion(it.shard().number(), it.version()))
+                  .toList());
     }
     return pinned;
   }
