@@ -47,8 +47,6 @@ public final class ExportRoutes {
     }
   }
 
-  record ShardVersion(int shard, long version) {}
-
   private final Semaphore pagesInFlight = new Semaphore(MAX_PAGES_IN_FLIGHT, true);
   private final Topology topology;
   private final PartitionLeaders leaders;
@@ -271,11 +269,7 @@ public final class ExportRoutes {
           new ProblemException(409, reason.get()).with("version", pinned.versionOf(partition));
       throw pinned.entries().size() == 1
           ? refusal
-          : refusal.with(
-              "shards",
-              pinned.entries().stream()
-                  .map(it -> new ShardVersion(it.shard().number(), it.version()))
-                  .toList());
+          : refusal.with("shards", pinned.entries().stream().map(ShardVersion::new).toList());
     }
     return pinned;
   }

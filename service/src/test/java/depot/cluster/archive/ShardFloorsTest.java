@@ -1,9 +1,11 @@
 package depot.cluster.archive;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.archive.PlanChainReply.TicketState;
 import depot.cluster.catalog.LeaderTime;
+import depot.cluster.partition.Marks;
 import depot.plan.Coverage;
 import depot.plan.Question;
 import depot.plan.ShardId;
@@ -90,8 +92,8 @@ class ShardFloorsTest {
             0,
             1 << 20,
             0,
-            null,
-            VersionFloors.packOthers(VersionFloors.of(cut))),
+            new RecordCommand.Advance(0, Marks.NONE),
+            requireNonNullElse(VersionFloors.packOthers(VersionFloors.of(cut)), new long[0])),
         TIMEOUT);
   }
 
