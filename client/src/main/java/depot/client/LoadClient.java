@@ -11,6 +11,7 @@ import depot.load.LoadManifest;
 import depot.load.LoadPeriod;
 import depot.load.LoadTerms;
 import depot.plan.FormatLevel;
+import depot.plan.ShardId;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
@@ -95,9 +96,7 @@ public final class LoadClient {
   /// Returns the rows that this object has been the first to save.
   private long send(Load load, Drops drops) throws IOException {
     try (var uploader = new BatchUploader(BATCHES_IN_FLIGHT, _ -> {})) {
-      new LoadUpload(
-              load, (_, index, batch) -> save(load.partition(), load.id(), index, batch), uploader)
-          .add(drops);
+      new LoadUpload(load, this::saveChecked, uploader).add(drops);
       uploader.finish();
     }
     Load sent = find(load.partition(), load.id()).orElseThrow();
@@ -147,6 +146,24 @@ public final class LoadClient {
       throws IOException {
     return partitions.put(
         partition, "%s/batches/%s?sender=%s".formatted(path(partition, id), index, sender), drops);
+  }
+
+  /// The same for a batch of the very rows whose hash has opened the load. A purge may have
+  /// forgotten that batch's own hash, and the refusal then says that it was saved.
+  public BatchAcknowledgment saveChecked(Load load, int index, Drops drops) throws IOException {
+    try {
+      return save(load.partition(), load.id(), index, drops);
+    } catch (ClusterException refusal) {
+      JsonNode saved = refusal.problem();
+      if (refusal.status() != 410 || saved.path("drops").asLong(0) != drops.size()) {
+        throw refusal;
+      }
+      return new BatchAcknowledgment(
+          load.partition(),
+          saved.path("version").asLong(),
+          drops.size(),
+          saved.path("shard").asInt(0));
+    }
   }
 
   /// The rows of a load that were first saved by this object, whatever replies were lost.
@@ -234,14 +251,28 @@ public final class LoadClient {
   ///
   /// @param after the last cursor of the page before, in hexadecimal; empty for the first page
   public byte[] receipts(int partition, long version, String after) throws IOException {
-    return page("/v1/partitions/%s/receipts?version=%s".formatted(partition, version), after);
+    return receipts(ShardId.root(partition), version, after);
+  }
+
+  /// The same for any shard, at its own version.
+  public byte[] receipts(ShardId shard, long version, String after) throws IOException {
+    return page(receiptsPath(shard, version), after);
   }
 
   /// A page of what a backup keeps of a partition's erasures. It is read as a page of [#receipts]
   /// is.
   public byte[] erasures(int partition, long version, String after) throws IOException {
-    return page(
-        "/v1/partitions/%s/receipts?erasures=true&version=%s".formatted(partition, version), after);
+    return erasures(ShardId.root(partition), version, after);
+  }
+
+  /// The same for any shard.
+  public byte[] erasures(ShardId shard, long version, String after) throws IOException {
+    return page(receiptsPath(shard, version) + "&erasures=true", after);
+  }
+
+  private static String receiptsPath(ShardId shard, long version) {
+    return "/v1/partitions/%s/receipts?version=%s%s"
+        .formatted(shard.partition(), version, shard.isRoot() ? "" : "&shard=" + shard.number());
   }
 
   private byte[] page(String path, String after) throws IOException {

@@ -9,6 +9,7 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.spatial.Area;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -16,9 +17,12 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
@@ -58,6 +62,9 @@ public final class PartitionClient {
 
   private static final int MIN_BYTES_PER_MILLISECOND = 50;
   private static final int USUAL_BYTES_PER_MILLISECOND = 5_000;
+
+  /// On a page of drops, once its partition has split. `Depot-Version` is then that shard's.
+  public static final String SHARD_HEADER = "Depot-Shard";
 
   /// What never changes about a cluster. Its partitions are numbered from 0.
   public record Shape(Space space, int partitions) {}
@@ -161,7 +168,10 @@ public final class PartitionClient {
         connection.send(leader == null ? request : request.preferring(leader));
     JsonNode saved = ClusterConnection.json(reply);
     long version = wholeNumber(saved, "version");
+    long shard = saved.has("shard") ? wholeNumber(saved, "shard") : 0;
     if (version < 1
+        || shard < 0
+        || shard > Integer.MAX_VALUE
         || wholeNumber(saved, "partition") != partition
         || wholeNumber(saved, "drops") != drops.size()) {
       throw ClusterConnection.notFromNode(reply);
@@ -171,7 +181,7 @@ public final class PartitionClient {
         .firstValue(LEADER_HEADER)
         .flatMap(address -> connection.learn(address, reply))
         .ifPresent(url -> leaders.put(partition, url));
-    return new BatchAcknowledgment(partition, version, drops.size());
+    return new BatchAcknowledgment(partition, version, drops.size(), (int) shard);
   }
 
   /// Negative if the member is absent, or of another type.
@@ -187,10 +197,20 @@ public final class PartitionClient {
     return page.headers().firstValue("Link").map(link -> link.substring(1, link.indexOf('>')));
   }
 
-  /// @throws ClusterException with status 404 if the partition has not reached the version
+  /// A version of a partition's first shard.
+  ///
+  /// @throws ClusterException with status 404 if it has not reached the version
   public VersionInfo version(int partition, long version) throws IOException {
+    return version(ShardId.root(partition), version);
+  }
+
+  /// The same for any shard. The status is also 404 if there is no such shard.
+  public VersionInfo version(ShardId shard, long version) throws IOException {
     JsonNode info =
-        connection.getJson("/v1/partitions/%s/versions/%s".formatted(partition, version));
+        connection.getJson(
+            "/v1/partitions/%s/versions/%s%s"
+                .formatted(
+                    shard.partition(), version, shard.isRoot() ? "" : "?shard=" + shard.number()));
     return JsonMapper.shared().treeToValue(info, VersionInfo.class);
   }
 
@@ -202,7 +222,9 @@ public final class PartitionClient {
   public void export(int partition, long version, Consumer<Segment> pages) throws IOException {
     var _ =
         export(
-            "/v1/partitions/%s/drops?version=%s".formatted(partition, version),
+            page(
+                "/v1/partitions/%s/drops?version=%s".formatted(partition, version),
+                Optional.empty()),
             pages,
             Optional.empty());
   }
@@ -211,17 +233,21 @@ public final class PartitionClient {
   /// of the pages. Ranges that adjoin have each row once.
   public void export(int partition, long version, long from, long to, Consumer<Drops> rows)
       throws IOException {
-    export(new Coverage.Entry(partition, version, 0, 0), from, to, rows);
+    export(skipping(partition, "version=" + version, from), from, to, rows);
   }
 
-  /// The same for exactly the drops that a plan covered. Only a plan too old to have digests is
-  /// matched by its version alone.
+  /// The same for exactly the drops of one shard that a plan covered. Only a plan too old to have
+  /// digests is matched by its version alone.
   ///
   /// @throws ClusterException with status 410 if the version is no longer kept, or was lost
   public void export(Coverage.Entry covered, long from, long to, Consumer<Drops> rows)
       throws IOException {
-    HttpResponse<byte[]> page =
-        connection.send(skipping(covered.partition(), covered.version(), covered.digest(), from));
+    export(skipping(covered, from), from, to, rows);
+  }
+
+  private void export(ApiRequest firstPage, long from, long to, Consumer<Drops> rows)
+      throws IOException {
+    HttpResponse<byte[]> page = connection.send(firstPage);
     long passed = page.headers().firstValueAsLong(SKIPPED_HEADER).orElse(0);
     while (true) {
       Drops all = Segment.open(MemorySegment.ofArray(page.body())).toDrops();
@@ -243,20 +269,31 @@ public final class PartitionClient {
     }
   }
 
-  /// Has a partition's replicas keep a version as if it had just been read.
+  /// Has the replicas of a partition's first shard keep a version as if it had just been read.
   public void renew(int partition, long version) throws IOException {
-    var _ = connection.send(skipping(partition, version, 0, MAX_SKIP));
+    renew(new Coverage.Entry(partition, version, 0));
   }
 
-  /// @param digest 0 for any
-  private static ApiRequest skipping(int partition, long version, long digest, long drops) {
-    return pageRequest(
-        "/v1/partitions/%s/drops?version=%s%s%s"
+  /// The same for any shard.
+  public void renew(Coverage.Entry covered) throws IOException {
+    var _ = connection.send(skipping(covered, MAX_SKIP));
+  }
+
+  private static ApiRequest skipping(Coverage.Entry covered, long drops) {
+    return skipping(
+        covered.partition(),
+        "shard=%s&version=%s%s"
             .formatted(
-                partition,
-                version,
-                digest == 0 ? "" : "&digest=%016x".formatted(digest),
-                drops == 0 ? "" : "&skip=" + Math.min(drops, MAX_SKIP)));
+                covered.shard().number(),
+                covered.version(),
+                covered.digest() == 0 ? "" : "&digest=%016x".formatted(covered.digest())),
+        drops);
+  }
+
+  private static ApiRequest skipping(int partition, String query, long drops) {
+    return pageRequest(
+        "/v1/partitions/%s/drops?%s%s"
+            .formatted(partition, query, drops == 0 ? "" : "&skip=" + Math.min(drops, MAX_SKIP)));
   }
 
   private static ApiRequest pageRequest(String path) {
@@ -272,43 +309,87 @@ public final class PartitionClient {
   }
 
   /// Passes on the drops of a partition, with every batch acknowledged before this call, and
-  /// returns their version.
+  /// returns their version: the sum of its shards'.
   public long exportCurrent(int partition, Consumer<Segment> pages) throws IOException {
-    return export(currentPage(partition), pages, Optional.empty());
+    return export(page(currentPage(partition), Optional.empty()), pages, Optional.empty());
   }
 
   /// @param onUnchecked is run if the catalog could not say whether the partition has lost changes.
   ///   The export may then lack the latest batches too
   public long exportCurrent(int partition, Consumer<Segment> pages, Runnable onUnchecked)
       throws IOException {
-    return export(currentPage(partition), pages, Optional.of(onUnchecked));
+    return export(
+        page(currentPage(partition), Optional.of(onUnchecked)), pages, Optional.of(onUnchecked));
+  }
+
+  /// The same, but empty, with no page passed on, if the partition has split. See [#shardCut].
+  public OptionalLong exportUnlessSplit(
+      int partition, Consumer<Segment> pages, Runnable onUnchecked) throws IOException {
+    HttpResponse<byte[]> first = page(currentPage(partition), Optional.of(onUnchecked));
+    return first.headers().firstValue(SHARD_HEADER).isPresent()
+        ? OptionalLong.empty()
+        : OptionalLong.of(export(first, pages, Optional.of(onUnchecked)));
+  }
+
+  /// A cut of all a partition's shards, in order, with every batch acknowledged before this call
+  /// and no half of an erasure. [Renew][#renew(Coverage.Entry)] those that wait to be read.
+  ///
+  /// @param onUnchecked as for [#exportCurrent(int, Consumer, Runnable)]
+  public List<Coverage.Entry> shardCut(int partition, Runnable onUnchecked) throws IOException {
+    HttpResponse<byte[]> reply =
+        connection.send(
+            ApiRequest.get("/v1/partitions/%s/shards".formatted(partition))
+                .withHeader("Prefer", RESCUE));
+    reply.headers().firstValue(UNCHECKED_HEADER).ifPresent(_ -> onUnchecked.run());
+    return ClusterConnection.json(reply, "shards")
+        .path("shards")
+        .valueStream()
+        .map(it ->
+            new Coverage.Entry(
+                new ShardId(partition, it.path("shard").asInt()),
+                it.path("version").asLong(),
+                it.path("drops").asLong(),
+                HexFormat.fromHexDigitsToLong(it.path("digest").asString())))
+        .toList();
+  }
+
+  /// Passes on the drops of one shard of a [#shardCut].
+  public void exportPages(Coverage.Entry shard, Consumer<Segment> pages) throws IOException {
+    var _ = export(connection.send(skipping(shard, 0)), pages, Optional.empty());
   }
 
   private static String currentPage(int partition) {
     return "/v1/partitions/%s/drops".formatted(partition);
   }
 
-  /// Each page's link names the version of the first.
-  private long export(String firstPage, Consumer<Segment> pages, Optional<Runnable> onUnchecked)
+  private HttpResponse<byte[]> page(String path, Optional<Runnable> onUnchecked)
       throws IOException {
-    long version = 0;
-    var next = Optional.of(firstPage);
-    while (next.isPresent()) {
-      ApiRequest request = pageRequest(next.get());
-      HttpResponse<byte[]> page =
-          connection.send(onUnchecked.isPresent() ? request.withHeader("Prefer", RESCUE) : request);
+    ApiRequest request = pageRequest(path);
+    return connection.send(
+        onUnchecked.isPresent() ? request.withHeader("Prefer", RESCUE) : request);
+  }
+
+  /// Each page's link names the version of its shard's first.
+  private long export(
+      HttpResponse<byte[]> firstPage, Consumer<Segment> pages, Optional<Runnable> onUnchecked)
+      throws IOException {
+    var versionByShard = new HashMap<String, Long>();
+    for (HttpResponse<byte[]> page = firstPage; ; ) {
       Segment places = Segment.open(MemorySegment.ofArray(page.body()));
       page.headers()
           .firstValue(UNCHECKED_HEADER)
           .flatMap(_ -> onUnchecked)
           .ifPresent(Runnable::run);
       pages.accept(places);
-      next = nextPage(page);
-      version = page.headers().firstValueAsLong("Depot-Version").orElse(-1);
+      Optional<String> next = nextPage(page);
+      versionByShard.put(
+          page.headers().firstValue(SHARD_HEADER).orElse("0"),
+          page.headers().firstValueAsLong("Depot-Version").orElse(-1));
       if (next.isEmpty()) {
         requireLast(page, places.toDrops().size());
+        return versionByShard.values().stream().mapToLong(Long::longValue).sum();
       }
+      page = page(next.get(), onUnchecked);
     }
-    return version;
   }
 }

@@ -13,6 +13,7 @@ import depot.plan.Coverage;
 import depot.plan.Distances;
 import depot.plan.Plan;
 import depot.plan.RoadMap;
+import depot.plan.ShardId;
 import depot.roads.Hierarchy;
 import depot.roads.SnappedPlaces;
 import depot.roads.StopDemand;
@@ -22,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
@@ -130,7 +132,12 @@ record SnappedDrops(
     var onMap =
         new Coverage(inArea.entries().stream().map(entry -> withoutOffMap(entry, offMap)).toList());
     if (onMap.drops() == 0 || (onMap.drops() < inArea.drops() && !rule.skipsOffMap())) {
-      var example = offMap.firstEntry();
+      ShardId shard =
+          inArea.shards().stream()
+              .filter(it -> offMap.containsKey(it.code()))
+              .findFirst()
+              .orElseThrow();
+      StopDemand.OffMap example = Objects.requireNonNull(offMap.get(shard.code()));
       throw new UnanswerableException(
           String.format(
               Locale.ROOT,
@@ -138,9 +145,9 @@ record SnappedDrops(
               inArea.drops() - onMap.drops(),
               inArea.drops(),
               offMap(map),
-              example.getValue().latitude(),
-              example.getValue().longitude(),
-              example.getKey(),
+              example.latitude(),
+              example.longitude(),
+              shard.partition(),
               onMap.drops() == 0
                   ? "Is it the map of another region?"
                   : "Leave them out with --off-map skip, or import the map with a longer --max-leg"
@@ -168,11 +175,10 @@ record SnappedDrops(
   private static Coverage.Entry withoutOffMap(
       Coverage.Entry entry, Map<Integer, StopDemand.OffMap> offMap) {
     long lost =
-        Optional.ofNullable(offMap.get(entry.shard().asPartition()))
+        Optional.ofNullable(offMap.get(entry.shard().code()))
             .map(StopDemand.OffMap::drops)
             .orElse(0L);
-    return new Coverage.Entry(
-        entry.partition(), entry.version(), entry.drops() - lost, entry.digest());
+    return entry.withDrops(entry.drops() - lost);
   }
 
   /// The figures of some sites, without the new ones that serve no drop.

@@ -5,6 +5,9 @@ import static java.nio.file.StandardOpenOption.CREATE;
 
 import depot.index.DamagedSegmentException;
 import depot.load.Load;
+import depot.load.LoadManifest;
+import depot.plan.ShardId;
+import depot.shard.ShardState;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -13,8 +16,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -44,6 +49,20 @@ final class StagedImage {
     final CRC32C checksum = new CRC32C();
   }
 
+  /// What has been found of the files as they are now. For any thread.
+  static final class Check {
+    private volatile Optional<ShardState> passed = Optional.empty();
+
+    Optional<ShardState> passed() {
+      return passed;
+    }
+
+    void pass(ShardState state) {
+      passed = Optional.of(state);
+    }
+  }
+
+  private Check check = new Check();
   private final Path directory;
   private final SortedSet<String> whole = new TreeSet<>();
   private final SortedMap<String, GrowingFile> growing = new TreeMap<>();
@@ -149,18 +168,26 @@ final class StagedImage {
     }
   }
 
-  /// Returns a checkpoint of the image, with one more load.
+  Check check() {
+    return check;
+  }
+
+  /// Returns a checkpoint of the image, with one more load. That stays open in a sealed root, whose
+  /// children have yet to be installed.
   ///
   /// @throws RefusedException if a file is not whole
-  Path assemble(Load restore) throws IOException {
+  Path assemble(ShardId shard, LoadManifest restore) throws IOException {
     requireWhole(List.of(PartitionImage.MANIFEST));
-    StoreManifest manifest = StoreManifest.read(restore.partition(), directory);
+    StoreManifest manifest = StoreManifest.read(shard, directory);
     requireWhole(manifest.runs());
     Path assembled = Files.createTempDirectory(directory, "assembled");
     for (String run : new TreeSet<>(manifest.runs())) {
       Files.createLink(assembled.resolve(run), directory.resolve(run));
     }
-    List<Load> loads = Stream.concat(manifest.loads().stream(), Stream.of(restore)).toList();
+    Load.State state =
+        shard.isRoot() && manifest.state().isSealed() ? Load.State.OPEN : Load.State.COMPLETE;
+    var own = new Load(shard.partition(), restore, state, restore.rows(), new LinkedHashMap<>());
+    List<Load> loads = Stream.concat(manifest.loads().stream(), Stream.of(own)).toList();
     Files.write(
         assembled.resolve(PartitionImage.MANIFEST),
         manifest.withOnly(manifest.runs(), loads).encode());
@@ -174,6 +201,7 @@ final class StagedImage {
   }
 
   void clear() throws IOException {
+    check = new Check();
     whole.clear();
     growing.clear();
     DurableFiles.deleteTree(directory);

@@ -6,6 +6,7 @@ import depot.cluster.membership.ClusterStatus;
 import depot.geometry.Space;
 import depot.lab.faults.history.Promise;
 import depot.lab.faults.history.Violation;
+import depot.server.DataPolicy;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -45,7 +46,14 @@ final class CrowdTrial {
     loop = new EventLoop(seed);
     var shape =
         new SimulatedCluster.Shape(
-            nodes, SEEDS, PLANNERS, 3, nodes / 3, Space.GEO, Duration.ofMinutes(10));
+            nodes,
+            SEEDS,
+            PLANNERS,
+            3,
+            nodes / 3,
+            Space.GEO,
+            Duration.ofMinutes(10),
+            DataPolicy.DEFAULT_SPLIT_AT_BYTES);
     cluster = new SimulatedCluster(shape, new SimulatedNetwork(loop, ZONE_LATENCY), this::report);
     for (int node = 0; node < nodes; node++) {
       double cores = node < SEEDS ? nodes / NODES_PER_SEED_CORE : 1;
@@ -62,7 +70,7 @@ final class CrowdTrial {
     loop.runUntil(() -> !script.isAlive());
     cluster.machines().forEach(machine -> machine.kill(true));
     return new SimulationResult(
-        seed, loop.trace(), loop.nowNanos() / 1e9, Map.of(), 0, 0, violations);
+        seed, loop.trace(), loop.nowNanos() / 1e9, Map.of(), 0, 0, 0, violations);
   }
 
   private void runScript() {

@@ -55,7 +55,7 @@ public final class PlanSummaryText {
             .formatted(
                 sites(plan),
                 count(plan.coverage().drops(), "drop"),
-                count(plan.coverage().entries().size(), "partition")));
+                count(plan.coverage().partitions().size(), "partition")));
     Plan.SiteStatistics service = plan.statistics();
     String farthest =
         service == null
@@ -100,7 +100,7 @@ public final class PlanSummaryText {
         "Plans for %s in %s"
             .formatted(
                 count(plan.coverage().drops(), "drop"),
-                count(plan.coverage().entries().size(), "partition")));
+                count(plan.coverage().partitions().size(), "partition")));
     lines.add(
         CURVE_ROW.formatted(
             "k", "radius", "lower bound", "factor", "median distance", "greatest demand"));

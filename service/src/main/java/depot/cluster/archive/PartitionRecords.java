@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.cluster.partition.Marks;
 import depot.cluster.partition.Marks.Mark;
+import depot.plan.ShardId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,11 +13,10 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// What the [PlanChain] remembers of each partition, outside that partition's own group: the
-/// [Marks] from which it must descend, and whether a restore has yet to finish it.
+/// [Marks] from which its shards must descend, and whether a restore has yet to finish it.
 ///
 /// A mark gives way only to one that was compared with it. Two that were recorded side by side both
 /// stay until the next comparison, so no race between plans erases the evidence of a loss. See
@@ -28,14 +28,24 @@ public final class PartitionRecords {
   /// @param restoring the partitions that a restore has yet to finish
   /// @param abandoned those that it never will
   /// @param anyLoss whether a loss was ever recorded or accepted. Release 0.2.0 does not say
+  /// @param splits how many the catalog has opened, if any
   public record Snapshot(
       long serial,
       Marks marks,
       List<Integer> restoring,
       List<Integer> abandoned,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean anyLoss) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean anyLoss,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer splits) {
     /// Stands for records that were not read, as below format level 5.
-    static final Snapshot NONE = new Snapshot(-1, Marks.NONE, List.of(), List.of(), null);
+    static final Snapshot NONE = new Snapshot(-1, Marks.NONE, List.of(), List.of(), null, null);
+
+    Snapshot withMarks(Marks others) {
+      return new Snapshot(serial, others, restoring, abandoned, anyLoss, splits);
+    }
+
+    Snapshot withSplits(int count) {
+      return new Snapshot(serial, marks, restoring, abandoned, anyLoss, count == 0 ? null : count);
+    }
   }
 
   enum RestoreState {
@@ -59,7 +69,7 @@ public final class PartitionRecords {
     }
   }
 
-  private final SortedMap<Integer, List<Recorded>> marks = new TreeMap<>();
+  private final SortedMap<ShardId, List<Recorded>> marks = new TreeMap<>();
   private final SortedMap<Integer, RestoreState> restores = new TreeMap<>();
   private long serial;
 
@@ -71,7 +81,7 @@ public final class PartitionRecords {
     if (stored != null) {
       serial = stored.serial();
       acceptedSerial = stored.acceptedSerial();
-      stored.marks().forEach(it -> marksOf(it.mark().partition()).add(it));
+      stored.marks().forEach(it -> marksOf(it.mark().shard()).add(it));
       restores.putAll(stored.restores());
     }
   }
@@ -102,9 +112,7 @@ public final class PartitionRecords {
   }
 
   /// Only a [RecordCommand.Read] returns marks.
-  ///
-  /// @param floors each partition's greatest version in any plan
-  Snapshot apply(RecordCommand command, long[] floors) {
+  Snapshot apply(RecordCommand command, VersionFloors floors) {
     switch (command) {
       case RecordCommand.Read(Integer only) -> {
         return snapshot(read(partition -> only == null || only == partition, floors));
@@ -113,6 +121,15 @@ public final class PartitionRecords {
       case RecordCommand.AcceptLoss(long seenSerial, Marks accepted) -> {
         replace(accepted, seenSerial);
         acceptedSerial = serial;
+      }
+      case RecordCommand.ForgetShards(long seenSerial, Marks gone) -> {
+        for (ShardId shard : gone.shards()) {
+          if (marksOf(shard).stream().allMatch(old -> old.serial() <= seenSerial)) {
+            marks.remove(shard);
+            floors.forget(shard);
+          }
+        }
+        acceptedSerial = ++serial;
       }
       case RecordCommand.BeginRestore(List<Integer> partitions) -> {
         if (partitions.stream().noneMatch(it -> restores.get(it) == RestoreState.ABANDONED)) {
@@ -139,7 +156,7 @@ public final class PartitionRecords {
   private void replace(Marks newer, long seenSerial) {
     serial++;
     for (Mark mark : newer.list()) {
-      List<Recorded> held = marksOf(mark.shard().asPartition());
+      List<Recorded> held = marksOf(mark.shard());
       held.removeIf(old ->
           old.mark().equals(mark)
               || (old.serial() <= seenSerial && old.mark().version() <= mark.version()));
@@ -152,17 +169,21 @@ public final class PartitionRecords {
   }
 
   /// Plans from before format level 5 have left only their versions.
-  private Marks read(IntPredicate wanted, long[] floors) {
+  private Marks read(IntPredicate wanted, VersionFloors floors) {
     var found = new ArrayList<Mark>();
     marks.values().stream().flatMap(List::stream).map(Recorded::mark).forEach(found::add);
-    IntStream.range(0, floors.length)
-        .filter(partition -> floors[partition] > newestVersionOf(partition))
-        .forEach(partition -> found.add(new Mark(partition, floors[partition], Mark.ANY_DIGEST)));
+    floors
+        .all()
+        .forEach((shard, floor) -> {
+          if (floor > newestVersionOf(shard)) {
+            found.add(new Mark(shard, floor, Mark.ANY_DIGEST));
+          }
+        });
     return new Marks(found.stream().filter(it -> wanted.test(it.partition())).toList());
   }
 
-  private long newestVersionOf(int partition) {
-    return Optional.ofNullable(marks.get(partition)).stream()
+  private long newestVersionOf(ShardId shard) {
+    return Optional.ofNullable(marks.get(shard)).stream()
         .flatMap(List::stream)
         .mapToLong(it -> it.mark().version())
         .max()
@@ -175,14 +196,15 @@ public final class PartitionRecords {
         read,
         inState(RestoreState.UNFINISHED),
         inState(RestoreState.ABANDONED),
-        acceptedSerial > 0);
+        acceptedSerial > 0,
+        null);
   }
 
   private List<Integer> inState(RestoreState state) {
     return restores.keySet().stream().filter(it -> restores.get(it) == state).toList();
   }
 
-  private List<Recorded> marksOf(int partition) {
-    return marks.computeIfAbsent(partition, _ -> new ArrayList<>());
+  private List<Recorded> marksOf(ShardId shard) {
+    return marks.computeIfAbsent(shard, _ -> new ArrayList<>());
   }
 }

@@ -124,6 +124,29 @@ class CatalogClientTest {
     assertThat(fences.submit(GroupId.of(0), new FenceCommand.Read())).isPresent();
   }
 
+  @Test
+  void aNodeOfACrowdThatKnowsTheLeaderCallsNoOtherMemberUntilThatFails() {
+    var crowd = new FakeNetwork(120, 1);
+    var catalog = new CatalogOnNetwork(crowd, "n1", directory);
+    catalog.join("n1", crowd.peersOf("n1"));
+    Peers peers = crowd.peersOf("n7");
+    CatalogClient client = catalog.join("n7", peers);
+    assertThat(client.leaderTime(Duration.ofMinutes(1))).isPresent();
+    await().until(() -> peers.detector().hasFailed("n0"));
+    crowd.sent.clear();
+
+    await()
+        .during(Duration.ofSeconds(2))
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> client.leaderTime(Duration.ofMinutes(1)).isPresent());
+    assertThat(crowd.sent).allMatch(call -> call.to().equals("n1"));
+
+    var later = new CatalogOnNetwork(crowd, "n2", directory);
+    later.join("n1", crowd.peersOf("n1"));
+    later.join("n2", crowd.peersOf("n2"));
+    assertThat(client.leaderTime(Duration.ofMinutes(1))).isPresent();
+  }
+
   private CatalogClient cutOffFromTheLeader() {
     var catalog = new CatalogOnNetwork(network, "n1", directory);
     catalog.join("n1", network.peersOf("n1"));

@@ -16,6 +16,7 @@ import depot.plan.PricedBoxes;
 import depot.plan.Question;
 import depot.plan.RowBoxes;
 import depot.plan.Scope;
+import depot.plan.ShardId;
 import depot.plan.Siting;
 import depot.query.LocalDropSource;
 import depot.query.PartitionSnapshot;
@@ -25,7 +26,6 @@ import depot.store.RemovedPlaces;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ForkJoinPool;
 import org.junit.jupiter.api.Test;
 
@@ -253,9 +253,9 @@ class PlanInspectorTest {
     var source = new LocalDropSource(Space.GEO, List.of(now), ForkJoinPool.commonPool());
     var cut = new Cut(source, Coverage.of(now.entry()), Deadline.after(60, System::nanoTime), 60);
     var removals = new ClusterRemovals();
-    removals.add(0, removed);
+    removals.add(ShardId.root(0), removed);
     return new PlanInspector(removals, () -> cut)
-        .inspect(plan, PlaceFilter.EMPTY, Set.of(EXAMINED_PLAN));
+        .inspect(plan, PlaceFilter.EMPTY, id -> id == EXAMINED_PLAN);
   }
 
   private static Plan plan(Points site, Points nearestDrop, long served) {

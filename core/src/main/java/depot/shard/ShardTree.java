@@ -1,5 +1,6 @@
 package depot.shard;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
@@ -44,6 +45,15 @@ public record ShardTree(SortedMap<Integer, Split> splitByParent, boolean restori
     return firstChildOf(shard) + (int) (idHash << depth >>> 63);
   }
 
+  /// Whether a batch with this hash can come to a shard.
+  public static boolean isOnPath(int shard, long idHash) {
+    int at = ROOT;
+    while (at < shard) {
+      at = childOnPath(at, idHash);
+    }
+    return at == shard;
+  }
+
   public SortedSet<Integer> shards() {
     var shards = new TreeSet<Integer>();
     shards.add(ROOT);
@@ -52,6 +62,15 @@ public record ShardTree(SortedMap<Integer, Split> splitByParent, boolean restori
       shards.add(firstChildOf(parent) + 1);
     }
     return shards;
+  }
+
+  /// The shards from the root to the leaf whose range has this hash.
+  public List<Integer> pathOf(long idHash) {
+    var path = new ArrayList<>(List.of(ROOT));
+    while (isSplit(path.getLast())) {
+      path.add(childOnPath(path.getLast(), idHash));
+    }
+    return path;
   }
 
   public boolean has(int shard) {
