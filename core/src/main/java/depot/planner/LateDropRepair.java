@@ -10,6 +10,8 @@ import depot.plan.Siting;
 import depot.search.Deadline;
 import depot.search.NetSource;
 import depot.search.Problem;
+import depot.search.Solution;
+import depot.solver.HullRepair;
 import depot.spatial.Rounding;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +87,13 @@ final class LateDropRepair {
   /// How often the sites are changed again for drops that the final audit finds.
   private static final int MAX_ABSORBING_ROUNDS = 3;
 
+  /// An audit finds up to about this multiple of the radius over hulls.
+  private static final double AUDITED_OVER_HULL_RADIUS = 1.002;
+
+  /// Polishing that has ended above this multiple of the radius has left gaps, for a search to
+  /// close.
+  private static final double MAX_POLISHED_GROWTH = 1.05;
+
   private final SearchContext context;
   private final DraftSource drafts;
 
@@ -157,6 +166,37 @@ final class LateDropRepair {
 
   boolean hasSearchEnded() {
     return searchedRadius < Double.POSITIVE_INFINITY;
+  }
+
+  /// For a warm plan with little time, which could not close the gaps that spare sites leave: the
+  /// earlier sites, changed only where places are new, and an estimate of their radius. Empty
+  /// unless a [HullRepair] serves.
+  Optional<Solution> fittedToNewPlaces(DraftPlan start, Cut cut) {
+    double radius = drafts.preparedRadius().orElse(earlier == null ? 0 : earlier.radius());
+    var before = new Solution(start.sites(), radius);
+    if (radius == 0 || !start.searched() || !mayPolish(before, cut)) {
+      return Optional.empty();
+    }
+    unchangedSites = start.sites();
+    Points net = DraftPlan.coarseNet(problem, context.coarselyUpdatedNets(cut));
+    Points uncovered = exchange.beyond(start.sites(), net, MIN_GROWTH_TO_BE_LATE * radius);
+    return uncovered.isEmpty() ? Optional.of(before) : polished(before, uncovered, cut);
+  }
+
+  private boolean mayPolish(Solution sites, Cut cut) {
+    return !limit.binds() && HullRepair.serves(problem, sites, context.cachedNets(cut).hulls());
+  }
+
+  private Optional<Solution> polished(Solution sites, Points newDrops, Cut cut) {
+    Optional<Solution> found =
+        HullRepair.fit(
+            problem,
+            sites,
+            newDrops,
+            context.cachedNets(cut).hulls(),
+            context.scheduler(MAX_REPAIR_SECONDS));
+    found.ifPresent(it -> context.timer().note("polished", it.radius()));
+    return found.map(it -> new Solution(it.sites(), AUDITED_OVER_HULL_RADIUS * it.radius()));
   }
 
   /// Gives sites to the places that are new since an earlier plan, and sets spare sites aside.
@@ -407,7 +447,17 @@ final class LateDropRepair {
       return last;
     }
     Points sites = exchange.withLastMoved(last.sites(), spareSites, drops, searchedRadius);
-    if (exchange.isAnyRemote(sites, uncovered, searchedRadius)) {
+    Optional<Solution> polished =
+        exchange.isAnyRemote(sites, uncovered, searchedRadius)
+                && mayPolish(new Solution(sites, searchedRadius), cut)
+            ? polished(new Solution(sites, searchedRadius), uncovered, cut)
+                .filter(it -> it.radius() < MAX_POLISHED_GROWTH * searchedRadius)
+            : Optional.empty();
+    if (polished.isPresent()) {
+      sites = polished.get().sites();
+      spareSites = 0;
+      searchedRadius = Math.max(searchedRadius, polished.get().radius());
+    } else if (exchange.isAnyRemote(sites, uncovered, searchedRadius)) {
       Points net = cachedCoarseNet(cut);
       Points covering =
           exchange.covering(

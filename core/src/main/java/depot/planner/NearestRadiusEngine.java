@@ -182,9 +182,27 @@ final class NearestRadiusEngine implements Engine {
             lateDrops.withoutLastPicks(start, cut), cut, cached, pinSeconds, Optional.of(estimate));
       }
     }
+    Optional<Solution> fitted =
+        isShort() ? lateDrops.fittedToNewPlaces(start, cut) : Optional.empty();
+    fitted.ifPresent(sites ->
+        endSearch(
+            new Searched(
+                start.withSites(sites.sites()),
+                sites.radius(),
+                Points.of(problem.space()),
+                noCertificate()),
+            cut));
     if (deadline.secondsLeft()
         <= Math.min(MIN_PINS_LEFT_TO_SEARCH * pinSeconds, MAX_SKIPPED_SECONDS)) {
       return SearchTerms.NO_SEARCH;
+    }
+    if (fitted.isPresent()) {
+      return prepare(
+          start.withSites(fitted.get().sites()),
+          cut,
+          context.coarselyUpdatedNets(cut),
+          pinSeconds,
+          Optional.empty());
     }
     boolean brief = start.searched() && deadline.secondsLeft() < MIN_SECONDS_TO_UPDATE_NETS;
     NetFetcher nets = brief ? context.coarselyUpdatedNets(cut) : context.nets(cut);

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /// which the [NetMethod] makes good use. journal/decisions/hull-annealing.md has the measurements.
 public final class RadiusSearch {
   /// The share of the cells that must be full.
-  private static final double MIN_FULL_SHARE = 0.45;
+  static final double MIN_FULL_SHARE = 0.45;
 
   /// The same for a brief search. Hulls then lose less than a cover search has time to gain.
   private static final double MIN_BRIEF_FULL_SHARE = 0.03;
@@ -225,7 +225,7 @@ public final class RadiusSearch {
     return problem.maxMoved() + MovePenalty.countMoved(problem.origin(), start);
   }
 
-  private static boolean mayUseHulls(Problem problem, Solution start) {
+  static boolean mayUseHulls(Problem problem, Solution start) {
     return problem.space().axes() == 2
         && problem.siting() instanceof Siting.Anywhere
         && start.sites().size() >= MIN_SITES_FOR_HULLS

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /// Plans with a fraction of a second of counted work, on a square whose summaries an earlier plan
@@ -67,6 +68,32 @@ class ShortPlansTest {
     assertThat(drops.queries).noneMatch(HullQuery.class::isInstance);
   }
 
+  /// ZR4. With 0.01 s the first query takes all of the time, and with 0.6 s the search's audits do.
+  @Test
+  void aWarmPlanAbsorbsNewPlacesHoweverLittleTimeItHas() {
+    for (double seconds : new double[] {0.01, 0.6}) {
+      var drops = new GrowingDrops(SQUARE, INDEXED, 0.1);
+      Plan earlier = plan(drops, 4 * SITES, 5, null);
+      drops.save(Points.of(PLANE, 3, 3, -2, 0.5));
+
+      Plan plan = plan(drops, 4 * SITES, seconds, earlier);
+
+      assertThat(plan.radius()).as("%s s", seconds).isLessThan(1.04 * earlier.radius());
+      assertThat(plan.lowerBound()).isGreaterThanOrEqualTo(earlier.lowerBound());
+      assertThat(plan.movement()).isNotNull().matches(movement -> movement.moved() < 100);
+    }
+  }
+
+  @Test
+  void morePlacesThanSpareSitesNeedNoSearchOnSlowNodes() {
+    var drops = new GrowingDrops(SQUARE, INDEXED, 0);
+    double calm = plan(drops, 4 * SITES, 3).radius();
+    drops.saveDuringNextSearch(Points.of(PLANE, 3, 3, 3, 4, -2, 0.5));
+    drops.slowDownAfterFirstCut(0.6);
+
+    assertThat(plan(drops, 4 * SITES, 5).radius()).isLessThan(1.05 * calm);
+  }
+
   @Test
   void fourTimesTheSitesNeedNoFinerHullsOrBitmap() {
     var drops = new GrowingDrops(SQUARE, INDEXED, 0);
@@ -90,6 +117,10 @@ class ShortPlansTest {
   }
 
   private Plan plan(GrowingDrops drops, int k, double seconds) {
+    return plan(drops, k, seconds, null);
+  }
+
+  private Plan plan(GrowingDrops drops, int k, double seconds, @Nullable Plan earlier) {
     drops.queries.clear();
     progress.clear();
     var planner =
@@ -97,7 +128,7 @@ class ShortPlansTest {
     Question question = Question.of(k, seconds).withThreads(1);
     Plan plan =
         Plans.issued(
-            planner.answer(question, Deadline.after(seconds, drops.clock), null, progress::add));
+            planner.answer(question, Deadline.after(seconds, drops.clock), earlier, progress::add));
     var verifier = new Verifier(plan);
     drops.batches().forEach(batch -> verifier.accept(0, batch));
     assertThat(verifier.finish(Set.of(), 2).faults()).isEmpty();

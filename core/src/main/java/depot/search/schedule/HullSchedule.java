@@ -65,6 +65,12 @@ public final class HullSchedule {
   /// Where the caller audits the last sites anyway, their own audit may take this share at most.
   private static final double MAX_AUDITED_SHARE = 0.12;
 
+  /// The processor time of a repair of gaps, and the range of its length.
+  private static final double GAP_REPAIR_SECONDS_PER_SITE = 3e-4;
+
+  private static final double MIN_GAP_REPAIR_SECONDS = 0.1;
+  private static final double MAX_GAP_REPAIR_SECONDS = 0.4;
+
   private final SiteSchedule audits;
   private final Scheduler span;
   private final int sites;
@@ -94,6 +100,12 @@ public final class HullSchedule {
 
   public static boolean isShort(Scheduler span) {
     return span.secondsLeft() < MAX_SHORT_SECONDS;
+  }
+
+  /// A span from now, in which polishing closes the gaps that a few removed sites leave.
+  public static Scheduler repairOfGaps(Scheduler threads, int sites) {
+    double seconds = GAP_REPAIR_SECONDS_PER_SITE * sites / threads.threads();
+    return threads.forSeconds(Math.clamp(seconds, MIN_GAP_REPAIR_SECONDS, MAX_GAP_REPAIR_SECONDS));
   }
 
   /// The longest that a fresh search may last.
