@@ -28,6 +28,11 @@ interface Engine {
   /// once.
   default void improve(Scheduler scheduler) {}
 
+  /// From now on it searches for another planner, which does all that follows the search.
+  default void helpWith(SearchFocus focus) {
+    throw new UnsupportedOperationException("this engine helps no other");
+  }
+
   /// For an engine that can [#adopt]: the seconds that it expects to need after a search on a cut.
   default OptionalDouble reserveWhenHelped(Cut cut, double pinSeconds) {
     return OptionalDouble.empty();

@@ -110,6 +110,8 @@ final class NearestRadiusEngine implements Engine {
   /// Whether the search is for another planner, so that nothing follows it here.
   private boolean isHelping;
 
+  private SearchFocus focus = SearchFocus.BOTH;
+
   /// The end of that run, or of other planners' searches.
   ///
   /// @param draft with none of the sites that are kept for late drops
@@ -149,9 +151,8 @@ final class NearestRadiusEngine implements Engine {
     repair = null;
     context.best().forgetSites(start.cut().coverage());
     context.best().forgetBound();
-    isHelping = start.reason() == SearchStart.Reason.HELP;
     return switch (start.reason()) {
-      case SEARCH, HELP -> begin(start.cut(), start.pinSeconds());
+      case SEARCH -> begin(start.cut(), start.pinSeconds());
       case TAKEOVER ->
           resume(context.origin().inherited().orElseThrow(), start.cut(), start.pinSeconds());
       case RESTART -> {
@@ -318,7 +319,7 @@ final class NearestRadiusEngine implements Engine {
     searches.startSitesFrom(lateDrops.unchangedSites());
     siteCount = problem.k() - lateDrops.spareSites();
     try {
-      searches.run(siteCount, scheduler);
+      searches.run(siteCount, focus, scheduler);
     } finally {
       endSearch(
           new Searched(
@@ -340,6 +341,12 @@ final class NearestRadiusEngine implements Engine {
 
   private Certificate noCertificate() {
     return Certificate.none(problem.space());
+  }
+
+  @Override
+  public void helpWith(SearchFocus asked) {
+    isHelping = true;
+    focus = asked;
   }
 
   /// Shorter trips take half of the time, and are this planner's work alone.

@@ -101,6 +101,7 @@ public record Planner(
   /// @param timeline is given that of the search, for the log
   public HelpingPlanners.Ending help(
       SearchTask task,
+      SearchFocus focus,
       Deadline deadline,
       @Nullable Plan earlier,
       DraftHandover handover,
@@ -116,7 +117,8 @@ public record Planner(
     }
     Deadline limit = deadline.extendedBy(RefusalDeadline.PROMISED_GRACE_SECONDS);
     try {
-      return loop.help(new Cut(scoped.drops, task.cut(), limit, HELPERS_QUERY_TIMEOUT_SECONDS));
+      return loop.help(
+          focus, new Cut(scoped.drops, task.cut(), limit, HELPERS_QUERY_TIMEOUT_SECONDS));
     } finally {
       timeline.accept(timer.timeline());
     }

@@ -63,8 +63,9 @@ final class SearchLoop implements PlanSearch {
   }
 
   /// Searches for another planner, until the deadline.
-  HelpingPlanners.Ending help(Cut cut) {
-    SearchTerms terms = engine.start(start(cut, SearchStart.Reason.HELP, best.radius(), 0));
+  HelpingPlanners.Ending help(SearchFocus focus, Cut cut) {
+    engine.helpWith(focus);
+    SearchTerms terms = engine.start(start(cut, SearchStart.Reason.SEARCH, best.radius(), 0));
     if (terms.equals(SearchTerms.NO_SEARCH)) {
       return HelpingPlanners.Ending.GIVEN_UP;
     }

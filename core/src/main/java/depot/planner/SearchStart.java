@@ -21,8 +21,6 @@ record SearchStart(
   enum Reason {
     /// The question's search begins.
     SEARCH,
-    /// The same for another planner, which also does all that follows the search.
-    HELP,
     /// It goes on where a lost planner stopped, on that planner's cut.
     TAKEOVER,
     /// There are no sites for a final cut: there was no search, or drops have been removed since.

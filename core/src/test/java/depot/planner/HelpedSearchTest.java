@@ -64,6 +64,7 @@ class HelpedSearchTest {
                 : planner(seed)
                     .help(
                         task,
+                        SearchFocus.values()[seed - 2],
                         Deadline.after(seconds, new WorkClock()),
                         earlier,
                         into(drafts),

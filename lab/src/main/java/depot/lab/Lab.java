@@ -27,6 +27,7 @@ import depot.lab.files.FilesBench;
 import depot.lab.fuzz.FuzzCommand;
 import depot.lab.model.RestartModelCommand;
 import depot.lab.plans.FactorCurve;
+import depot.lab.plans.FocusBenchmark;
 import depot.lab.replication.ReplicationBench;
 import depot.lab.roads.PmedBenchmark;
 import depot.lab.roads.RoadsBenchmark;
@@ -52,6 +53,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       CommandLine.HelpCommand.class,
       FactorCurve.class,
+      FocusBenchmark.class,
       RadiusCurve.class,
       TerrainBenchmark.class,
       TsplibBenchmark.class,

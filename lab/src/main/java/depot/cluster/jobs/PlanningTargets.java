@@ -15,6 +15,7 @@ import depot.plan.Coverage;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.plan.SolidDiscs;
+import depot.planner.SearchFocus;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -57,7 +58,9 @@ public final class PlanningTargets {
             false,
             "j");
     var cut = Coverage.of(new Coverage.Entry(0, 1, 2));
-    var help = new HelpCalls.Start("a", "n0", poll.question().json(), 3, cut, 0, 1.5, false);
+    var help =
+        new HelpCalls.Start(
+            "a", "n0", poll.question().json(), 3, cut, 0, SearchFocus.BOUND, 1.5, false);
     var news = new HelpCalls.News(HelpCalls.State.AUDITED, 2, update());
     Stream<byte[]> replies =
         Stream.<RequestState>of(

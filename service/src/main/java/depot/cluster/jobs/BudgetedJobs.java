@@ -143,6 +143,7 @@ public final class BudgetedJobs implements PlanJobServer.Work {
           new PlanJobServer.Help(
               help.request(),
               help.task(),
+              help.focus(),
               help.sharesReplicas(),
               watch.deadline().orWhen(watch::isHurried),
               Math.min(bytes, help.heapBytes()),

@@ -7,6 +7,7 @@ import depot.cluster.rpc.RpcMethod;
 import depot.formats.QuestionJson;
 import depot.plan.Coverage;
 import depot.planner.HelpingPlanners.Ending;
+import depot.planner.SearchFocus;
 import depot.planner.SearchTask;
 import java.util.Arrays;
 import java.util.Objects;
@@ -43,6 +44,7 @@ final class HelpCalls {
       long earlierId,
       Coverage cut,
       int threads,
+      SearchFocus focus,
       double seconds,
       boolean sharesReplicas) {
     Start {
@@ -50,6 +52,7 @@ final class HelpCalls {
       Objects.requireNonNull(asker, "asker");
       Objects.requireNonNull(question, "question");
       Objects.requireNonNull(cut, "cut");
+      Objects.requireNonNull(focus, "focus");
     }
 
     boolean isOfQuestion(String otherRequest, byte[] otherQuestion, long otherEarlierId) {

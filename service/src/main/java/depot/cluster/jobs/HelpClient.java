@@ -13,6 +13,7 @@ import depot.plan.Coverage;
 import depot.plan.Question;
 import depot.planner.HelpingPlanners;
 import depot.planner.SearchDraft;
+import depot.planner.SearchFocus;
 import depot.planner.SearchTask;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -80,7 +81,8 @@ final class HelpClient implements HelpingPlanners {
     byte[] question = json(task.question());
     var cut = new Coverage(task.cut().entries());
     var searching = new ArrayList<>(List.of(topology.self()));
-    for (Member helper : helpers()) {
+    List<Member> helpers = helpers();
+    for (Member helper : helpers) {
       var start =
           new HelpCalls.Start(
               request,
@@ -89,6 +91,7 @@ final class HelpClient implements HelpingPlanners {
               task.earlierId(),
               cut,
               threads,
+              focusOf(helpers.indexOf(helper), helpers.size()),
               seconds,
               searching.stream().anyMatch(other -> other.zone().equals(helper.zone())));
       searching.add(helper);
@@ -102,6 +105,14 @@ final class HelpClient implements HelpingPlanners {
         }
       });
     }
+  }
+
+  /// Without this planner, the others must still give good sites and a good bound.
+  private static SearchFocus focusOf(int helper, int helpers) {
+    if (helpers == 1) {
+      return SearchFocus.BOTH;
+    }
+    return helper % 2 == 0 ? SearchFocus.BOUND : SearchFocus.SITES;
   }
 
   /// @param needsSuccessor the helpers then go on, for the planner that takes over

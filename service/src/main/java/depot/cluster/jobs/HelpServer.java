@@ -163,6 +163,7 @@ final class HelpServer {
                 new PlanJobServer.Help(
                     start.request(),
                     start.task(capacity.cores()),
+                    start.focus(),
                     start.sharesReplicas(),
                     deadline.orWhen(() -> !isRunning() || isForgotten()),
                     capacity.longSlotBytes(),

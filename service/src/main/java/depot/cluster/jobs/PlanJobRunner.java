@@ -156,6 +156,7 @@ public final class PlanJobRunner implements PlanJobServer.Work {
               help.seed())
           .help(
               task,
+              help.focus(),
               help.deadline(),
               earlier,
               help.drafts().withPrepared(memory.preparedFor(question, earlier)),

@@ -17,6 +17,7 @@ import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.planner.DraftHandover;
 import depot.planner.HelpingPlanners;
+import depot.planner.SearchFocus;
 import depot.planner.SearchTask;
 import depot.runtime.Threads;
 import depot.search.Deadline;
@@ -102,6 +103,7 @@ public final class PlanJobServer {
   public record Help(
       String request,
       SearchTask task,
+      SearchFocus focus,
       boolean sharesReplicas,
       Deadline deadline,
       long heapBytes,
