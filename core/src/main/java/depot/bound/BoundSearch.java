@@ -89,6 +89,18 @@ public final class BoundSearch {
       WorkingSet workingSet,
       Scheduler scheduler,
       Consumer<Certificate> better) {
+    return improve(problem, start, bestRadius, workingSet, scheduler, true, better);
+  }
+
+  /// @param needsEarlyBound false if only the last certificate matters
+  public static BoundMethod improve(
+      Problem problem,
+      Certificate start,
+      DoubleSupplier bestRadius,
+      WorkingSet workingSet,
+      Scheduler scheduler,
+      boolean needsEarlyBound,
+      Consumer<Certificate> better) {
     var best = new BestCertificate(problem, start, 0, bestRadius, better);
     Consumer<Scheduler> weighDrops =
         span -> {
@@ -107,6 +119,9 @@ public final class BoundSearch {
       return raised && best.minRadius() == bound ? BoundMethod.SOFT_BALLS : BoundMethod.VOLUME;
     }
     var schedule = new RasterLpSchedule(scheduler, problem.k());
+    if (!needsEarlyBound) {
+      schedule.forgoSafeguard();
+    }
     boolean onRaster = false;
     if (start.lowerBound() > 0
         && !best.isGapClosed()

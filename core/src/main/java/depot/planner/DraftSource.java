@@ -36,6 +36,7 @@ final class DraftSource {
 
   private @Nullable DraftPlan draft;
   private boolean hurried;
+  private boolean takesCachedNets;
 
   /// The search's best certificate among those that no new drop can weaken.
   private Certificate forAnyCentre;
@@ -77,8 +78,11 @@ final class DraftSource {
     return limit;
   }
 
-  /// A greedy draft will be made quickly, and on cached nets, whatever they lack.
-  void hurry() {
+  /// A greedy draft will be made quickly.
+  ///
+  /// @param onCachedNets whatever they lack
+  void hurry(boolean onCachedNets) {
+    takesCachedNets = onCachedNets;
     hurried = true;
   }
 
@@ -165,7 +169,7 @@ final class DraftSource {
     NetSource nets =
         unsearched
             ? context.coarselyUpdatedNets(cut)
-            : hurried ? context.cachedNets(cut) : context.nets(cut);
+            : takesCachedNets ? context.cachedNets(cut) : context.nets(cut);
     NetSource.Coreset net = nets.fetch(0, NetSizes.coarse(problem.k()));
     context.timer().charge("summarise");
     DraftPlan first =

@@ -1,15 +1,20 @@
 package depot.planner;
 
+import depot.cut.Cut;
 import depot.plan.Certificate;
 import depot.planner.HelpingPlanners.Ending;
+import depot.planner.HelpingPlanners.Times;
 import depot.search.Deadline;
 import depot.spatial.Rounding;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
 
 /// What the [HelpingPlanners] have found for one task. Safe to share between threads.
 final class HelperResults implements HelpingPlanners.Listener {
@@ -26,23 +31,25 @@ final class HelperResults implements HelpingPlanners.Listener {
   private final SearchTask task;
   private final SearchContext context;
   private final Deadline due;
+  private final Deadline boundDue;
   private final SortedMap<String, Result> results = new TreeMap<>();
   private final Set<String> working = new HashSet<>();
   private volatile boolean anyFinished;
   private volatile double radius = Double.POSITIVE_INFINITY;
   private volatile double bound;
 
-  private HelperResults(SearchTask task, SearchContext context, Deadline due) {
+  private HelperResults(SearchTask task, SearchContext context, Times times) {
     this.task = task;
     this.context = context;
-    this.due = due;
+    this.due = context.deadline().fromNow(times.sitesSeconds());
+    this.boundDue = context.deadline().fromNow(times.boundSeconds());
   }
 
-  /// @param seconds until the results are needed
+  /// @param times until the results are needed
   static HelperResults ask(
-      HelpingPlanners helpers, SearchTask task, double seconds, SearchContext context) {
-    var results = new HelperResults(task, context, context.deadline().fromNow(seconds));
-    helpers.ask(task, seconds - DELIVERY_SECONDS, results::knownBound, results);
+      HelpingPlanners helpers, SearchTask task, Times times, SearchContext context) {
+    var results = new HelperResults(task, context, times);
+    helpers.ask(task, times.plus(-DELIVERY_SECONDS), results::knownBound, results);
     return results;
   }
 
@@ -79,7 +86,7 @@ final class HelperResults implements HelpingPlanners.Listener {
     notifyAll();
   }
 
-  /// Until the results are needed; 0 if no helper is at work.
+  /// Until the sites are needed; 0 if no helper is at work.
   synchronized double secondsLeft() {
     return working.isEmpty() ? 0 : due.secondsLeft();
   }
@@ -100,17 +107,43 @@ final class HelperResults implements HelpingPlanners.Listener {
         <= context.model().targetFactor();
   }
 
-  /// Waits until no helper is at work, or no better result is needed or would be in time.
+  /// Waits for the sites, and returns all that there is by then.
   synchronized List<Result> await() {
+    awaitUntil(due::passed);
+    return List.copyOf(results.values());
+  }
+
+  /// Waits for the certificates, and returns the best, if it holds on a final cut.
+  ///
+  /// @param limit ends the wait sooner
+  Optional<Certificate> awaitCertificate(Cut cut, Deadline limit) {
+    if (!hasHelpers() || !cut.descendsFrom(task.cut())) {
+      return Optional.empty();
+    }
+    synchronized (this) {
+      awaitUntil(() -> boundDue.passed() || limit.passed());
+      // Every new drop is a new centre for a certificate of centres at drops.
+      return results.values().stream()
+          .map(result -> result.draft().certificate())
+          .filter(certificate -> certificate.centres() == Certificate.Centres.ANYWHERE)
+          .max(Comparator.comparingDouble(Certificate::lowerBound));
+    }
+  }
+
+  private synchronized boolean hasHelpers() {
+    return !working.isEmpty() || !results.isEmpty();
+  }
+
+  /// Also ends once no helper is at work, or no better result is needed.
+  private synchronized void awaitUntil(BooleanSupplier isOver) {
     try {
-      while (!working.isEmpty() && !due.passed() && !areGoodEnough()) {
+      while (!working.isEmpty() && !isOver.getAsBoolean() && !areGoodEnough()) {
         wait(POLL_MILLIS);
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new CancellationException("the question was withdrawn");
     }
-    return List.copyOf(results.values());
   }
 
   private double knownBound() {

@@ -31,15 +31,22 @@ public interface HelpingPlanners {
 
   /// The search with which this planner has been helping the one that it now replaces.
   ///
-  /// @param secondsLeft 0 if it has ended
-  record OwnSearch(Coverage cut, double secondsLeft) {}
+  /// @param left of all the planners' searches
+  record OwnSearch(Coverage cut, Times left) {}
+
+  /// The seconds from now after which the searches should end. A certificate holds on the final cut
+  /// without an audit, so the search for one goes on while the sites have theirs.
+  record Times(double sitesSeconds, double boundSeconds) {
+    Times plus(double seconds) {
+      return new Times(sitesSeconds + seconds, boundSeconds + seconds);
+    }
+  }
 
   /// Empty unless this planner has such a search for that very question and earlier plan.
   Optional<OwnSearch> ownSearch(Question question, long earlierId);
 
   /// Asks the helpers to search, unless they have that task already. It does not wait.
   ///
-  /// @param seconds their searches should end after these
   /// @param knownBound no lower certificate is fetched
-  void ask(SearchTask task, double seconds, DoubleSupplier knownBound, Listener listener);
+  void ask(SearchTask task, Times times, DoubleSupplier knownBound, Listener listener);
 }

@@ -39,6 +39,7 @@ public final class LastStepTimes {
 
   private static final int MAX_SIMILAR_LONG_PLANS = 8;
   private static final double FIRST_LONG_PLAN_SECONDS = 1;
+  private static final double LONG_PLAN_SLACK_SECONDS = 0.3;
   private static final double MAX_LONG_OVERRUN_SHARE = 0.15;
 
   /// A final cut that is begun sooner would keep other plans waiting.
@@ -50,6 +51,7 @@ public final class LastStepTimes {
   private final Deque<Double> commits = new ArrayDeque<>();
   private final Deque<TimedPlan> plans = new ArrayDeque<>();
   private final Deque<Double> finalCuts = new ArrayDeque<>();
+  private final Deque<Double> publications = new ArrayDeque<>();
 
   /// Notes how long this planner waited for one commit of the catalog.
   public synchronized void noteCommit(double seconds) {
@@ -58,6 +60,17 @@ public final class LastStepTimes {
 
   synchronized void notePlan(double askedSeconds, double neededSeconds) {
     keepLatest(plans, new TimedPlan(askedSeconds, neededSeconds), MAX_PLANS);
+  }
+
+  synchronized void notePublication(double seconds) {
+    keepLatest(publications, seconds, MAX_SIMILAR_LONG_PLANS);
+  }
+
+  /// How long it may take to save and list a plan whose certificate was not sent ahead.
+  synchronized double publicationSeconds() {
+    return publications.isEmpty()
+        ? FIRST_LONG_PLAN_SECONDS
+        : Math.min(Collections.max(publications), FIRST_LONG_PLAN_SECONDS);
   }
 
   synchronized void noteFinalCut(double seconds) {
@@ -93,7 +106,8 @@ public final class LastStepTimes {
     double overrun =
         needed.isEmpty()
             ? Math.max(FIRST_PLAN_SHARE * askedSeconds, isLong ? FIRST_LONG_PLAN_SECONDS : 0)
-            : (isLong ? Collections.max(needed) : lowerMedian(needed)) - trips;
+            : (isLong ? Collections.max(needed) + LONG_PLAN_SLACK_SECONDS : lowerMedian(needed))
+                - trips;
     double share = isLong ? MAX_LONG_OVERRUN_SHARE : MAX_OVERRUN_SHARE;
     return trips + Math.clamp(overrun, 0, Math.min(MAX_OVERRUN_SECONDS, share * askedSeconds));
   }

@@ -93,6 +93,7 @@ final class NearestRadiusEngine implements Engine {
   /// A search that is ready to run.
   ///
   /// @param audit of the draft's sites, or an estimate of one
+  /// @param isEstimate whether it is one
   /// @param auditSeconds how long that took
   /// @param tallySeconds how long the final audit should take
   private record Run(
@@ -100,6 +101,7 @@ final class NearestRadiusEngine implements Engine {
       Cut cut,
       NetFetcher nets,
       AuditFindings audit,
+      boolean isEstimate,
       boolean hurried,
       double auditSeconds,
       double tallySeconds,
@@ -165,13 +167,14 @@ final class NearestRadiusEngine implements Engine {
 
   /// Summarises, solves and audits on an early cut.
   private SearchTerms begin(Cut cut, double pinSeconds) {
-    boolean hurried = isHurried(cut);
-    if (hurried) {
-      drafts.hurry();
+    boolean skipsAudit = mayDoWithoutFirstAudit(cut);
+    boolean hurried = skipsAudit && isShort();
+    if (skipsAudit) {
+      drafts.hurry(hurried);
     }
     DraftPlan start = drafts.on(cut);
-    if (hurried && !start.searched()) {
-      NetFetcher cached = context.cachedNets(cut).noFinerThanCached();
+    if (skipsAudit && !start.searched()) {
+      NetFetcher cached = hurried ? context.cachedNets(cut).noFinerThanCached() : context.nets(cut);
       AuditFindings estimate = estimatedAudit(start, cached);
       var greedy = new Solution(start.sites(), estimate.radius());
       if (RadiusSearch.canStartAtOnce(
@@ -219,11 +222,10 @@ final class NearestRadiusEngine implements Engine {
     return deadline.secondsLeft() < HullSchedule.MAX_SHORT_SECONDS;
   }
 
-  /// Whether a fresh search is so short that it should start from remembered summaries. Bringing
-  /// them up to date and auditing greedy sites would take much of its time.
-  private boolean isHurried(Cut cut) {
-    return isShort()
-        && cut.clock().secondsLeft() > RefusalDeadline.PROMISED_GRACE_SECONDS / 2
+  /// Whether a fresh search is likely to anneal against remembered hulls, and so has no use for
+  /// good greedy sites or for their audit. A short one then takes its nets as they are, too.
+  private boolean mayDoWithoutFirstAudit(Cut cut) {
+    return cut.clock().secondsLeft() > RefusalDeadline.PROMISED_GRACE_SECONDS / 2
         && limit.origin().isEmpty()
         && question.factor() <= 1
         && !trips.wasAskedFor()
@@ -287,7 +289,17 @@ final class NearestRadiusEngine implements Engine {
       endSearch(new Searched(start, audit.radius(), audit.violators(), noCertificate()), cut);
       return SearchTerms.NO_SEARCH;
     }
-    run = new Run(start, cut, nets, audit, hurried, auditSeconds, tallySeconds, reserve);
+    run =
+        new Run(
+            start,
+            cut,
+            nets,
+            audit,
+            estimate.isPresent(),
+            hurried,
+            auditSeconds,
+            tallySeconds,
+            reserve);
     return terms;
   }
 
@@ -312,14 +324,15 @@ final class NearestRadiusEngine implements Engine {
     var searches =
         searches(
             run.start, run.audit.radius(), cut, run.nets, run.hurried ? holes.hurried() : holes);
-    searches.startWasAuditedIn(run.hurried ? run.tallySeconds : run.auditSeconds);
+    searches.startWasAuditedIn(run.isEstimate ? run.tallySeconds : run.auditSeconds);
     if (!trips.wasAskedFor()) {
-      searches.leaveLastAuditToCaller(run.hurried);
+      searches.leaveLastAuditToCaller(run.hurried || (run.isEstimate && !run.start.searched()));
     }
     searches.startSitesFrom(lateDrops.unchangedSites());
+    searches.focusOn(focus);
     siteCount = problem.k() - lateDrops.spareSites();
     try {
-      searches.run(siteCount, focus, scheduler);
+      searches.run(siteCount, scheduler);
     } finally {
       endSearch(
           new Searched(

@@ -1,10 +1,12 @@
 package depot.planner;
 
 import depot.cut.Cut;
+import depot.plan.Certificate;
 import depot.plan.Plan;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.search.Deadline;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -54,4 +56,12 @@ sealed interface PlanSearch permits SearchLoop, CurveSearch {
   /// @param inHaste to spend no audit on better sites. Sites that have been evaluated then stay as
   ///   they are if the guarantees allow, so that the nodes can use what they remember of that audit
   SiteEvaluation evaluate(Cut cut, boolean inHaste);
+
+  /// Waits for the planners that are still searching for a bound. Empty unless one has a
+  /// certificate that holds on a final cut.
+  ///
+  /// @param limit ends the wait sooner than the question's time would
+  default Optional<Certificate> awaitCertificate(Cut cut, Deadline limit) {
+    return Optional.empty();
+  }
 }

@@ -3,12 +3,16 @@ package depot.planner;
 import depot.bound.boxes.ProvedBoxes;
 import depot.cut.Cut;
 import depot.geometry.Points;
+import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Goal;
+import depot.planner.HelpingPlanners.Times;
+import depot.search.Deadline;
 import depot.search.schedule.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalDouble;
 
 /// Searches for one value of k, or for one radius, whatever the rules. It decides what the [Engine]
 /// starts from, on which cut, and for how long; and when a final cut calls for another search.
@@ -25,6 +29,7 @@ final class SearchLoop implements PlanSearch {
   private final Engine engine;
 
   private final Optional<HelpingPlanners> helpers;
+  private Optional<HelperResults> help = Optional.empty();
   private boolean mayTakeOver = true;
   private int repairs;
 
@@ -41,7 +46,7 @@ final class SearchLoop implements PlanSearch {
       return;
     }
     SearchStart start = firstStart(newest, pinSeconds);
-    Optional<HelperResults> help = askForHelp(start);
+    help = askForHelp(start, listener);
     SearchTerms terms = engine.start(start);
     double seconds = terms.searchSeconds(context.deadline());
     double helpedSeconds = help.map(HelperResults::secondsLeft).orElse(0.0);
@@ -51,7 +56,7 @@ final class SearchLoop implements PlanSearch {
     }
     boolean searches = !terms.equals(SearchTerms.NO_SEARCH);
     if (searches) {
-      run(start.cut(), terms, seconds > 0 ? seconds - engine.polishSeconds(seconds) : 0, help);
+      run(start.cut(), terms, seconds > 0 ? seconds - engine.polishSeconds(seconds) : 0);
     }
     boolean adopted = help.isPresent() && adopt(help.get().await(), start.cut());
     if (isPunctual && (searches || adopted)) {
@@ -69,7 +74,7 @@ final class SearchLoop implements PlanSearch {
     if (terms.equals(SearchTerms.NO_SEARCH)) {
       return HelpingPlanners.Ending.GIVEN_UP;
     }
-    run(cut, terms, context.deadline().secondsLeft(), Optional.empty());
+    run(cut, terms, context.deadline().secondsLeft());
     if (cut.isCancelled()) {
       return HelpingPlanners.Ending.GIVEN_UP;
     }
@@ -79,7 +84,7 @@ final class SearchLoop implements PlanSearch {
   }
 
   /// Once a helper has finished, this planner's own search gets no overtime.
-  private void run(Cut cut, SearchTerms terms, double seconds, Optional<HelperResults> help) {
+  private void run(Cut cut, SearchTerms terms, double seconds) {
     try {
       terms.handedOver().ifPresent(uncovered -> beginDrafts(cut, uncovered));
       best.report();
@@ -96,17 +101,24 @@ final class SearchLoop implements PlanSearch {
     }
   }
 
-  private Optional<HelperResults> askForHelp(SearchStart start) {
-    return helpers.flatMap(others ->
-        engine.reserveWhenHelped(start.cut(), start.pinSeconds()).stream()
-            .mapToObj(
-                reserve -> ask(others, start.cut(), context.deadline().secondsLeft() - reserve))
-            .findAny());
+  private Optional<HelperResults> askForHelp(SearchStart start, SearchListener listener) {
+    OptionalDouble reserve = engine.reserveWhenHelped(start.cut(), start.pinSeconds());
+    if (helpers.isEmpty() || reserve.isEmpty()) {
+      return Optional.empty();
+    }
+    double seconds = context.deadline().secondsLeft() - reserve.getAsDouble();
+    var times = new Times(seconds, Math.max(seconds, listener.secondsForCertificate()));
+    return Optional.of(ask(helpers.get(), start.cut(), times));
   }
 
-  private HelperResults ask(HelpingPlanners others, Cut cut, double seconds) {
+  private HelperResults ask(HelpingPlanners others, Cut cut, Times times) {
     var task = new SearchTask(context.question(), context.origin().earlierId(), cut.coverage());
-    return HelperResults.ask(others, task, seconds, context);
+    return HelperResults.ask(others, task, times, context);
+  }
+
+  @Override
+  public Optional<Certificate> awaitCertificate(Cut cut, Deadline limit) {
+    return help.flatMap(results -> results.awaitCertificate(cut, limit));
   }
 
   private boolean adopt(List<HelperResults.Result> results, Cut cut) {
@@ -128,19 +140,20 @@ final class SearchLoop implements PlanSearch {
     if (others == null || own == null) {
       return false;
     }
-    double seconds = own.secondsLeft() + HelperResults.DELIVERY_SECONDS;
+    Times times = own.left().plus(HelperResults.DELIVERY_SECONDS);
     Cut cut = newest.at(own.cut());
-    HelperResults results = ask(others, cut, seconds);
+    HelperResults results = ask(others, cut, times);
     if (!SearchDraft.canResume(own.cut(), newest)) {
       return false;
     }
     context.timer().charge("take over");
-    listener.endsIn(seconds);
+    listener.endsIn(times.sitesSeconds());
     var found = new ArrayList<>(results.await());
     if (found.isEmpty() || results.haveAllGivenUp()) {
       return false;
     }
     mayTakeOver = false;
+    help = Optional.of(results);
     context
         .origin()
         .inherited()

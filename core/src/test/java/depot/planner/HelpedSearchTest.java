@@ -10,6 +10,7 @@ import depot.plan.Scope;
 import depot.search.Deadline;
 import depot.search.schedule.WorkClock;
 import depot.spatial.NearestNeighbourIndex;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.Test;
 class HelpedSearchTest {
   private static final Question QUESTION = Question.of(30, 0.01).withThreads(1);
 
+  private static final HelpingPlanners.Times NO_TIME = new HelpingPlanners.Times(0, 0);
+
   private final ChangingDrops drops = new ChangingDrops(1_500);
   private final Helpers helpers = new Helpers();
 
@@ -32,6 +35,11 @@ class HelpedSearchTest {
     Runnable afterSearching = () -> {};
     @Nullable Plan earlier;
     boolean giveUp;
+
+    /// Their last drafts come only when the test runs [#late].
+    boolean areLate;
+
+    final List<Runnable> late = new ArrayList<>();
     double seconds = 0.2;
 
     @Override
@@ -53,7 +61,7 @@ class HelpedSearchTest {
     }
 
     @Override
-    public void ask(SearchTask task, double asked, DoubleSupplier known, Listener listener) {
+    public void ask(SearchTask task, Times times, DoubleSupplier known, Listener listener) {
       for (int seed = 2; seed < 5; seed++) {
         String name = "n" + seed;
         var drafts = new ArrayList<SearchDraft>();
@@ -71,7 +79,8 @@ class HelpedSearchTest {
                         _ -> {});
         if (!drafts.isEmpty()) {
           last.add(drafts.getLast());
-          listener.found(name, drafts.getLast());
+          listener.found(name, areLate ? drafts.getFirst() : drafts.getLast());
+          late.add(() -> listener.found(name, drafts.getLast()));
         }
         listener.ended(name, ending);
       }
@@ -123,12 +132,51 @@ class HelpedSearchTest {
 
   @Test
   void norOneAfterAllSearchesHaveEnded() {
-    helpers.own = Optional.of(new HelpingPlanners.OwnSearch(drops.cut().coverage(), 0));
+    helpers.own = Optional.of(new HelpingPlanners.OwnSearch(drops.cut().coverage(), NO_TIME));
     helpers.afterSearching =
         () -> drops.partitions().forEach(it -> drops.remove(it, drop -> drop[1] > 0.4));
 
     assertThat(plan(QUESTION, null, helpers).lowerBound())
         .isLessThan(0.8 * helpers.greatestBound());
+  }
+
+  @Test
+  void aCertificateThatComesDuringTheLastStepIsIssued() {
+    Plan plan = planWithLateHelpers(() -> {});
+
+    assertThat(plan.lowerBound()).isEqualTo(helpers.greatestBound());
+  }
+
+  @Test
+  void butNotIfTheFinalCutHasLostDrops() {
+    Plan plan =
+        planWithLateHelpers(
+            () -> drops.partitions().forEach(it -> drops.remove(it, drop -> drop[1] > 0.9)));
+
+    assertThat(plan.lowerBound()).isLessThan(helpers.greatestBound());
+  }
+
+  private Plan planWithLateHelpers(Runnable beforeFinalCut) {
+    helpers.areLate = true;
+    var publisher =
+        new PlanPublisher() {
+          @Override
+          public Optional<Instant> beginCut(InstantSource clock, Deadline timeout) {
+            beforeFinalCut.run();
+            helpers.late.forEach(Runnable::run);
+            return Optional.of(clock.instant());
+          }
+
+          @Override
+          public Optional<Plan> publish(Plan plan) {
+            return ALONE.publish(plan);
+          }
+        };
+    Deadline deadline = Deadline.after(QUESTION.seconds(), drops.clock);
+    return drops.verified(
+        Plans.issued(
+            new Planner(drops, publisher, InstantSource.system(), 1)
+                .answer(QUESTION, deadline, null, _ -> {}, helpers)));
   }
 
   @Test
@@ -171,7 +219,7 @@ class HelpedSearchTest {
 
   @Test
   void aHelperThatTakesOverBeginsNoSearchAndAbsorbsNewerDrops() {
-    helpers.own = Optional.of(new HelpingPlanners.OwnSearch(drops.cut().coverage(), 0));
+    helpers.own = Optional.of(new HelpingPlanners.OwnSearch(drops.cut().coverage(), NO_TIME));
     drops.save(0, Points.of(ChangingDrops.PLANE, 0.1, 0.1));
     long before = drops.clock.getAsLong();
 
@@ -185,7 +233,7 @@ class HelpedSearchTest {
 
   @Test
   void itSearchesAfterAllIfEveryHelperHasGivenUp() {
-    helpers.own = Optional.of(new HelpingPlanners.OwnSearch(drops.cut().coverage(), 0));
+    helpers.own = Optional.of(new HelpingPlanners.OwnSearch(drops.cut().coverage(), NO_TIME));
     helpers.giveUp = true;
 
     assertThat(plan(QUESTION.withSeconds(0.3), null, helpers).factor()).isLessThan(1.25);

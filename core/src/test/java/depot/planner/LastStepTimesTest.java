@@ -30,7 +30,7 @@ class LastStepTimesTest {
     times.notePlan(100, 0.9);
     DoubleStream.of(0.2, 5, 0.3).forEach(needed -> times.notePlan(5, needed));
     assertThat(times.marginSeconds(5)).isCloseTo(0.3, within(1e-9));
-    assertThat(times.marginSeconds(120)).isCloseTo(0.9, within(1e-9));
+    assertThat(times.marginSeconds(120)).isCloseTo(0.9 + 0.3, within(1e-9));
   }
 
   @Test
@@ -38,7 +38,7 @@ class LastStepTimesTest {
     times.noteCommit(0.05);
     DoubleStream.of(1.4, 0.9, 0.2, 0.2, 0.2, 0.2, 0.2, 0.2, 0.2)
         .forEach(needed -> times.notePlan(10, needed));
-    assertThat(times.marginSeconds(10)).isCloseTo(0.9, within(1e-9));
+    assertThat(times.marginSeconds(10)).isCloseTo(0.9 + 0.3, within(1e-9));
     times.notePlan(10, 7);
     assertThat(times.marginSeconds(10)).isCloseTo(0.1 + 1.5, within(1e-9));
   }

@@ -36,6 +36,9 @@ public final class RasterLpSchedule {
   /// With this much work in all, a safeguard costs the last stage next to nothing.
   private static final double MIN_WORK_FOR_TWO_STAGES = 3.5;
 
+  /// Below this much work, a safeguard costs the last stage about 0.001 of the bound.
+  private static final double MIN_WORK_FOR_FREE_SAFEGUARD = 10;
+
   /// The last stage has at least this many times the work of the one before.
   private static final double STAGE_RATIO = 8;
 
@@ -81,6 +84,7 @@ public final class RasterLpSchedule {
   private final double minStageSeconds;
   private Scheduler stage;
   private boolean safeguarded;
+  private double minWorkForSafeguard = MIN_WORK_FOR_TWO_STAGES;
   private boolean converging;
   private double stageSeconds;
   private double roundSeconds;
@@ -152,6 +156,11 @@ public final class RasterLpSchedule {
     return scheduler.forSeconds(Math.max(scheduler.secondsLeft(), MIN_OVERTIME_SECONDS));
   }
 
+  /// For a search whose plan has an early certificate from elsewhere.
+  public void forgoSafeguard() {
+    minWorkForSafeguard = MIN_WORK_FOR_FREE_SAFEGUARD;
+  }
+
   /// The first stage then ends on time, as later ones do.
   public void forgoFirstOvertime() {
     safeguarded = true;
@@ -170,7 +179,7 @@ public final class RasterLpSchedule {
   public double beginStage(double previousWork, boolean hasDiscs, boolean weighted) {
     double left = Math.max(MIN_WORK, workLeft());
     double work = STAGE_RATIO * Math.max(previousWork, hasDiscs ? 1 : 0);
-    if (work == 0 && left >= MIN_WORK_FOR_TWO_STAGES) {
+    if (work == 0 && left >= minWorkForSafeguard) {
       work = SAFEGUARD_WORK;
     } else if (work == 0 || left < STAGE_RATIO * work / 2) {
       work = left;

@@ -15,6 +15,7 @@ import depot.plan.Coverage;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.plan.SolidDiscs;
+import depot.planner.HelpingPlanners.Times;
 import depot.planner.SearchFocus;
 import java.time.Instant;
 import java.util.List;
@@ -60,7 +61,15 @@ public final class PlanningTargets {
     var cut = Coverage.of(new Coverage.Entry(0, 1, 2));
     var help =
         new HelpCalls.Start(
-            "a", "n0", poll.question().json(), 3, cut, 0, SearchFocus.BOUND, 1.5, false);
+            "a",
+            "n0",
+            poll.question().json(),
+            3,
+            cut,
+            0,
+            SearchFocus.BOUND,
+            new Times(1.5, 2),
+            false);
     var news = new HelpCalls.News(HelpCalls.State.AUDITED, 2, update());
     Stream<byte[]> replies =
         Stream.<RequestState>of(

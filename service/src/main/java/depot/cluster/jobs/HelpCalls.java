@@ -7,6 +7,7 @@ import depot.cluster.rpc.RpcMethod;
 import depot.formats.QuestionJson;
 import depot.plan.Coverage;
 import depot.planner.HelpingPlanners.Ending;
+import depot.planner.HelpingPlanners.Times;
 import depot.planner.SearchFocus;
 import depot.planner.SearchTask;
 import java.util.Arrays;
@@ -34,7 +35,6 @@ final class HelpCalls {
 
   /// @param question as JSON, with no number of threads, which differs among planners
   /// @param threads the most that the user allows; 0 for any number
-  /// @param seconds how long to search
   /// @param sharesReplicas another planner of the helper's zone has the task, and asks the same
   ///   replicas
   record Start(
@@ -45,7 +45,7 @@ final class HelpCalls {
       Coverage cut,
       int threads,
       SearchFocus focus,
-      double seconds,
+      Times times,
       boolean sharesReplicas) {
     Start {
       Objects.requireNonNull(request, "request");
@@ -53,6 +53,12 @@ final class HelpCalls {
       Objects.requireNonNull(question, "question");
       Objects.requireNonNull(cut, "cut");
       Objects.requireNonNull(focus, "focus");
+      Objects.requireNonNull(times, "times");
+    }
+
+    /// How long to search.
+    double seconds() {
+      return focus == SearchFocus.BOUND ? times.boundSeconds() : times.sitesSeconds();
     }
 
     boolean isOfQuestion(String otherRequest, byte[] otherQuestion, long otherEarlierId) {

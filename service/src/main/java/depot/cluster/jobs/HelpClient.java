@@ -73,7 +73,7 @@ final class HelpClient implements HelpingPlanners {
   }
 
   @Override
-  public void ask(SearchTask task, double seconds, DoubleSupplier knownBound, Listener listener) {
+  public void ask(SearchTask task, Times times, DoubleSupplier knownBound, Listener listener) {
     int asked = round.incrementAndGet();
     if (topology.objectionToFormatLevel(FormatLevels.RELEASE_0_4).isPresent()) {
       return;
@@ -92,7 +92,7 @@ final class HelpClient implements HelpingPlanners {
               cut,
               threads,
               focusOf(helpers.indexOf(helper), helpers.size()),
-              seconds,
+              times,
               searching.stream().anyMatch(other -> other.zone().equals(helper.zone())));
       searching.add(helper);
       listener.asked(helper.id());

@@ -10,6 +10,7 @@ import depot.plan.Coverage;
 import depot.planner.DraftHandover;
 import depot.planner.HelpingPlanners.Ending;
 import depot.planner.HelpingPlanners.OwnSearch;
+import depot.planner.HelpingPlanners.Times;
 import depot.planner.SearchDraft;
 import depot.runtime.Threads;
 import depot.search.Deadline;
@@ -92,7 +93,7 @@ final class HelpServer {
   Optional<OwnSearch> searchFor(String request, byte[] question, long earlierId) {
     return current()
         .filter(it -> it.start.isOfQuestion(request, question, earlierId))
-        .map(it -> new OwnSearch(it.start.cut(), it.isRunning() ? it.deadline.secondsLeft() : 0));
+        .map(it -> new OwnSearch(it.start.cut(), it.timesLeft()));
   }
 
   private Optional<Search> current() {
@@ -135,6 +136,14 @@ final class HelpServer {
     Search(Start start) {
       this.start = start;
       this.deadline = Deadline.after(start.seconds(), nanoClock);
+    }
+
+    /// Of all the planners' searches for the task.
+    Times timesLeft() {
+      double elapsed = deadline.secondsElapsed();
+      return new Times(
+          Math.max(0, start.times().sitesSeconds() - elapsed),
+          Math.max(0, start.times().boundSeconds() - elapsed));
     }
 
     boolean isRunning() {

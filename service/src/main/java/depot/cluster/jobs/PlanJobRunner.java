@@ -144,6 +144,7 @@ public final class PlanJobRunner implements PlanJobServer.Work {
         && task.cut().drops() >= BackgroundPlanner.MIN_DROPS) {
       return HelpingPlanners.Ending.GIVEN_UP;
     }
+    log.info("Helping with request {}, for {}", help.request(), help.focus());
     planning.incrementAndGet();
     try {
       Plan earlier = task.earlierId() == 0 ? null : archive.earlier(question).orElse(null);

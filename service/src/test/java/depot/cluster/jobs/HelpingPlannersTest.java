@@ -16,6 +16,7 @@ import depot.plan.Question;
 import depot.planner.DraftHandover;
 import depot.planner.HelpingPlanners;
 import depot.planner.HelpingPlanners.Ending;
+import depot.planner.HelpingPlanners.Times;
 import depot.planner.SearchDraft;
 import depot.planner.SearchTask;
 import depot.search.Deadline;
@@ -27,6 +28,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +37,7 @@ class HelpingPlannersTest {
   private static final Question LONG = Question.of(5, 600);
   private static final Coverage CUT = Coverage.of(new Coverage.Entry(0, 3, 9, -7));
   private static final SearchTask TASK = new SearchTask(LONG, 0, CUT);
+  private static final Times TIMES = new Times(500, 501);
   private static final RequestState ENDED = new RequestState.Unanswerable("ended");
 
   private record Job(DraftHandover handover, CompletableFuture<RequestState> outcome) {
@@ -90,6 +93,9 @@ class HelpingPlannersTest {
     assertThat(helper("n1").help().task().cut()).isEqualTo(CUT);
     assertThat(helper("n1").help().task().question()).isEqualTo(LONG.withThreads(16));
     assertThat(helper("n1").help().seed()).isNotEqualTo(helper("n2").help().seed());
+    assertThat(Stream.of("n1", "n2").map(node -> helper(node).help()))
+        .extracting(help -> help.focus() + " for " + help.deadline().secondsLeft())
+        .containsExactly("BOUND for 501.0", "SITES for 500.0");
     finish("n1", draft(5, 1));
     finish("n2", draft(6, 3));
 
@@ -142,7 +148,7 @@ class HelpingPlannersTest {
     Job successor = place("a", "n1", LONG);
 
     assertThat(successor.helpers().ownSearch(LONG, 0))
-        .hasValue(new HelpingPlanners.OwnSearch(CUT, 498));
+        .hasValue(new HelpingPlanners.OwnSearch(CUT, new Times(498, 499)));
     assertThat(successor.helpers().ownSearch(LONG, 7)).isEmpty();
     assertThat(successor.helpers().ownSearch(Question.of(6, 600), 0)).isEmpty();
     Heard heard = ask(successor, 0);
@@ -159,7 +165,7 @@ class HelpingPlannersTest {
     var heard = new Heard();
     var later = new SearchTask(LONG, 0, Coverage.of(new Coverage.Entry(0, 4, 5, 1)));
 
-    place("a", "n1", LONG).helpers().ask(later, 500, () -> 0, heard);
+    place("a", "n1", LONG).helpers().ask(later, TIMES, () -> 0, heard);
 
     await().until(() -> heard.ended.get("n2") == Ending.GIVEN_UP);
     assertThat(heard.found).doesNotContainKey("n2");
@@ -233,7 +239,7 @@ class HelpingPlannersTest {
 
   private static Heard ask(Job job, double knownBound) {
     var heard = new Heard();
-    job.helpers().ask(TASK, 500, () -> knownBound, heard);
+    job.helpers().ask(TASK, TIMES, () -> knownBound, heard);
     return heard;
   }
 
