@@ -158,6 +158,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | Entry | Ids |
 |---|---|
 | [A backup job took 8 bytes of heap for every batch that a partition ever had](bugs/a-digest-for-every-version.md) | SS2 |
+| [A hint cost the result](bugs/a-hint-cost-the-result.md) | ZR4 |
 | [After an abandoned restore, half-restored partitions were complete](bugs/abandoned-restore.md) | K17, VG3, WO2, WO2b, WO4, WO8, WF3 |
 | [Beside an omitted replica, a batch was acknowledged before the catalog knew of it](bugs/acknowledged-before-the-mark.md) | TF3 |
 | [An erasure's advice brought its drops back](bugs/advice-after-a-lacking-removal.md) | VO8, WF1, WF2, WI1 |

@@ -52,7 +52,7 @@ final class SearchLoop implements PlanSearch {
     double helpedSeconds = help.map(HelperResults::secondsLeft).orElse(0.0);
     boolean isPunctual = (terms.isPunctual() && seconds > 0) || helpedSeconds > 0;
     if (isPunctual) {
-      listener.endsIn(Math.max(seconds, helpedSeconds));
+      listener.endsIn(Math.max(seconds, helpedSeconds), start.cut().coverage());
     }
     boolean searches = !terms.equals(SearchTerms.NO_SEARCH);
     if (searches) {
@@ -147,7 +147,7 @@ final class SearchLoop implements PlanSearch {
       return false;
     }
     context.timer().charge("take over");
-    listener.endsIn(times.sitesSeconds());
+    listener.endsIn(times.sitesSeconds(), own.cut());
     var found = new ArrayList<>(results.await());
     if (found.isEmpty() || results.haveAllGivenUp()) {
       return false;

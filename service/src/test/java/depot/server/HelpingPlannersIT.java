@@ -4,33 +4,34 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import depot.cli.local.ClusterFile;
+import depot.cli.local.NodeProcesses;
 import depot.cluster.TestCluster;
 import depot.cluster.jobs.PlanJobServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /// Three real planners that help each other. Every plan is verified against the cluster's drops.
 class HelpingPlannersIT {
-  private static final String ASKED = "node-02";
+  private static final String ASKED = "node-00";
+  private static final String FIRST = "node-02";
+  private static final String SUCCESSOR = "node-03";
+  private static final String THIRD = "node-04";
 
   @TempDir Path directory;
 
   @Test
   void aPlanHasTheHelpersResultsThoughItsPlannerIsKilled() throws Exception {
-    try (TestCluster cluster = TestCluster.up(directory.resolve("cluster"), 3, 2)) {
-      Path file = ClusterFile.file(directory.resolve("cluster"));
-      cluster.killAll();
-      Files.writeString(
-          file,
-          Files.readString(file)
-              .replace(
-                  "\"-jar\"",
-                  "\"-D%s=true\", \"-jar\"".formatted(PlanJobServer.OWN_CORES_PROPERTY)));
-      cluster.upAgain();
+    try (TestCluster cluster = TestCluster.up(directory.resolve("cluster"), 5, 2)) {
+      for (String planner : List.of(FIRST, SUCCESSOR, THIRD)) {
+        restartWithOwnCores(cluster, planner);
+        cluster.awaitHealthy();
+      }
       String url = cluster.url(ASKED).toString();
       TestCluster.succeed(
           "generate", "courier", "--points", "50000", "--partitions", "2", "--url", url);
@@ -38,27 +39,35 @@ class HelpingPlannersIT {
       planAndVerify(url, "whole");
       await()
           .untilAsserted(() ->
-              assertThat(log(cluster, "node-00"))
-                  .containsPattern("Timeline of request .*node-01 radius .*published")
-                  .containsPattern("Timeline of request .*node-02 radius .*published"));
+              assertThat(log(cluster, FIRST))
+                  .containsPattern("Timeline of request .*node-03 radius .*published")
+                  .containsPattern("Timeline of request .*node-04 radius .*published"));
 
       var second = new FutureTask<>(() -> planAndVerify(url, "taken-over"));
       Thread.startVirtualThread(second);
+
       await()
           .atMost(TestCluster.TIMEOUT)
-          .until(() -> cluster.send(ASKED, "GET", "/v1/requests", "").body().contains("running"));
-      await()
-          .atMost(TestCluster.TIMEOUT)
-          .until(() -> log(cluster, "node-01").split("Helping with request", -1).length > 2);
-      cluster.kill("node-00");
+          .until(() -> log(cluster, SUCCESSOR).split("Helping with request", -1).length > 2);
+      cluster.kill(FIRST);
       second.get();
 
       await()
           .untilAsserted(() ->
-              assertThat(log(cluster, "node-01"))
+              assertThat(log(cluster, SUCCESSOR))
                   .containsPattern("Timeline of request .*take over.*published")
-                  .containsPattern("Timeline of request .*node-02 radius .*published"));
+                  .containsPattern("Timeline of request .*node-04 radius .*published"));
     }
+  }
+
+  private static void restartWithOwnCores(TestCluster cluster, String id) throws IOException {
+    ClusterFile.Entry node = cluster.node(id);
+    var command = new ArrayList<>(node.command());
+    command.add(command.indexOf("-jar"), "-D%s=true".formatted(PlanJobServer.OWN_CORES_PROPERTY));
+    cluster.kill(id);
+    NodeProcesses.start(
+        new ClusterFile.Entry(
+            id, node.url(), node.raftPort(), node.pid(), node.dir(), node.log(), command));
   }
 
   private String planAndVerify(String url, String name) throws IOException {
