@@ -2,6 +2,7 @@ package depot.query;
 
 import depot.geometry.Space;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -46,9 +47,9 @@ public record AncestryQuery(Space space, List<Coverage> earlier) implements Bool
   }
 
   @Override
-  public AncestryQuery restrictedTo(Set<Integer> partitions) {
+  public AncestryQuery restrictedTo(Set<ShardId> shards) {
     return new AncestryQuery(
-        space, earlier.stream().map(cut -> cut.restrictedTo(partitions)).toList());
+        space, earlier.stream().map(cut -> cut.restrictedToShards(shards)).toList());
   }
 
   @Override

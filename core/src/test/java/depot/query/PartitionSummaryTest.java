@@ -9,6 +9,7 @@ import depot.cut.ChangingDrops;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.spatial.NestedGrid;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -103,7 +104,7 @@ class PartitionSummaryTest {
   }
 
   private PartitionSummary summaryFor(PartitionQuery<?> query) {
-    var kind = PartitionSummary.Kind.askedBy(query, 0).orElseThrow();
+    var kind = PartitionSummary.Kind.askedBy(query, ShardId.root(0)).orElseThrow();
     return PartitionSummary.decode(
         ByteBuffer.wrap(PartitionSummary.of(kind, PLANE, drops.latest(0)).encode()));
   }

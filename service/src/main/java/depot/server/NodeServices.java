@@ -2,6 +2,7 @@ package depot.server;
 
 import depot.cluster.archive.LostErasureIds;
 import depot.cluster.archive.PlanChain;
+import depot.cluster.archive.PlannedCuts;
 import depot.cluster.archive.RecordAdministration;
 import depot.cluster.backup.Backups;
 import depot.cluster.catalog.CatalogClient;
@@ -21,6 +22,7 @@ import depot.cluster.partition.DropExporter;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.partition.PartitionOpener;
 import depot.cluster.partition.ReplayedPartition;
+import depot.cluster.partition.ShardSplitter;
 import depot.cluster.purge.NodePurge;
 import depot.cluster.roads.ClusterRoads;
 import depot.cluster.roads.RoadMapTable;
@@ -45,6 +47,7 @@ import depot.server.api.RecordRoutes;
 import depot.server.api.RemovalRoutes;
 import depot.server.api.RestoreRoutes;
 import depot.server.api.RoadRoutes;
+import depot.server.api.ShardRoutes;
 import depot.server.http.Router;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -84,8 +87,11 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   private final RecordRoutes recordRoutes;
   private final RestoreRoutes restoreRoutes;
   private final GrowthRoutes growthRoutes;
+  private final ShardRoutes shardRoutes;
+  private final ShardSplitter splitter;
   private final PeriodicTask opening;
   private final PeriodicTask migration;
+  private final PeriodicTask walks;
   private final Backups backups;
   private final JitWarmUp warmUp;
   private final String allowedAreaDigest;
@@ -119,7 +125,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             ARCHIVE_LIMIT_BYTES);
     var administration = new RecordAdministration(planning.records(), partitions);
     recordRoutes = new RecordRoutes(topology, administration);
-    var exporter = new DropExporter(topology, peers, partitions);
+    DropExporter exporter = partitions.exporter();
     partitionRoutes =
         new PartitionRoutes(
             topology,
@@ -134,8 +140,10 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
             partitions.leaders(),
             partitionRoutes,
             exporter,
-            planning.records()::objectionTo);
-    restoreRoutes = new RestoreRoutes(topology, partitions, partitionRoutes, administration);
+            planning.records(),
+            new PlannedCuts(planning.archive()));
+    restoreRoutes =
+        new RestoreRoutes(topology, catalog, partitions, partitionRoutes, administration);
     allowedAreaDigest = policy.allowedAreaDigest();
     loadRoutes = new LoadRoutes(topology, partitions.leaders(), partitionRoutes, exportRoutes);
     policy.planRetention().ifPresent(retention -> planning.expireNamedPlans(topology, retention));
@@ -155,12 +163,19 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     removalRoutes = new RemovalRoutes(topology, partitions.leaders(), partitionRoutes, purge);
     expiryRoutes = new ExpiryRoutes(partitions.leaders(), partitionRoutes, planning::agreedTime);
     growthRoutes = new GrowthRoutes(catalog);
+    shardRoutes =
+        new ShardRoutes(
+            topology, catalog, partitions.leaders(), partitionRoutes, policy.splitAtBytes());
+    splitter = new ShardSplitter(topology, catalog, peers, partitions, policy.splitAtBytes());
     opening =
         new PeriodicTask(
             "opening-partitions",
             Timing.Membership.RECONCILE_PERIOD,
             new PartitionOpener(topology, catalog, catalogReplica, partitions.leaders())
                 ::openIfDue);
+    walks =
+        new PeriodicTask(
+            "finishing-walks", Timing.Membership.RECONCILE_PERIOD, partitions.walkKeeper()::run);
     var lostErasureIds = new LostErasureIds(planning.records(), partitions);
     migration =
         new PeriodicTask(
@@ -203,6 +218,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     recordRoutes.addTo(router);
     restoreRoutes.addTo(router);
     growthRoutes.addTo(router);
+    shardRoutes.addTo(router);
     removalRoutes.addTo(router);
     expiryRoutes.addTo(router);
     new BackupRoutes(backups).addTo(router);
@@ -256,7 +272,9 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
 
   @Override
   public List<MissingPartitions> missing(Predicate<ShardId> hasLeader) throws IOException {
-    return planning.records().missing(partition -> hasLeader.test(ShardId.only(partition)));
+    return planning
+        .records()
+        .missing(partition -> topology.map().shards(partition).stream().allMatch(hasLeader));
   }
 
   @Override
@@ -279,7 +297,7 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     var end =
         ReplayedPartition.read(shard, waiting, topology.map().space(), scratch, steadyClock());
     return new StoredLoads(
-        shard.asPartition(), end.contents().version(), end.lastIndex(), end.contents().openLoads());
+        shard.partition(), end.contents().version(), end.lastIndex(), end.contents().openLoads());
   }
 
   @Override
@@ -295,8 +313,10 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   public void close() {
     backups.close();
     warmUp.close();
+    splitter.close();
     opening.close();
     migration.close();
+    walks.close();
     planning.close();
     roads.close();
     partitions.close();

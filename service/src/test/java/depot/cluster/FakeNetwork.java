@@ -14,6 +14,7 @@ import depot.cluster.rpc.RpcTransport;
 import depot.cluster.rpc.Timeouts;
 import depot.geometry.Space;
 import depot.search.Deadline;
+import depot.shard.ShardTree;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,11 @@ public final class FakeNetwork implements ClusterMap {
   public final AtomicInteger underWay = new AtomicInteger();
 
   public final List<PartitionGrowth.ErasureCount> erasures = new CopyOnWriteArrayList<>();
+
+  /// The map shows these once a node has refreshed it.
+  public final Map<Integer, ShardTree> treesInCatalog = new ConcurrentHashMap<>();
+
+  public final Map<Integer, ShardTree> trees = new ConcurrentHashMap<>();
 
   private final List<Member> members;
   private volatile int partitions;
@@ -121,6 +127,13 @@ public final class FakeNetwork implements ClusterMap {
       @Override
       public void refreshPartitions() {
         partitions = Math.max(partitions, partitionsInCatalog);
+        trees.putAll(treesInCatalog);
+      }
+
+      @Override
+      public boolean confirmPartitions() {
+        trees.putAll(treesInCatalog);
+        return true;
       }
     };
   }
@@ -223,6 +236,11 @@ public final class FakeNetwork implements ClusterMap {
   @Override
   public int partitions() {
     return partitions;
+  }
+
+  @Override
+  public ShardTree tree(int partition) {
+    return trees.getOrDefault(partition, ShardTree.UNSPLIT);
   }
 
   @Override

@@ -5,12 +5,15 @@ import depot.cli.common.PlanSummaryText;
 import depot.cli.common.ShutdownCleanup;
 import depot.cli.common.Terminal;
 import depot.client.ClusterConnection;
+import depot.client.ClusterException;
 import depot.client.PartitionClient;
 import depot.client.PlanClient;
 import depot.geometry.Drops;
 import depot.geometry.Space;
+import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
+import depot.plan.ShardId;
 import depot.plan.SiteCodes;
 import depot.plan.SiteColumns;
 import depot.planner.PlanOutcome;
@@ -162,14 +165,28 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
     return new ShareFile.Reading(SOURCE, due, 0, 0);
   }
 
-  /// A version above 0 does not tell: an added partition opens with the cluster's removals.
+  /// A version above 0 does not tell: an added partition opens with the cluster's removals. One
+  /// that has split counts as having some.
   private static boolean hasDrops(PartitionClient client, int partition) throws IOException {
     long version = client.version(partition, 0).currentVersion();
     var rows = new AtomicInteger();
     if (version > 0) {
-      client.export(partition, version, 0, 1, first -> rows.addAndGet(first.size()));
+      client.export(
+          new Coverage.Entry(partition, version, 0), 0, 1, first -> rows.addAndGet(first.size()));
     }
-    return rows.get() > 0;
+    return rows.get() > 0 || (version > 0 && hasSplit(client, partition));
+  }
+
+  private static boolean hasSplit(PartitionClient client, int partition) throws IOException {
+    try {
+      var _ = client.version(new ShardId(partition, 1), 0);
+      return true;
+    } catch (ClusterException problem) {
+      if (problem.status() != 404) {
+        throw problem;
+      }
+      return false;
+    }
   }
 
   @Override

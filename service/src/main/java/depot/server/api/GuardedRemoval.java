@@ -1,9 +1,9 @@
 package depot.server.api;
 
+import depot.client.RemovalClient;
 import depot.cluster.partition.PartitionLeaders;
 import depot.cluster.partition.PartitionReply;
 import depot.formats.ExpectedDrops;
-import depot.plan.ShardId;
 import depot.runtime.Timing;
 import depot.server.http.HttpCall;
 import depot.server.http.ProblemException;
@@ -14,9 +14,7 @@ import tools.jackson.databind.node.ObjectNode;
 /// made only if its caller knows that count. See journal/decisions/large-removals.md.
 record GuardedRemoval(
     PartitionLeaders leaders, int partition, boolean dryRun, Optional<ExpectedDrops> expected) {
-  /// A removal is large if it takes more than both this, and [#MAX_UNCONFIRMED_PERCENT].
-  private static final long MAX_UNCONFIRMED_DROPS = 1_000;
-
+  /// A removal is large if it takes more than both this, and [RemovalClient#MAX_UNCONFIRMED_DROPS].
   private static final long MAX_UNCONFIRMED_PERCENT = 1;
 
   interface Removal {
@@ -34,14 +32,16 @@ record GuardedRemoval(
     }
   }
 
-  /// A repeat takes nothing, and so is never refused.
+  /// A repeat takes only what an unfinished one has left, and so is never refused.
   PartitionReply submit(Removal removal) throws InterruptedException {
     PartitionReply count = removal.submit(true);
     if (dryRun || count.kind() != PartitionReply.Kind.DONE) {
       return count;
     }
     long drops = count.drops();
-    if (drops > 0 && expected.map(it -> !it.matches(drops)).orElseGet(() -> isLarge(drops))) {
+    if (drops > 0
+        && !count.replayed()
+        && (expected.isPresent() ? !expected.get().matches(drops) : isLarge(drops))) {
       throw new ProblemException(
           409,
           "this would take %,d drops of partition %s, %s; nothing was changed. Check the request with ?dryRun=true, and then give that count as ?expect="
@@ -58,7 +58,7 @@ record GuardedRemoval(
   /// The body of the answer, with what only a dry run tells.
   ///
   /// @param conflict what to say if the id is known with other content
-  ObjectNode describe(PartitionReply outcome, String conflict) {
+  ObjectNode describe(PartitionReply outcome, String conflict) throws InterruptedException {
     ObjectNode body = RemovalRoutes.describe(partition, conflict, outcome);
     if (dryRun && outcome.replayed()) {
       body.put("removedBefore", outcome.removedBefore());
@@ -68,16 +68,17 @@ record GuardedRemoval(
     return body;
   }
 
-  private boolean isLarge(long drops) {
-    return drops > MAX_UNCONFIRMED_DROPS && 100 * drops > MAX_UNCONFIRMED_PERCENT * dropsHeld();
+  private boolean isLarge(long drops) throws InterruptedException {
+    return drops > RemovalClient.MAX_UNCONFIRMED_DROPS
+        && 100 * drops > MAX_UNCONFIRMED_PERCENT * dropsHeld();
   }
 
-  private long dropsHeld() {
-    return leaders
-        .pin(ShardId.only(partition), Timing.CLIENT_COMMIT)
-        .orElseThrow(() ->
-            new ProblemException(
-                503, "partition %s is unavailable; nothing was changed".formatted(partition)))
-        .drops();
+  private long dropsHeld() throws InterruptedException {
+    PartitionReply held = leaders.countDrops(partition, Timing.CLIENT_COMMIT);
+    if (held.kind() != PartitionReply.Kind.DONE) {
+      throw new ProblemException(
+          503, "partition %s is unavailable; nothing was changed".formatted(partition));
+    }
+    return held.drops();
   }
 }

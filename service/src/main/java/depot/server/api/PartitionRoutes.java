@@ -1,6 +1,5 @@
 package depot.server.api;
 
-import depot.client.BatchAcknowledgment;
 import depot.client.PartitionClient;
 import depot.cluster.catalog.ClusterConfig;
 import depot.cluster.catalog.Topology;
@@ -37,6 +36,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import tools.jackson.databind.json.JsonMapper;
 
 /// `/v1/partitions`: how many there are, and the batches that are sent to each.
 public final class PartitionRoutes {
@@ -113,7 +113,7 @@ public final class PartitionRoutes {
             partition,
             id,
             true,
-            batch -> batch.key().id(),
+            Batch.hashOf(id),
             batch -> leaders.save(partition, batch, Timing.CLIENT_COMMIT));
     return replyToBatch(call, partition, "batch '%s'".formatted(id), outcome);
   }
@@ -128,10 +128,11 @@ public final class PartitionRoutes {
     return id;
   }
 
+  /// A batch that an earlier release read otherwise was saved before any split, and so in shard 0.
   private boolean hasReceipt(int partition, Digest id) {
     byte[] page =
         exporter
-            .receipts(partition, pin(partition), Optional.of(id.previous()))
+            .receipts(ShardId.root(partition), pin(partition), Optional.of(id.previous()))
             .orElseThrow(() ->
                 new ProblemException(
                     503, "no replica of partition %s answers".formatted(partition)));
@@ -154,15 +155,16 @@ public final class PartitionRoutes {
       int partition,
       String id,
       boolean checkArea,
-      Function<Batch, Digest> receiptId,
+      Digest receiptId,
       BatchChange change,
       String... otherParameters)
       throws InterruptedException {
-    Optional<PartitionReply> noLeader = leaders.awaitLeader(partition, Timing.CLIENT_COMMIT);
+    Optional<PartitionReply> noLeader =
+        leaders.awaitLeader(partition, receiptId, Timing.CLIENT_COMMIT);
     if (noLeader.isPresent()) {
       throw tryAgain(503, partition, noLeader.get());
     }
-    Optional<PartitionReply> refusal = leaders.earlyRefusal(partition);
+    Optional<PartitionReply> refusal = leaders.earlyRefusal(partition, receiptId);
     if (refusal.isPresent()) {
       throw tryAgain(429, partition, refusal.get());
     }
@@ -180,7 +182,7 @@ public final class PartitionRoutes {
                     columns.equals(ColumnMapping.DEFAULT)
                         ? BatchBodyParser.parseLiterally(space, id, type, body).stream()
                         : Stream.empty())
-                .filter(earlier -> hasReceipt(partition, receiptId.apply(earlier)))
+                .filter(_ -> hasReceipt(partition, receiptId))
                 .toList();
 
     Batch batch;
@@ -268,28 +270,44 @@ public final class PartitionRoutes {
               ? acknowledge(call, partition, outcome).withHeader("Idempotent-Replayed", "true")
               : acknowledge(call, partition, outcome);
       case CONFLICT ->
-          throw new ProblemException(
-                  409,
-                  "%s of partition %s was saved with other drops, as version %s. To change its places, weights or dates, retract it first, and then use a new id"
-                      .formatted(name, partition, outcome.version()))
-              .with("version", outcome.version());
+          throw withShard(
+              outcome,
+              new ProblemException(
+                      409,
+                      "%s of partition %s was saved with other drops, as version %s. To change its places, weights or dates, retract it first, and then use a new id"
+                          .formatted(name, partition, outcome.version()))
+                  .with("version", outcome.version()));
       case FORGOTTEN ->
-          throw new ProblemException(
-                  410,
-                  "%s of partition %s was saved, as version %s, and a purge has since forgotten its rows, so these cannot be compared with them. Nothing was added. If they are the same, do not send them again; other drops need a new id"
-                      .formatted(name, partition, outcome.version()))
-              .with("partition", partition)
-              .with("version", outcome.version())
-              .with("drops", outcome.drops());
+          throw withShard(
+              outcome,
+              new ProblemException(
+                      410,
+                      "%s of partition %s was saved, as version %s, and a purge has since forgotten its rows, so these cannot be compared with them. Nothing was added. If they are the same, do not send them again; other drops need a new id"
+                          .formatted(name, partition, outcome.version()))
+                  .with("partition", partition)
+                  .with("version", outcome.version())
+                  .with("drops", outcome.drops()));
       case REJECTED -> throw new ProblemException(409, outcome.text());
       case BUSY -> throw tryAgain(429, partition, outcome);
-      case INCOMPLETE, REFUSED, UNKNOWN, NOT_LEADER -> throw tryAgain(503, partition, outcome);
+      case INCOMPLETE, REFUSED, UNKNOWN, NOT_LEADER, PASSED ->
+          throw tryAgain(503, partition, outcome);
     };
   }
 
+  /// A version is a shard's.
+  static ProblemException withShard(PartitionReply outcome, ProblemException problem) {
+    return outcome.shard() == 0 ? problem : problem.with("shard", outcome.shard());
+  }
+
   private HttpReply acknowledge(HttpCall call, int partition, PartitionReply outcome) {
+    var body =
+        JsonMapper.shared()
+            .createObjectNode()
+            .put("partition", partition)
+            .put("version", outcome.version())
+            .put("drops", outcome.drops());
     HttpReply reply =
-        HttpReply.json(200, new BatchAcknowledgment(partition, outcome.version(), outcome.drops()));
+        HttpReply.json(200, outcome.shard() == 0 ? body : body.put("shard", outcome.shard()));
     return outcome
         .leader()
         .filter(_ -> mayBeToldAddresses(call))
@@ -312,16 +330,20 @@ public final class PartitionRoutes {
             .formatted(partition, outcome.text()));
   }
 
-  /// Returns its current version.
-  long pin(int partition) {
+  /// Returns the current version of its shard 0.
+  private long pin(int partition) {
     return leaders
-        .pin(ShardId.only(partition), Timing.CLIENT_READ)
+        .pin(ShardId.root(partition), Timing.CLIENT_READ)
         .orElseThrow(() -> unavailable(partition))
         .versionOf(partition);
   }
 
   static ProblemException unavailable(int partition) {
     return new ProblemException(503, "partition " + partition + " is unavailable");
+  }
+
+  int formatLevel() {
+    return topology.map().formatLevel();
   }
 
   int partition(HttpCall call) {
