@@ -10,6 +10,7 @@ import depot.plan.Coverage;
 import depot.planner.DraftHandover;
 import depot.planner.HelpingPlanners.Ending;
 import depot.planner.HelpingPlanners.OwnSearch;
+import depot.planner.HelpingPlanners.Times;
 import depot.planner.SearchDraft;
 import depot.runtime.Threads;
 import depot.search.Deadline;
@@ -92,7 +93,7 @@ final class HelpServer {
   Optional<OwnSearch> searchFor(String request, byte[] question, long earlierId) {
     return current()
         .filter(it -> it.start.isOfQuestion(request, question, earlierId))
-        .map(it -> new OwnSearch(it.start.cut(), it.isRunning() ? it.deadline.secondsLeft() : 0));
+        .map(it -> new OwnSearch(it.start.cut(), it.timesLeft()));
   }
 
   private Optional<Search> current() {
@@ -137,6 +138,14 @@ final class HelpServer {
       this.deadline = Deadline.after(start.seconds(), nanoClock);
     }
 
+    /// Of all the planners' searches for the task.
+    Times timesLeft() {
+      double elapsed = deadline.secondsElapsed();
+      return new Times(
+          Math.max(0, start.times().sitesSeconds() - elapsed),
+          Math.max(0, start.times().boundSeconds() - elapsed));
+    }
+
     boolean isRunning() {
       return state == State.SEARCHING && !givesWay;
     }
@@ -163,6 +172,7 @@ final class HelpServer {
                 new PlanJobServer.Help(
                     start.request(),
                     start.task(capacity.cores()),
+                    start.focus(),
                     start.sharesReplicas(),
                     deadline.orWhen(() -> !isRunning() || isForgotten()),
                     capacity.longSlotBytes(),
