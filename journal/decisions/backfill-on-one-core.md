@@ -5,7 +5,7 @@
 ## The problem
 
 The target is 56 billion dated, weighted drops in 20 minutes, which is 47,000 a second for each of 989 machines. Each has one core for three nodes, a sender and TLS.
-Nobody had tried dates and weights there. Nine such machines in three zones, with 24 partitions and three batches in flight from each sender, saved about **26,000 a second each** in their first 325 s, and 33,000 afterwards.
+Nobody had tried dates and weights there. Nine such machines in three zones, with 24 partitions and three batches in flight from each sender, saved about **35,000 a second each** in their first 330 s, and 33,000 in the next 80.
 That sender began before the cluster had formed, by our mistake. Every core was full, and with no fault there were 23 takeovers and 11 moves of replicas.
 
 | Of 80 s on a machine, once warm | Seconds |
