@@ -84,14 +84,14 @@ class LoadWalksTest {
     shards.beforeNextIn(
         1,
         () -> {
-          done(shards.retract("a", 0, false, TIMEOUT));
+          done(shards.close("a", TIMEOUT));
           shards.split(1);
           return null;
         });
 
     assertThat(shards.save("a", batchesThrough(1, "a", 40).getLast()).text())
-        .contains("was retracted");
-    assertThat(shards.drops()).isEqualTo(36);
+        .contains("was closed");
+    assertThat(shards.drops()).isEqualTo(40);
   }
 
   @RepeatedTest(20)
