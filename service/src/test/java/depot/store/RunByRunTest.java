@@ -93,6 +93,7 @@ class RunByRunTest {
                 it.store.retract(
                     part(batch), Optional.empty(), batches.get(batch), false, EntryRules.ORDERED);
           });
+      it.store.finishWalks(Optional.of(StoreFixture.digest("e" + left)), month);
     }
     assertThat(answers.getFirst()).isEqualTo(answers.getLast());
   }
@@ -105,6 +106,7 @@ class RunByRunTest {
   private static Drops draw(SplittableRandom random) {
     int drops = 2_000;
     var places = new Points(SPACE, random.ints(2L * drops, 0, 60).asDoubleStream().toArray());
-    return new Drops(places, null, null, random.ints(drops, Days.FIRST, Days.FIRST + 360).toArray());
+    return new Drops(
+        places, null, null, random.ints(drops, Days.FIRST, Days.FIRST + 360).toArray());
   }
 }
