@@ -110,12 +110,18 @@ class ApiIT {
     call(409, "PUT", restore + "/files/manifest?bytes=1&offset=0", "x");
     call(400, "PUT", restore + "/files/manifest?bytes=1&offset=1", "x");
     call(400, "PUT", restore + "/files/other?bytes=1&offset=0", "x");
+    call(409, "PUT", restore + "/files/manifest?bytes=1&offset=0&shard=9", "x");
+    String split = "{\"splits\": [{\"shard\": %s, \"id\": \"0123456789abcdef\"}]}";
+    call(409, "PUT", restore + "/shards", split.formatted(0));
+    call(400, "PUT", restore + "/shards", split.formatted(1));
+    call(400, "PUT", restore + "/shards", "{}");
     call(409, "POST", restore + "/install", "");
     call(400, "PUT", "/v1/partitions/1/loads/tuesday", opening);
     call(200, "POST", load + "/close", "");
     call(404, "POST", "/v1/partitions/0/loads/monday/close", "");
     assertThat(json(get(200, "/v1/loads")).findValuesAsString("state")).containsExactly("complete");
     get(200, "/v1/partitions/1/receipts?version=1");
+    assertThat(json(get(200, "/v1/partitions/1/shards")).get("shards")).hasSize(1);
   }
 
   private void callRemovals() throws IOException {
