@@ -84,9 +84,10 @@ class ExpiredDropsInBackupsTest {
     cluster.storeRemovals();
 
     assertThat(cluster.dropsOfBackup(1)).containsExactly(1.0, 2.0);
+    save(3);
     erase(1);
     cluster.storeRemovals();
-    assertThat(cluster.dropsOfBackup(1)).containsExactly(2.0);
+    assertThat(cluster.dropsOfBackup(1)).containsExactly(2.0, 3.0);
   }
 
   @Test
