@@ -1,6 +1,6 @@
 # Partitions, shards and groups have different types
 
-> Each place that assumes one shard calls `ShardId.only` or `asPartition`, so deleting those two lists the work of splitting
+> Each place that assumed one shard called `ShardId.only` or `asPartition`, which listed the work of splitting. Both are now deleted
 
 ## The problem
 
@@ -27,7 +27,7 @@ Placement, membership, fences and the search for leaders go by group. Commands, 
 
 ## What assumes one shard
 
-About 100 calls in 48 files. The compiler lists them once the two methods are deleted.
+There were about 100 calls in 48 files. All have been replaced, and the two methods are deleted.
 
 | Work | Where |
 |---|---|

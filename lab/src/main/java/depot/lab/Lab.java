@@ -14,6 +14,7 @@ import depot.lab.benchmark.PeakTrafficBenchmark;
 import depot.lab.benchmark.PlannerMemoryBenchmark;
 import depot.lab.benchmark.RegionsBenchmark;
 import depot.lab.benchmark.RestartBenchmark;
+import depot.lab.benchmark.ShardsBenchmark;
 import depot.lab.bound.BoundCurve;
 import depot.lab.faults.CheckHistoryCommand;
 import depot.lab.faults.FaultsCommand;
@@ -27,6 +28,7 @@ import depot.lab.files.FilesBench;
 import depot.lab.fuzz.FuzzCommand;
 import depot.lab.model.RestartModelCommand;
 import depot.lab.plans.FactorCurve;
+import depot.lab.plans.FocusBenchmark;
 import depot.lab.replication.ReplicationBench;
 import depot.lab.roads.PmedBenchmark;
 import depot.lab.roads.RoadsBenchmark;
@@ -52,6 +54,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       CommandLine.HelpCommand.class,
       FactorCurve.class,
+      FocusBenchmark.class,
       RadiusCurve.class,
       TerrainBenchmark.class,
       TsplibBenchmark.class,
@@ -62,6 +65,7 @@ import picocli.CommandLine.Command;
       CertificateBench.class,
       MainBenchmark.class,
       DatesBenchmark.class,
+      ShardsBenchmark.class,
       FactorBenchmark.class,
       RegionsBenchmark.class,
       FailoverBenchmark.class,
