@@ -31,6 +31,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Constraint generation: from the net's radius to the true one](decisions/constraint-generation.md) | Audit and repair periodically, and keep the target radius until time runs short |
 | [What the fixes of 0.3.0 cost the main job](decisions/cost-of-the-fixes.md) |  |
 | [Counting real copies](decisions/counting-copies.md) | `healthy`, `ready` and removal ask the disks, of plans too |
+| [A crowd around the catalog](decisions/crowds.md) | Each node keeps to its share of a hub, a hub refuses before TLS, and its leader merges marks |
 | [Cuts over shards](decisions/cuts-over-shards.md) | A cut follows seals down the tree, and the read of the records beside it says whether its map was old; no trip is added |
 | [Dated drops, windows and expiry](decisions/dates.md) |  |
 | [A declared loss covers only replicas that have not run since](decisions/declared-losses.md) | It covers only replicas that have not run since, and never comes from a disk |
@@ -192,6 +193,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A blocked stderr stopped a node's answers (KL17)](bugs/blocked-stderr.md) | KL17 |
 | [The read token got every drop from a plan's boxes](bugs/boxes-show-every-drop.md) | SE7b |
 | [`verify` passed an assignment whose boxes share drops](bugs/boxes-that-share-drops.md) | AN5 |
+| [A busy node was taken for a dead one, and replaced](bugs/busy-node-replaced.md) | ZR7 |
 | [The cache of results filled the heap](bugs/cache-held-segments.md) | TR2 |
 | [Behind a cache, a backup lacked batches](bugs/cached-replies.md) | CL6 |
 | [A repair that was called off late could leave two copies for good (no id)](bugs/called-off-too-late.md) | KL20, in part |
@@ -248,6 +250,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The verifier kept the drops of a disc without limit](bugs/discs-in-several-passes.md) | KL26 |
 | [A loss just after a cluster grew to five machines was silent](bugs/disks-from-before-the-witness.md) | UC2 |
 | [Statements of the documents that the product did not bear out](bugs/documents-against-the-product.md) | WD1, WD2, WD3, WD4, WD5, WD6, WD7, WD8, WD9, WD11, WD13, WD14, WD15, WO9 |
+| [A node that booted too early stayed down](bugs/down-after-a-slow-boot.md) | RW1, RW5, RW6 |
 | [`down` exited 0 and left nodes running (OP3)](bugs/down-missed-nodes.md) | OP3 |
 | [A terminated command left its drafts (OP18)](bugs/drafts-left-behind.md) | OP18 |
 | [A small cluster of single copies could not drain its plans](bugs/drain-of-single-copies.md) | TO3 |
@@ -281,6 +284,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A failed backup's drops were read as if they were all](bugs/failed-backup.md) |  |
 | [A failed handover that stopped all writes (RB5)](bugs/failed-handover.md) | RB5 |
 | [Acknowledgments after a failed truncation (RA5, RB4)](bugs/failed-truncation.md) | RA5, RB4 |
+| [The status reported faults that were none, and took nine seconds](bugs/false-and-slow-status.md) | ZR5, RW7 |
 | [`verify` passed false shares of tied weight, and a false base of a capacity](bugs/false-shares-of-tied-weight.md) | K23, in part; UH1, UH4, VH4 |
 | [The map showed and did false things](bugs/false-things-on-the-map.md) | Nine faults, found by using the page as a new user would |
 | [A mistyped year was in every window, and never expired](bugs/far-future-dates.md) | K20 |

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /// Many real nodes around five seeds, where calls and handshakes cost processor time. The cluster
@@ -35,6 +36,15 @@ final class CrowdTrial {
   private static final Duration RECOVERY_LIMIT = Duration.ofMinutes(2);
   private static final Duration STATUS_LIMIT = Duration.ofSeconds(3);
   private static final Duration POLL_PERIOD = Duration.ofSeconds(5);
+
+  /// In half a minute: ten calls, or a third of a handshake.
+  private static final Duration MAX_AT_REST = Duration.ofMillis(5);
+
+  /// Two with each seed.
+  private static final Duration MAX_IN_HANDSHAKES = Duration.ofMillis(150);
+
+  /// The seeds' work in the last step, by its kind.
+  private final Map<String, Long> nanos = new TreeMap<>();
 
   private final long seed;
   private final EventLoop loop;
@@ -85,6 +95,8 @@ final class CrowdTrial {
       }
       pause(Duration.ofSeconds(30));
       timeStatus("at rest", operator, "healthy", 0);
+      // Greetings come at a fixed rate, whatever the size.
+      requireLittle("at rest", it -> !it.startsWith("own ") && !it.endsWith("hello"), MAX_AT_REST);
 
       List<SimulatedMachine> zone = all.stream().filter(it -> it.zone() == 2).toList();
       zone.forEach(machine -> machine.kill(true));
@@ -97,6 +109,7 @@ final class CrowdTrial {
       List<SimulatedMachine> back = all.stream().filter(it -> !away.contains(it)).toList();
       boot(back);
       if (await("recovering", RECOVERY_LIMIT, () -> back.stream().allMatch(this::hasStarted))) {
+        requireLittle("recovering", it -> it.startsWith("handshake"), MAX_IN_HANDSHAKES);
         await("leading", POLL_PERIOD.multipliedBy(6), () -> leadsAllBut(away, operator));
       }
     } catch (IOException e) {
@@ -171,9 +184,21 @@ final class CrowdTrial {
     return done;
   }
 
+  /// Of the work that was last printed. Real seeds suffer more from it than these, whose Raft
+  /// groups need no processor.
+  private void requireLittle(String when, Predicate<String> kinds, Duration limitForEachNode) {
+    long spent = nanos.keySet().stream().filter(kinds).mapToLong(nanos::get).sum();
+    var forEachNode = Duration.ofNanos(spent / cluster.machines().size());
+    if (forEachNode.compareTo(limitForEachNode) > 0) {
+      report(
+          Promise.RECOVERS.broken(
+              "%s, each node cost the seeds %s ms", when, forEachNode.toMillis()));
+    }
+  }
+
   /// Since it was last printed, the most costly first.
   private void printSeedsWork() {
-    var nanos = new TreeMap<String, Long>();
+    nanos.clear();
     for (SimulatedMachine seed : cluster.machines().subList(0, SEEDS)) {
       Objects.requireNonNull(seed.processor)
           .takeSpent()
