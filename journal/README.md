@@ -109,6 +109,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [A blind check of readability](decisions/readability-check.md) | What a newcomer guessed from names alone, each miss, and what was mended |
 | [Reading Parquet, gzip and dirty files](decisions/reading-other-formats.md) | One reader interface, and our own checks for damage that libraries miss |
 | [Declared reference systems are converted by Proj4J, where it is right](decisions/reference-systems.md) | A list of the EPSG codes on which Proj4J agrees with PROJ; all others are refused by name |
+| [Rehearsing the run on a thousand machines](decisions/rehearsing-the-full-run.md) | One script of steps, a record that survives its sender, and what small fleets settled first |
 | [Taking drops back](decisions/removals.md) | Record a removal at once, rewrite before any read, and let one test of ancestry guard every cache |
 | [What is repaired when](decisions/repair-policy.md) | A silent zone waits ten minutes; the catalog and a last copy do not wait |
 | [Repair without loss](decisions/repair-without-loss.md) | Keep the log under a new checkpoint, verify before certifying, and wait when a majority is damaged |
@@ -165,6 +166,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | Entry | Ids |
 |---|---|
 | [A backup job took 8 bytes of heap for every batch that a partition ever had](bugs/a-digest-for-every-version.md) | SS2 |
+| [An old log's reopening of a load was refused, and the batches after it were lost](bugs/a-load-compared-with-itself.md) | UP6 |
 | [After an abandoned restore, half-restored partitions were complete](bugs/abandoned-restore.md) | K17, VG3, WO2, WO2b, WO4, WO8, WF3 |
 | [Beside an omitted replica, a batch was acknowledged before the catalog knew of it](bugs/acknowledged-before-the-mark.md) | TF3 |
 | [An erasure's advice brought its drops back](bugs/advice-after-a-lacking-removal.md) | VO8, WF1, WF2, WI1 |
