@@ -32,7 +32,7 @@ class EveryFieldForgedTest {
   private static final Pattern HISTORY =
       Pattern.compile(
           "(/smallerPlans)?/(id|cluster|issuedAt|publishedAt|question|steps|openLoads|nextSiteId|weighted"
-              + "|partitions/(version|digest)|sites/(id|name|columns))(/.*)?");
+              + "|partitions/(version|digest|shards/shard)|sites/(id|name|columns))(/.*)?");
 
   @TempDir Path directory;
 
@@ -62,6 +62,8 @@ class EveryFieldForgedTest {
     forgeEach(
         plan("fewest", drops, "--radius=100km", "--rejects", directory.resolve("bad.csv")), drops);
     forgeEach(asOneDocument(plan("curve", drops, "-k=4,5")), drops);
+
+    forgeEach(asIfSplit(plan("split", drops, "-k=3")), drops);
 
     Path weighted = write("weighted.csv", "lat,lon,kg\n1,1,2.5\n1,2,4\n30,30,7\n");
     forgeEach(plan("weighted", weighted, "-k=2", "--weight-column=kg"), weighted);
@@ -102,6 +104,26 @@ class EveryFieldForgedTest {
     JSON.writeValue(curve.resolve("plan.json"), whole);
     Files.copy(curve.resolve("5/certificate.csv"), curve.resolve("certificate.csv"));
     return curve;
+  }
+
+  /// As a cluster gives it once its partition has split.
+  private static Path asIfSplit(Path plan) throws IOException {
+    JsonNode whole = JSON.readTree(plan.resolve("plan.json"));
+    var partition = (ObjectNode) whole.at("/partitions/0");
+    ArrayNode shards = partition.put("version", 3).putArray("shards");
+    shards
+        .addObject()
+        .put("shard", 0)
+        .put("version", 2)
+        .put("drops", 3)
+        .put("digest", "ab".repeat(8));
+    shards
+        .addObject()
+        .put("shard", 1)
+        .put("version", 1)
+        .put("drops", partition.path("drops").asLong() - 3);
+    JSON.writeValue(plan.resolve("plan.json"), whole);
+    return plan;
   }
 
   private void forgeEach(Path plan, Path drops, String... options) throws IOException {
