@@ -258,7 +258,7 @@ record LoadWalks(ShardWalk walk, ShardId root) {
 
   /// A load has up to 5 kB with its senders, and an entry a megabyte.
   private static List<List<Load>> pagesOf(Collection<Load> loads) {
-    return loads.stream().gather(Gatherers.windowFixed(200)).toList();
+    return loads.stream().gather(Gatherers.windowFixed(100)).toList();
   }
 
   private static LoadQuery byId(String id) {
