@@ -140,6 +140,7 @@ class LateRequestsIT {
     administer();
     askQuestions();
     changeNodes();
+    depot("admin", "split", "--partition=1", "--leaves=2");
     assertEveryRouteWasUsed();
 
     cluster.kill(NODE);

@@ -319,6 +319,11 @@ public final class CatalogMap implements ClusterMap {
     return splits.records();
   }
 
+  /// Whether a split is still adding the group, which holds nothing and which nothing needs yet.
+  public boolean isUnopenedChild(GroupId group) {
+    return shardOf(group).filter(shard -> !shard.isRoot()).isPresent() && !isOpen(group);
+  }
+
   /// The shard's split, whether or not it is open.
   public Optional<SplitRecord> splitOf(ShardId shard) {
     return splits.of(shard);

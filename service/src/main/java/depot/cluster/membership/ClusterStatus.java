@@ -552,8 +552,7 @@ public record ClusterStatus(
     String state = assignment.moving() || copies.strayMember(assignment) ? "moving" : HEALTHY;
     Optional<Contents> contents = leaders.flatMap(Held::contents);
     Optional<ShardId> shard = map.shardOf(assignment.group());
-    boolean opening =
-        shard.filter(it -> !it.isRoot()).isPresent() && !map.isOpen(assignment.group());
+    boolean opening = map.isUnopenedChild(assignment.group());
     String served = leader.isEmpty() ? UNAVAILABLE : missing > 0 ? DEGRADED : state;
     return new Group(
         shard.map(ShardId::partition),

@@ -154,6 +154,8 @@ public final class NodeReporter {
     }
     return map.assignmentsOf(self).stream()
         .filter(group -> group.replicas().contains(self) && group.target().contains(self))
+        // Every split would otherwise take six nodes out of a load balancer.
+        .filter(group -> !map.isUnopenedChild(group.group()))
         .flatMap(group -> problem(group.group()).stream())
         .findFirst()
         .or(partitions::planProblem);

@@ -5,7 +5,12 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.CatalogMap;
+import depot.cluster.catalog.MapChange;
+import depot.cluster.catalog.MapChange.PlaceGroups.Step;
+import depot.cluster.catalog.MapChange.SplitShards;
 import depot.cluster.catalog.Member;
+import depot.cluster.catalog.PartitionWeights;
+import depot.cluster.catalog.PlacementPolicy;
 import depot.cluster.catalog.TestClusterMaps;
 import depot.cluster.rpc.GroupId;
 import depot.raft.RaftMember;
@@ -17,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -50,6 +56,21 @@ class ReadinessTest {
 
     status.set(status(Phase.FOLLOWING, List.of()));
     assertThat(reports.problem()).isEmpty();
+  }
+
+  @Test
+  void aChildOfASplitCountsOnlyOnceItIsOpen() {
+    TestNode node = node(1, () -> status(Phase.FOLLOWING, List.of()));
+    CatalogMap planned = new SplitShards(List.of(new SplitShards.Split(0, 0, 1))).applyTo(map);
+    List<Step> children = PlacementPolicy.ofAdded(planned, Set.of(), PartitionWeights.EQUAL);
+    CatalogMap placed = new MapChange.PlaceGroups(children).applyTo(planned);
+
+    node.cache.adopt(placed);
+    assertThat(node.reports.problem()).isEmpty();
+
+    node.cache.adopt(
+        new MapChange.Founded(children.stream().map(Step::group).toList()).applyTo(placed));
+    assertThat(node.reports.problem()).contains("partition-100000 has not started");
   }
 
   @ParameterizedTest
