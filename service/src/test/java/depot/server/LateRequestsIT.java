@@ -71,6 +71,7 @@ class LateRequestsIT {
           "expire",
           "putRoadBlock",
           "openRestore",
+          "openRestoredShards",
           "stageImage",
           "installImage",
           "askForPlan",
@@ -270,6 +271,7 @@ class LateRequestsIT {
     try (var old = TestCluster.up(directory.resolve("old"), 1, 1, "--single-copy")) {
       old.send(NODE, "PUT", "/v1/partitions/0/batches/old", "lat,lon\n-70,5\n10,10\n");
       CommandRun.depot("erase", "--within", area, "--id=first", "--url", old.url()).exits(0);
+      old.split(0, 2);
       CommandRun.depot("backup", "--out", backup, "--url", old.url()).exits(0);
     }
     depot("restore", backup);
