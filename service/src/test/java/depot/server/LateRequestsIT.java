@@ -507,8 +507,10 @@ class LateRequestsIT {
         .build();
   }
 
+  /// A client that learns of a leader would go round the proxy.
   private static boolean isRelayed(String header) {
-    return !HOP_HEADERS.contains(header.toLowerCase(Locale.ROOT));
+    return !HOP_HEADERS.contains(header.toLowerCase(Locale.ROOT))
+        && !header.equalsIgnoreCase(PartitionClient.LEADER_HEADER);
   }
 
   private URI proxyUrl() {
