@@ -11,9 +11,6 @@ import depot.spatial.NestedGrid;
 /// Gathers drops into the largest cells of the [NestedGrid] that hold at most one of some pivots,
 /// which are in Z-order. Weights add and boxes unite, so merging loses nothing.
 public final class PivotCells {
-  /// Its cells do not span the equator or the prime meridian.
-  private static final int COARSEST_LEVEL = 2;
-
   private final Points pivots;
   private final CellBoxes.Builder cells;
 
@@ -70,8 +67,8 @@ public final class PivotCells {
   /// longest are next to it in Z-order.
   private int levelAt(double[] point, int offset) {
     seek(point, offset);
-    int finest = COARSEST_LEVEL;
-    int second = COARSEST_LEVEL;
+    int finest = CellBoxes.COARSEST_LEVEL;
+    int second = CellBoxes.COARSEST_LEVEL;
     for (int pivot = Math.max(0, next - 2); pivot < Math.min(pivots.size(), next + 2); pivot++) {
       int level = NestedGrid.splitLevel(pivots.coordinates(), 2 * pivot, point, offset, 2);
       second = Math.max(second, Math.min(finest, level));

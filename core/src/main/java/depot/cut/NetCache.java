@@ -22,7 +22,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The merged nets that a planner keeps from one plan to the next, one for each level, so that it
-/// fetches only what is new; and with them its hulls and bitmaps. Losing them costs time alone.
+/// fetches only what is new; and with them its hulls, bitmaps and fine cells. Losing them
+/// costs time alone.
 public final class NetCache {
   /// Past this much growth, fetching afresh costs little more than fetching the difference.
   private static final double MAX_GROWTH = 1.25;
@@ -82,6 +83,11 @@ public final class NetCache {
 
   private final HullCache hulls = new HullCache();
 
+  private final FineCellCache fineCells;
+
+  /// By the name of an engine, how long its work on a final cut took the last time.
+  private final Map<String, Double> finalSeconds = new ConcurrentHashMap<>();
+
   private int talliedSites;
   private double lastTallySeconds;
 
@@ -93,8 +99,9 @@ public final class NetCache {
     this(Runtime.getRuntime().maxMemory());
   }
 
-  NetCache(long heapBytes) {
+  public NetCache(long heapBytes) {
     this.heapBytes = heapBytes;
+    this.fineCells = new FineCellCache(heapBytes);
   }
 
   /// From now on it also keeps the summaries of this scope.
@@ -116,6 +123,7 @@ public final class NetCache {
     nets().stream().filter(cached -> wanted.test(cached.coverage())).forEach(copy::put);
     hulls.copyTo(copy.hulls, wanted);
     occupancy.copyTo(copy.occupancy, wanted);
+    fineCells.copyTo(copy.fineCells, wanted);
     ofScopes.forEach((scope, cache) -> copy.ofScopes.put(scope, cache.retaining(wanted)));
     copy.partitionsAlike = partitionsAlike;
     copy.rememberTally(talliedSites, tallySeconds);
@@ -140,6 +148,7 @@ public final class NetCache {
       new NetFetcher(cut, this, NetQuery.MAX_CELLS).updateAll();
       hulls.updateAll(cut);
       new HoleFetcher(cut, this, planHeapBytes).updateAll();
+      fineCells.update(cut);
     } catch (Cut.UnreachableException _) {
       return false;
     }
@@ -183,6 +192,18 @@ public final class NetCache {
     return sites <= 4 * talliedSites && talliedSites <= 4 * sites && talliedSites > 0
         ? OptionalDouble.of(tallySeconds * Math.sqrt((double) sites / talliedSites))
         : OptionalDouble.empty();
+  }
+
+  public void rememberFinalSeconds(String engine, double seconds) {
+    finalSeconds.put(engine, seconds);
+  }
+
+  public Optional<Double> finalSeconds(String engine) {
+    return Optional.ofNullable(finalSeconds.get(engine));
+  }
+
+  public FineCellCache fineCells() {
+    return fineCells;
   }
 
   HullCache hulls() {

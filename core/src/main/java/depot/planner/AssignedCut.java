@@ -38,16 +38,17 @@ record AssignedCut(CapacityCells on, CellAssignment assigned) {
   /// @param completion assigns the rest, or is empty if it cannot
   Optional<AssignedCut> movedTo(
       Cut later, Function<BottleneckAssignment, Optional<CellAssignment>> completion) {
-    if (on.cut().coverage().entries().equals(later.coverage().entries())) {
+    if (on.drops().areAllOf(later)) {
       return Optional.of(new AssignedCut(on.withCut(later), assigned));
     }
-    CapacityCells next = on.following(assigned, later);
+    CellAssignment joined = assigned.joinedWithinChord();
+    CapacityCells next = on.following(joined, later);
     return on.context()
         .untimedScheduler()
         .compute(loop -> {
           BottleneckAssignment flow =
               next.assignment(next.cells(), newSites(), assigned.chord(), loop);
-          flow.inherit(assigned);
+          flow.inherit(joined);
           return completion.apply(flow);
         })
         .map(found -> new AssignedCut(next, found));

@@ -10,6 +10,7 @@ import depot.plan.Certificate;
 import depot.plan.PartialCover;
 import depot.plan.Plan;
 import depot.query.NearestDropsQuery;
+import depot.query.PackedQuery;
 import depot.query.TripQuery;
 import depot.search.cells.Openings;
 import depot.search.cells.SiteCapacities;
@@ -38,9 +39,10 @@ record CapacityAudit(CapacityCells on, CellAssignment assigned) {
     Map<Integer, double[]> under = dropsUnderSites();
     under.forEach(
         (site, drop) -> System.arraycopy(drop, 0, exact, sites.offset(site), drop.length));
+    CellAssignment joined = assigned.joined();
     var moved =
         new CellAssignment(
-            assigned.cells(), new Points(sites.space(), exact), assigned.chord(), assigned.rows());
+            joined.cells(), new Points(sites.space(), exact), joined.chord(), joined.rows());
     return new CapacityAudit(on, moved).evaluation(under.keySet());
   }
 
@@ -63,7 +65,7 @@ record CapacityAudit(CapacityCells on, CellAssignment assigned) {
     Cut cut = on.cut();
     Assignment assignment = published();
     CellBoxes cells = assigned.cells();
-    TripAudit.Result trips = cut.ask(new TripQuery(tripAudit(assignment)));
+    TripAudit.Result trips = cut.ask(PackedQuery.of(new TripQuery(tripAudit(assignment)), cut.drops()));
     int[] starts = assignment.boxStarts();
     require(trips.boxes().length == starts.length - 1, "a box is empty");
     var drops = new long[assigned.sites().size()];
@@ -115,8 +117,7 @@ record CapacityAudit(CapacityCells on, CellAssignment assigned) {
   }
 
   private TripAudit tripAudit(Assignment assignment) {
-
-    CellBoxes boxes = CellBoxes.between(assignment.boxLows(), assignment.boxHighs());
+    CellBoxes boxes = CellBoxes.between(assignment.boxLows(), assignment.boxHighs()).roundedOutwards();
     return new TripAudit(
         assigned.sites(),
         new Points(boxes.space(), boxes.corners()),

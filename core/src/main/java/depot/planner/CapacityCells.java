@@ -4,11 +4,11 @@ import depot.bound.boxes.BoxBoundSearch;
 import depot.bound.boxes.BoxWeights;
 import depot.bound.boxes.CandidateShortage;
 import depot.bound.boxes.TownPacking;
-import depot.cut.BoxFetcher;
 import depot.cut.Cut;
 import depot.geometry.Points;
 import depot.plan.Question;
 import depot.plan.Siting;
+import depot.query.PackedQuery;
 import depot.query.PivotCellsQuery;
 import depot.search.IntList;
 import depot.search.cells.Allowance;
@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 record CapacityCells(
     SearchContext context,
     Cut cut,
+    CountedDrops drops,
     CellBalls cells,
     Allowance allowance,
     CapacityLimits limits,
@@ -61,48 +62,41 @@ record CapacityCells(
   /// A few cells with all the drops.
   ///
   /// @param earlier the limits of an earlier cut, if there was one
-  static CapacityCells coarsest(SearchContext context, Cut cut, @Nullable CapacityLimits earlier) {
-    return of(
-        context,
-        cut,
-        new CellRefiner(new BoxFetcher(cut)).coarsest(context.space()),
-        earlier,
-        null);
+  static CapacityCells coarsest(SearchContext context, Cut cut, CountedDrops drops, @Nullable CapacityLimits earlier) {
+    return of(context, cut, drops, drops.coarsest(), earlier, null);
   }
 
   /// A later cut's drops, in the cells of an assignment on this one.
   CapacityCells following(CellAssignment assigned, Cut later) {
-    return of(
-        context,
-        later,
-        new CellBalls(later.ask(new PivotCellsQuery(assigned.cells().lows()))),
-        limits,
-        places);
+    var query = new PivotCellsQuery(assigned.cells().roundedOutwards().lows());
+    var counted = new CellBalls(later.ask(PackedQuery.of(query, later.drops())));
+    return of(context, later, CountedDrops.of(later, counted), counted, limits, places);
   }
 
   /// A multiple of the mean keeps its figure, as long as that stands and holds the drops.
   private static CapacityCells of(
       SearchContext context,
       Cut cut,
+      CountedDrops drops,
       CellBalls cells,
       @Nullable CapacityLimits earlier,
       @Nullable AllowedPlaces known) {
     Question question = context.question();
-    long total = cells.boxes().totalWeight();
-    Allowance allowance = context.model().allowance(total);
+    long total = drops.weight();
+    long needed = context.model().allowance(total).needed();
     int newSites = question.kind() == Question.Kind.FEWEST ? Question.MAX_SITES : question.k();
     CapacityLimits limits =
         earlier != null
                 && earlier.standFor(total, cut.inArea().drops())
-                && earlier.sitesToHold(allowance.needed()) <= newSites
+                && earlier.sitesToHold(needed) <= newSites
             ? earlier
             : CapacityLimits.of(question, context.model(), cut, total);
-    limits.requireRoom(allowance.needed(), newSites);
+    limits.requireRoom(needed, newSites);
     AllowedPlaces places =
         known == null || question.siting() instanceof Siting.AtDrops
-            ? AllowedPlaces.of(question.siting(), cells, new CellRefiner(new BoxFetcher(cut)))
+            ? AllowedPlaces.of(question.siting(), cells, drops.refiner())
             : known;
-    return new CapacityCells(context, cut, cells, allowance, limits, places);
+    return new CapacityCells(context, cut, drops, cells, drops.allowance(context.model()), limits, places);
   }
 
   CapacityCells forSites(int newSites) {
@@ -113,6 +107,7 @@ record CapacityCells(
     return of(
         context,
         cut,
+        drops,
         refiner().bySpread(even, (double) limits.capacities().greatest(), all),
         limits,
         places);
@@ -120,12 +115,12 @@ record CapacityCells(
 
   CapacityCells forChord(double chord) {
     CellBalls small = refiner().toReach(cells, chord / 3, allowance.stake(), MAX_CELLS / 4);
-    return of(context, cut, small, limits, places);
+    return of(context, cut, drops, small, limits, places);
   }
 
   /// @param same has the same drops, and its own time
   CapacityCells withCut(Cut same) {
-    return new CapacityCells(context, same, cells, allowance, limits, places);
+    return new CapacityCells(context, same, drops, cells, allowance, limits, places);
   }
 
   /// A flow over so few takes milliseconds.
@@ -250,6 +245,6 @@ record CapacityCells(
   }
 
   private CellRefiner refiner() {
-    return new CellRefiner(new BoxFetcher(cut));
+    return drops.refiner();
   }
 }

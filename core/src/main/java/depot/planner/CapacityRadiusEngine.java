@@ -57,6 +57,9 @@ final class CapacityRadiusEngine implements Engine {
   /// The flow that takes in late drops grows less exact after this.
   private static final double LATE_FLOW_SECONDS = 0.7;
 
+  /// After a search without queries, that flow makes none to save less than this factor.
+  private static final double GROWTH_TO_SPLIT = 1.02;
+
   /// The final cut's queries take about this share of the time of the first cells.
   private static final double FINAL_SHARE_OF_SUMMARY = 0.7;
 
@@ -70,6 +73,7 @@ final class CapacityRadiusEngine implements Engine {
   private volatile @Nullable AssignedCut assignment;
 
   private final CapacityRadiusBound bound;
+  private final FinalSteps finalSteps;
 
   /// The cells that the bound is about.
   private @Nullable CapacityCells provedOn;
@@ -95,25 +99,35 @@ final class CapacityRadiusEngine implements Engine {
     this.overtime = context.untimedScheduler();
     this.k = context.question().k();
     this.bound = new CapacityRadiusBound(context);
+    this.finalSteps = new FinalSteps(context, "capacity");
     this.firstSites = Points.of(context.space());
   }
 
   @Override
   public SearchTerms start(SearchStart start) {
-    CapacityCells on = cellsOf(start.cut());
-    if (start.isFinal()) {
-      overtime = CapacityOvertime.onFinalCut(context);
-      firstSites = startOn(on, start);
-      return SearchTerms.NO_SEARCH;
-    }
-    var terms =
-        SearchTerms.reserving(
-            FINAL_SHARE_OF_SUMMARY * context.timer().charge("summarise")
-                + context.secondsToPublish(start, PUBLISHING_SHARE));
-    overtime = CapacityOvertime.forSites(context);
+    return start(start, CountedDrops.forSearch(context, start.cut()));
+  }
+
+  private SearchTerms start(SearchStart start, CountedDrops drops) {
+    CapacityLimits earlier = provedOn == null ? null : provedOn.limits();
+    CapacityCells on = CapacityCells.coarsest(context, start.cut(), drops, earlier).forSites(k);
+    SearchTerms terms =
+        start.isFinal()
+            ? SearchTerms.NO_SEARCH
+            : SearchTerms.reserving(
+                finalSteps.expectedSeconds(drops, FINAL_SHARE_OF_SUMMARY * context.timer().charge("summarise"))
+                    + context.secondsToPublish(start, PUBLISHING_SHARE));
+    overtime =
+        start.isFinal() ? CapacityOvertime.onFinalCut(context) : CapacityOvertime.forSites(context);
     firstSites = startOn(on, start);
+    if (!drops.resolve(context.space().toDistance(guess), on.allowance())) {
+      return start(start, CountedDrops.byQueries(start.cut()));
+    }
+    if (start.isFinal()) {
+      return terms;
+    }
     context.timer().charge("solve");
-    return on.limits().areOf(on.allowance().total())
+    return on.limits().areOf(drops.weight())
         ? terms.handingOver(on.laterAllowance().uncovered())
         : terms;
   }
@@ -122,10 +136,8 @@ final class CapacityRadiusEngine implements Engine {
   @Override
   public Fit absorb(Cut cut, boolean inHaste) {
     AssignedCut searched = Objects.requireNonNull(assignment);
-    AssignedCut moved =
-        searched
-            .movedTo(cut, flow -> flow.dueBy(context.scheduler(LATE_FLOW_SECONDS)).byLengthening(k))
-            .orElse(null);
+    finalSteps.begin();
+    AssignedCut moved = moved(searched, cut).orElse(null);
     if (moved == null || !moved.on().limits().equals(searched.on().limits())) {
       return Fit.NONE;
     }
@@ -137,12 +149,23 @@ final class CapacityRadiusEngine implements Engine {
 
   @Override
   public SiteEvaluation audit(Cut cut, boolean inHaste) {
-    AssignedCut found = Objects.requireNonNull(assignment);
+    // A repair on this cut may have searched the fine cells of an earlier one.
+    AssignedCut found = moved(Objects.requireNonNull(assignment), cut).orElseThrow();
     SiteEvaluation evaluation = new CapacityAudit(found.on(), found.assigned()).run();
+    finalSteps.end();
     if (evaluation.radius() > 0) {
       requireBound(found.on());
     }
     return best.proving(evaluation, found.on().allowance().uncovered());
+  }
+
+  private Optional<AssignedCut> moved(AssignedCut searched, Cut cut) {
+    double content =
+        searched.on().drops().fine().isEmpty() ? 0 : GROWTH_TO_SPLIT * searched.assigned().chord();
+    return searched.movedTo(
+        cut,
+        flow ->
+            flow.dueBy(context.scheduler(LATE_FLOW_SECONDS)).contentWith(content).byLengthening(k));
   }
 
   /// Replaces the best assignment, with another or with none.
@@ -154,11 +177,6 @@ final class CapacityRadiusEngine implements Engine {
       best.replace(other.solution(), on.cut().coverage());
     }
     best.setSeen(isSeen);
-  }
-
-  private CapacityCells cellsOf(Cut cut) {
-    return CapacityCells.coarsest(context, cut, provedOn == null ? null : provedOn.limits())
-        .forSites(k);
   }
 
   /// Keeps the bound only if it holds for a cut, and returns the sites from which to search there.

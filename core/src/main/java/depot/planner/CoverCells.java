@@ -2,7 +2,6 @@ package depot.planner;
 
 import depot.bound.boxes.BoxBoundSearch;
 import depot.bound.boxes.BoxWeights;
-import depot.cut.BoxFetcher;
 import depot.cut.Cut;
 import depot.cut.DistanceQuantile;
 import depot.geometry.Points;
@@ -11,20 +10,20 @@ import depot.search.Solution;
 import depot.search.cells.Allowance;
 import depot.search.cells.CellBalls;
 import depot.search.cells.CellRefiner;
+import depot.search.cells.FineCells;
 import depot.search.schedule.ParallelLoop;
 import depot.solver.partial.PartialCoverSearch;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /// The counted cells of one cut, and the searches that work on them.
-record CoverCells(SearchContext context, Cut cut, CellBalls cells, Allowance allowance) {
+record CoverCells(SearchContext context, Cut cut, CountedDrops drops, CellBalls cells, Allowance allowance) {
   private static final int CELLS_PER_SITE = 100;
   private static final int MIN_CELLS = 4_096;
   private static final double MAX_GROWTH_BY_WEIGHT = 5;
 
-  static CoverCells coarsest(SearchContext context, Cut cut) {
-    CellBalls cells = new CellRefiner(new BoxFetcher(cut)).coarsest(context.space());
-    return new CoverCells(
-        context, cut, cells, context.model().allowance(cells.boxes().totalWeight()));
+  static CoverCells coarsest(SearchContext context, Cut cut, CountedDrops drops) {
+    return new CoverCells(context, cut, drops, drops.coarsest(), drops.allowance(context.model()));
   }
 
   /// @param sites with the fixed depots
@@ -78,14 +77,41 @@ record CoverCells(SearchContext context, Cut cut, CellBalls cells, Allowance all
 
   /// With the allowance that a later cut is unlikely to exceed.
   CoverCells withRoomForArrivals() {
-    return new CoverCells(context, cut, cells, context.model().withRoomForArrivals(allowance, cut));
+    return new CoverCells(context, cut, drops, cells, context.model().withRoomForArrivals(allowance, cut));
   }
 
-  /// Some new sites, with their exact radius on this cut.
+  /// Some new sites, with their radius on this cut. Fine cells overstate it by about their reach,
+  /// and take no audit.
   Solution audited(Points sites, double guess) {
     return new Solution(
         sites,
-        DistanceQuantile.of(cut, context.fixed().concat(sites), allowance.uncovered(), guess));
+        onFineCells(sites)
+            .map(FineCells.Radius::atMost)
+            .orElseGet(() ->
+                DistanceQuantile.of(
+                    cut, context.fixed().concat(sites), allowance.uncovered(), guess)));
+  }
+
+  /// The best guess at the exact radius of some sites that were [#audited].
+  double likelyRadius(Solution audited) {
+    return onFineCells(audited.sites()).map(FineCells.Radius::likely).orElse(audited.radius());
+  }
+
+  private Optional<FineCells.Radius> onFineCells(Points sites) {
+    Points all = context.fixed().concat(sites);
+    return drops
+        .fine()
+        .map(fine ->
+            context
+                .untimedScheduler()
+                .compute(loop -> fine.radiusOf(all, allowance.uncovered(), loop)));
+  }
+
+  /// The same cells, which are split by queries from now on.
+  CoverCells withQueries() {
+    return drops.fine().isEmpty()
+        ? this
+        : new CoverCells(context, cut, CountedDrops.of(cut, cells), cells, allowance);
   }
 
   private Problem problem(int k) {
@@ -99,10 +125,10 @@ record CoverCells(SearchContext context, Cut cut, CellBalls cells, Allowance all
   }
 
   private CellRefiner refiner() {
-    return new CellRefiner(new BoxFetcher(cut));
+    return drops.refiner();
   }
 
   private CoverCells with(CellBalls finer) {
-    return new CoverCells(context, cut, finer, allowance);
+    return new CoverCells(context, cut, drops, finer, allowance);
   }
 }

@@ -49,6 +49,7 @@ final class CoverRadiusEngine implements Engine {
 
   private final int k;
   private final BestSoFar best;
+  private final FinalSteps finalSteps;
   private @Nullable CoverCells cells;
   private SearchStart.Reason reason = SearchStart.Reason.SEARCH;
 
@@ -64,6 +65,7 @@ final class CoverRadiusEngine implements Engine {
     this.context = context;
     this.k = context.question().k();
     this.best = context.best();
+    this.finalSteps = new FinalSteps(context, "cover");
   }
 
   @Override
@@ -80,7 +82,7 @@ final class CoverRadiusEngine implements Engine {
     return start.isFinal()
         ? SearchTerms.NO_SEARCH
         : SearchTerms.reserving(
-                AUDITS_RESERVED * context.timer().charge("audit")
+                finalSteps.expectedSeconds(on.drops(), AUDITS_RESERVED * context.timer().charge("audit"))
                     + context.secondsToPublish(start, PUBLISHING_SHARE))
             .handingOver(on.withRoomForArrivals().allowance().uncovered());
   }
@@ -109,7 +111,9 @@ final class CoverRadiusEngine implements Engine {
   /// The sites stay as they are, and leave out other drops.
   @Override
   public Fit absorb(Cut cut, boolean inHaste) {
+    finalSteps.begin();
     audited = measure(cut);
+    finalSteps.end();
     return audited.evaluation().radius() > GROWTH_TO_REPAIR * best.radius() ? Fit.POOR : Fit.GOOD;
   }
 
@@ -126,14 +130,19 @@ final class CoverRadiusEngine implements Engine {
   }
 
   private CoverAudit measure(Cut cut) {
-    return CoverAudit.of(context.model(), cut, best.sites(), best.radius());
+    double guess = Objects.requireNonNull(cells).likelyRadius(best.solution());
+    return CoverAudit.of(context.model(), cut, best.sites(), guess);
   }
 
   /// Fetches a cut's cells, and carries over to it some sites and whatever bound there is.
   ///
   /// @param known the radius that the sites had on their own drops, or 0
   private CoverCells startOn(Cut cut, Points given, double known) {
-    CoverCells on = CoverCells.coarsest(context, cut).forSites(k + context.fixed().size(), 1);
+    return startOn(cut, CountedDrops.forSearch(context, cut), given, known);
+  }
+
+  private CoverCells startOn(Cut cut, CountedDrops drops, Points given, double known) {
+    CoverCells on = CoverCells.coarsest(context, cut, drops).forSites(k + context.fixed().size(), 1);
     Plan earlier = context.origin().earlier();
     Bound bound = best.bound();
     BoxWeights before =
@@ -148,11 +157,14 @@ final class CoverRadiusEngine implements Engine {
             .untimedScheduler()
             .compute(loop -> {
               if (before.radius() > 0) {
-                on.withRoomForArrivals().boundSearch(k, again::add).proveAgainForK(before, loop);
+                on.withRoomForArrivals().withQueries().boundSearch(k, again::add).proveAgainForK(before, loop);
               }
               return search.startFrom(given, k, known, loop);
             });
     context.timer().charge("solve");
+    if (!drops.resolve(start.best().radius(), on.allowance())) {
+      return startOn(cut, CountedDrops.byQueries(cut), given, known);
+    }
     // Nothing changes until the last query has been answered, since an attempt may fail at any.
     Solution found = on.audited(start.best().sites(), start.best().radius());
     Solution asGiven = standOnDrops(given, cut) ? on.audited(given, found.radius()) : found;

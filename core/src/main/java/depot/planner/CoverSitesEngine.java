@@ -111,7 +111,7 @@ final class CoverSitesEngine implements Engine {
   }
 
   private CoverCells cellsOf(Cut cut) {
-    return CoverCells.coarsest(context, cut).forRadius(radius);
+    return CoverCells.coarsest(context, cut, CountedDrops.byQueries(cut)).forRadius(radius);
   }
 
   /// Adds sites until an audit finds that they cover enough.

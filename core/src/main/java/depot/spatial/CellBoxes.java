@@ -20,6 +20,14 @@ public record CellBoxes(Space space, double[] corners, long[] weights, int[] par
   /// Where its greatest corner begins among them.
   public static final int HIGH = 2;
 
+  /// Cells of this level of the grid do not span the equator or the prime meridian.
+  public static final int COARSEST_LEVEL = 2;
+
+  /// Rounding keeps so many bits after the first in which a box's sides differ.
+  private static final int KEPT_BITS = 2;
+
+  private static final int FRACTION_BITS = 52;
+
   /// One box that holds every drop, of unknown weight.
   public static CellBoxes everywhere(Space space) {
     double[] box = {-space.limit(0), -space.limit(1), space.limit(0), space.limit(1)};
@@ -86,6 +94,43 @@ public record CellBoxes(Space space, double[] corners, long[] weights, int[] par
   public Points highs() {
     return new Points(space, corners)
         .select(IntStream.range(0, size()).map(i -> 2 * i + 1).toArray());
+  }
+
+  /// The corners of the box around the boxes `[from, to)`.
+  public double[] around(int from, int to) {
+    double[] box = Arrays.copyOfRange(corners, STRIDE * from, STRIDE * (from + 1));
+    for (int at = STRIDE * (from + 1); at < STRIDE * to; at += STRIDE) {
+      for (int low = 0, high = HIGH; low < HIGH; low++, high++) {
+        box[low] = Math.min(box[low], corners[at + low]);
+        box[high] = Math.max(box[high], corners[at + high]);
+      }
+    }
+    return box;
+  }
+
+  /// Slightly larger boxes, whose corners end in runs of equal bits. Each stays in the smallest cell
+  /// of the grid around it, so if it held all of that cell's drops it gains none.
+  public CellBoxes roundedOutwards() {
+    double[] wider = corners.clone();
+    for (int at = 0; at < wider.length; at += STRIDE) {
+      for (int axis = 0; axis < 2; axis++) {
+        int inner = at + axis + (wider[at + axis] < 0 ? HIGH : 0);
+        int outer = at + axis + (wider[at + axis] < 0 ? 0 : HIGH);
+        long near = Double.doubleToRawLongBits(wider[inner]);
+        long far = Double.doubleToRawLongBits(wider[outer]);
+        long differing = Long.highestOneBit(near ^ far);
+        if (differing > 1L << KEPT_BITS && differing < 1L << FRACTION_BITS) {
+          long rest = (differing >> KEPT_BITS) - 1;
+          wider[inner] = Double.longBitsToDouble(near & ~rest);
+          wider[outer] =
+              Math.clamp(Double.longBitsToDouble(far | rest), -space.limit(axis), space.limit(axis));
+          if (!space.allows(axis, wider[inner])) {
+            wider[inner] = corners[inner];
+          }
+        }
+      }
+    }
+    return new CellBoxes(space, wider, weights, parents);
   }
 
   /// Some of the boxes, each with its index here as its parent.

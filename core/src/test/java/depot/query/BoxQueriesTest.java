@@ -13,6 +13,7 @@ import depot.index.Segment;
 import depot.spatial.Area;
 import depot.spatial.CellBoxes;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -59,6 +60,28 @@ class BoxQueriesTest {
             + "0100000000000000"
             + "0000000000000040"
             + "000000000000f03f0000000000000040");
+  }
+
+  @Test
+  void roundedPivotsGiveTheSameCellsAndPackIntoAQuarterOfTheBytes() {
+    Points drops = new Points(PLANE, new SplittableRandom(1).doubles(200_000, -4, 4).toArray());
+    Points all = new Points(PLANE, CellBoxes.everywhere(PLANE).corners());
+    CellBoxes cells = new SplitBoxesQuery(all, new byte[] {2}).answer(snapshot(drops));
+    for (int query = 0; query < 3; query++) {
+      var halvings = new byte[cells.size()];
+      Arrays.fill(halvings, (byte) 4);
+      cells =
+          new SplitBoxesQuery(new Points(PLANE, cells.corners()), halvings).answer(snapshot(drops));
+    }
+    var plain = new PivotCellsQuery(cells.lows());
+
+    byte[] packed =
+        new PackedQuery<>(PLANE, new PivotCellsQuery(cells.roundedOutwards().lows())).encode();
+
+    assertThat(PartitionQuery.decode(ByteBuffer.wrap(packed)).answer(snapshot(drops)))
+        .usingRecursiveComparison()
+        .isEqualTo(plain.answer(snapshot(drops)));
+    assertThat(packed.length).isLessThan(plain.encode().length / 4);
   }
 
   @Test

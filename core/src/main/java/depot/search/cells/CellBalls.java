@@ -197,7 +197,7 @@ public final class CellBalls {
   }
 
   /// Where the smallest cell of the grid around some cells is halved.
-  private int firstOfUpperHalf(int from, int to) {
+  public int firstOfUpperHalf(int from, int to) {
     int level = splitLevel(from, to - 1);
     int low = from + 1;
     for (int high = to - 1; low < high; ) {
@@ -211,7 +211,7 @@ public final class CellBalls {
     return low;
   }
 
-  private int splitLevel(int a, int b) {
+  int splitLevel(int a, int b) {
     double[] corners = boxes.corners();
     return NestedGrid.splitLevel(corners, CellBoxes.STRIDE * a, corners, CellBoxes.STRIDE * b, 2);
   }

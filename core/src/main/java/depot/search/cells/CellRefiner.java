@@ -25,6 +25,9 @@ public record CellRefiner(BoxSource source) {
   /// Another query is not worth its trip once this share of the budget is used.
   private static final double FULL_SHARE = 0.8;
 
+  private static final int FINE_GROWTH_PER_QUERY = 64;
+  private static final double FINE_FULL_SHARE = 0.5;
+
   /// The lightest cells, which are never split, take at most about this share of the budget.
   private static final double STRAY_SHARE = 0.25;
 
@@ -56,6 +59,17 @@ public record CellRefiner(BoxSource source) {
               : cells.reach(cell) * Math.min(1, share * sites * HEAVY_CELLS_PER_SITE);
         },
         budget);
+  }
+
+  /// All the drops, as cells that suit any cover or capacity: a thousand times the density has ten
+  /// times the cells. It takes few queries, which ask about few boxes.
+  public CellBalls finely(Space space, int budget) {
+    return repeatedly(
+        coarsest(space),
+        (cells, cell) -> StrictMath.cbrt(cells.weight(cell) * cells.reach(cell)) * cells.reach(cell),
+        budget,
+        FINE_GROWTH_PER_QUERY,
+        FINE_FULL_SHARE);
   }
 
   /// Splits the cells that weigh more than a limit, the heaviest most.
@@ -140,15 +154,20 @@ public record CellRefiner(BoxSource source) {
   }
 
   private CellBalls repeatedly(CellBalls start, Priority priority, int budget) {
+    return repeatedly(start, priority, budget, MAX_GROWTH_PER_QUERY, FULL_SHARE);
+  }
+
+  private CellBalls repeatedly(
+      CellBalls start, Priority priority, int budget, int maxGrowth, double fullShare) {
     CellBalls cells = start;
-    for (int query = 0; query < MAX_QUERIES && cells.size() < FULL_SHARE * budget; query++) {
+    for (int query = 0; query < MAX_QUERIES && cells.size() < fullShare * budget; query++) {
       CellBalls coarse = cells;
       CellBoxes finer =
           split(
               coarse.boxes(),
               cell -> priority.of(coarse, cell),
               Math.min(
-                  budget, Math.max(MIN_CELLS_PER_QUERY, MAX_GROWTH_PER_QUERY * coarse.size())));
+                  budget, Math.max(MIN_CELLS_PER_QUERY, maxGrowth * coarse.size())));
       if (finer.size() == coarse.size()) {
         break;
       }

@@ -12,12 +12,12 @@ import depot.spatial.NestedGrid;
 import depot.spatial.Vec;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.BiPredicate;
 import java.util.function.DoubleSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /// Assigns counted cells to depots, within their capacities and a chord that only grows.
@@ -57,6 +57,7 @@ public final class BottleneckAssignment {
   private List<Cell> cells;
 
   private double chord;
+  private double goodEnoughChord;
   private long visits;
   private DoubleSupplier secondsLate = () -> 0;
 
@@ -73,6 +74,12 @@ public final class BottleneckAssignment {
   /// From the end of a span on, or from now if that is over, the chord grows less exact.
   public BottleneckAssignment dueBy(Scheduler span) {
     secondsLate = span.secondsLateFromNow();
+    return this;
+  }
+
+  /// It splits no cell to keep the chord below this one, since that may take a query.
+  public BottleneckAssignment contentWith(double longer) {
+    goodEnoughChord = longer;
     return this;
   }
 
@@ -147,7 +154,7 @@ public final class BottleneckAssignment {
             blockage.chordFor(shortfall, -1), spare > 0 ? blockage.chordForAllBut(spare) : enough);
     double wanted = Math.min(enough, needed * (1 + tolerance()));
     if (wanted <= chord * (1 + tolerance() / 2)
-        && enough > wanted
+        && enough > Math.max(wanted, goodEnoughChord)
         && splitOnRims(blockage, shortfall, tolerance())) {
       return true;
     }
@@ -202,7 +209,7 @@ public final class BottleneckAssignment {
           Cell cell = blockage.cells.get(i);
           double depth = chord + cell.reach() - blockage.chordToExit(i);
           // One that only touches counts too: at a chord of 0, nothing else bounds the next chord.
-          return cell.reach() > minReach && depth >= 0
+          return !cell.isIndivisible && cell.reach() > minReach && depth >= 0
               ? Math.max(Double.MIN_NORMAL, cell.weight() * Vec.square(depth / (2 * cell.reach())))
               : 0;
         });
@@ -224,7 +231,7 @@ public final class BottleneckAssignment {
   /// Replaces as many of some cells as there is room for by their parts. Says whether it did any.
   private boolean split(List<Cell> wanted) {
     int room = Math.max(0, problem.maxCells() - cells.size()) >> HALVINGS;
-    var chosen = new HashSet<>(wanted.subList(0, Math.min(room, wanted.size())));
+    var chosen = wanted.stream().filter(cell -> !cell.isIndivisible).limit(room).collect(Collectors.toSet());
     if (chosen.isEmpty()) {
       return false;
     }
@@ -240,12 +247,15 @@ public final class BottleneckAssignment {
     var all = new ArrayList<Cell>(cells.size() + parts.size());
     for (int at = 0, part = 0; at < cells.size(); at++) {
       int first = all.size();
+      int from = part;
       while (part < parts.size() && positions[parts.boxes().parents()[part]] == at) {
-        all.add(flow.addCell(parts, part++));
+        part++;
       }
-      if (all.size() == first) {
+      if (part - from < 2) {
+        cells.get(at).isIndivisible |= part > from;
         all.add(cells.get(at));
       } else {
+        IntStream.range(from, part).forEach(index -> all.add(flow.addCell(parts, index)));
         handDown(cells.get(at), all.subList(first, all.size()));
       }
     }

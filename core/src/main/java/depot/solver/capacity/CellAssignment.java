@@ -12,4 +12,14 @@ import java.util.List;
 public record CellAssignment(CellBoxes cells, Points sites, double chord, List<Row> rows) {
   /// @param weight in thousandths
   public record Row(int cell, int site, long weight) {}
+
+  /// The same in fewer cells, of which each is still within the chord of its sites.
+  public CellAssignment joinedWithinChord() {
+    return new CellJoiner(this, chord).run();
+  }
+
+  /// The same in the fewest cells. The drops are still within the chord, but the boxes may not be.
+  public CellAssignment joined() {
+    return new CellJoiner(this, Double.POSITIVE_INFINITY).run();
+  }
 }

@@ -28,6 +28,9 @@ final class CellFlow {
 
     final int index;
 
+    /// Whether it has come back whole from being split.
+    boolean isIndivisible;
+
     private Cell(CellBalls source, int index) {
       this.source = source;
       this.index = index;

@@ -24,6 +24,7 @@ import depot.query.NearestDropsQuery;
 import depot.query.NetQuery;
 import depot.query.OccupancyQuery;
 import depot.query.OutermostDropsQuery;
+import depot.query.PackedQuery;
 import depot.query.PartitionQuery;
 import depot.query.PartitionSnapshot;
 import depot.query.PivotCellsQuery;
@@ -111,6 +112,7 @@ public final class QueryTargets {
       queries.add(new SplitBoxesQuery(boxes, new byte[] {0, 14}));
       queries.add(new ShrinkBoxesQuery(boxes, new long[] {1, 2_000}));
       queries.add(new PivotCellsQuery(boxes));
+      queries.add(new PackedQuery<>(space, new PivotCellsQuery(boxes)));
       queries.add(
           new TripQuery(
               new TripAudit(

@@ -1,0 +1,119 @@
+package depot.query;
+
+import depot.geometry.Space;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Set;
+import java.util.zip.DataFormatException;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterInputStream;
+import java.util.zip.Inflater;
+
+/// A query about many boxes, in fewer bytes: each node of a tree sends it to all its children. Boxes
+/// in Z-order differ in few bits, once they are [rounded][depot.spatial.CellBoxes#roundedOutwards].
+@SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
+public record PackedQuery<R>(Space space, PartitionQuery<R> inner) implements PartitionQuery<R> {
+  private static final Set<QueryType> INNER_TYPES = Set.of(QueryType.PIVOT_CELLS, QueryType.TRIPS);
+  private static final int MAX_BYTES = 64 << 20;
+  private static final int LANES = BoxQuery.BOX_BYTES;
+
+  public PackedQuery {
+    QueryFields.require(INNER_TYPES.contains(inner.type()), "%s packed in %s", inner.type(), space);
+  }
+
+  /// The query itself, until all the nodes can unpack it.
+  public static <R> PartitionQuery<R> of(PartitionQuery<R> query, DropSource drops) {
+    return drops.formatLevel() < QueryType.PACKED.formatLevel()
+        ? query
+        : new PackedQuery<>(drops.space(), query);
+  }
+
+  @Override
+  public R answer(PartitionSnapshot snapshot) {
+    return inner.answer(snapshot);
+  }
+
+  @Override
+  public R emptyResult() {
+    return inner.emptyResult();
+  }
+
+  @Override
+  public R combine(R left, R right) {
+    return inner.combine(left, right);
+  }
+
+  @Override
+  public long maxResultBytes() {
+    return inner.maxResultBytes();
+  }
+
+  @Override
+  public boolean returnsSummary() {
+    return inner.returnsSummary();
+  }
+
+  @Override
+  public QueryType type() {
+    return QueryType.PACKED;
+  }
+
+  /// `length:4 zlib`, of the inner query's bytes in 32 lanes. Lane i has the bytes i, i + 32 and so
+  /// on, each less the one before.
+  @Override
+  public byte[] encode() {
+    byte[] plain = inner.encode();
+    var lanes = new byte[plain.length];
+    for (int lane = 0, to = 0; lane < LANES; lane++) {
+      for (int at = lane; at < plain.length; at += LANES) {
+        lanes[to++] = (byte) (plain[at] - (at < LANES ? 0 : plain[at - LANES]));
+      }
+    }
+    try (var deflater = new Deflater(Deflater.BEST_SPEED);
+        var deflated = new DeflaterInputStream(new ByteArrayInputStream(lanes), deflater)) {
+      byte[] packed = deflated.readAllBytes();
+      return type()
+          .header(space, Integer.BYTES + packed.length)
+          .putInt(plain.length)
+          .put(packed)
+          .array();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static PackedQuery<?> decode(ByteBuffer bytes, Space space) {
+    int length = bytes.getInt();
+    QueryFields.require(length > 0 && length <= MAX_BYTES, "%s bytes packed in %s", length, space);
+    var lanes = new byte[length + 1];
+    try (var inflater = new Inflater()) {
+      inflater.setInput(bytes);
+      int found = inflater.inflate(lanes);
+      QueryFields.require(found == length && inflater.finished(), "%s bytes of %s", found, length);
+    } catch (DataFormatException e) {
+      throw new IllegalArgumentException("a packed query is damaged", e);
+    }
+    var plain = new byte[length];
+    for (int lane = 0, from = 0; lane < LANES; lane++) {
+      for (int at = lane; at < length; at += LANES) {
+        plain[at] = (byte) (lanes[from++] + (at < LANES ? 0 : plain[at - LANES]));
+      }
+    }
+    QueryType.Header next = QueryType.Header.read(ByteBuffer.wrap(plain));
+    QueryFields.require(
+        next.space() == space && INNER_TYPES.contains(next.type()), "%s packed in %s", next, space);
+    return new PackedQuery<>(space, QueryType.decode(ByteBuffer.wrap(plain)));
+  }
+
+  @Override
+  public byte[] encodeResult(R result) {
+    return inner.encodeResult(result);
+  }
+
+  @Override
+  public R decodeResult(ByteBuffer bytes) {
+    return inner.decodeResult(bytes);
+  }
+}
