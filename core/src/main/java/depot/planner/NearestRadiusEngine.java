@@ -93,6 +93,7 @@ final class NearestRadiusEngine implements Engine {
   /// A search that is ready to run.
   ///
   /// @param audit of the draft's sites, or an estimate of one
+  /// @param isEstimate whether it is one
   /// @param auditSeconds how long that took
   /// @param tallySeconds how long the final audit should take
   private record Run(
@@ -100,6 +101,7 @@ final class NearestRadiusEngine implements Engine {
       Cut cut,
       NetFetcher nets,
       AuditFindings audit,
+      boolean isEstimate,
       boolean hurried,
       double auditSeconds,
       double tallySeconds,
@@ -109,6 +111,8 @@ final class NearestRadiusEngine implements Engine {
 
   /// Whether the search is for another planner, so that nothing follows it here.
   private boolean isHelping;
+
+  private SearchFocus focus = SearchFocus.BOTH;
 
   /// The end of that run, or of other planners' searches.
   ///
@@ -149,9 +153,8 @@ final class NearestRadiusEngine implements Engine {
     repair = null;
     context.best().forgetSites(start.cut().coverage());
     context.best().forgetBound();
-    isHelping = start.reason() == SearchStart.Reason.HELP;
     return switch (start.reason()) {
-      case SEARCH, HELP -> begin(start.cut(), start.pinSeconds());
+      case SEARCH -> begin(start.cut(), start.pinSeconds());
       case TAKEOVER ->
           resume(context.origin().inherited().orElseThrow(), start.cut(), start.pinSeconds());
       case RESTART -> {
@@ -164,13 +167,14 @@ final class NearestRadiusEngine implements Engine {
 
   /// Summarises, solves and audits on an early cut.
   private SearchTerms begin(Cut cut, double pinSeconds) {
-    boolean hurried = isHurried(cut);
-    if (hurried) {
-      drafts.hurry();
+    boolean skipsAudit = mayDoWithoutFirstAudit(cut);
+    boolean hurried = skipsAudit && isShort();
+    if (skipsAudit) {
+      drafts.hurry(hurried);
     }
     DraftPlan start = drafts.on(cut);
-    if (hurried && !start.searched()) {
-      NetFetcher cached = context.cachedNets(cut).noFinerThanCached();
+    if (skipsAudit && !start.searched()) {
+      NetFetcher cached = hurried ? context.cachedNets(cut).noFinerThanCached() : context.nets(cut);
       AuditFindings estimate = estimatedAudit(start, cached);
       var greedy = new Solution(start.sites(), estimate.radius());
       if (RadiusSearch.canStartAtOnce(
@@ -182,9 +186,27 @@ final class NearestRadiusEngine implements Engine {
             lateDrops.withoutLastPicks(start, cut), cut, cached, pinSeconds, Optional.of(estimate));
       }
     }
+    Optional<Solution> fitted =
+        isShort() ? lateDrops.fittedToNewPlaces(start, cut) : Optional.empty();
+    fitted.ifPresent(sites ->
+        endSearch(
+            new Searched(
+                start.withSites(sites.sites()),
+                sites.radius(),
+                Points.of(problem.space()),
+                noCertificate()),
+            cut));
     if (deadline.secondsLeft()
         <= Math.min(MIN_PINS_LEFT_TO_SEARCH * pinSeconds, MAX_SKIPPED_SECONDS)) {
       return SearchTerms.NO_SEARCH;
+    }
+    if (fitted.isPresent()) {
+      return prepare(
+          start.withSites(fitted.get().sites()),
+          cut,
+          context.coarselyUpdatedNets(cut),
+          pinSeconds,
+          Optional.empty());
     }
     boolean brief = start.searched() && deadline.secondsLeft() < MIN_SECONDS_TO_UPDATE_NETS;
     NetFetcher nets = brief ? context.coarselyUpdatedNets(cut) : context.nets(cut);
@@ -200,11 +222,10 @@ final class NearestRadiusEngine implements Engine {
     return deadline.secondsLeft() < HullSchedule.MAX_SHORT_SECONDS;
   }
 
-  /// Whether a fresh search is so short that it should start from remembered summaries. Bringing
-  /// them up to date and auditing greedy sites would take much of its time.
-  private boolean isHurried(Cut cut) {
-    return isShort()
-        && cut.clock().secondsLeft() > RefusalDeadline.PROMISED_GRACE_SECONDS / 2
+  /// Whether a fresh search is likely to anneal against remembered hulls, and so has no use for
+  /// good greedy sites or for their audit. A short one then takes its nets as they are, too.
+  private boolean mayDoWithoutFirstAudit(Cut cut) {
+    return cut.clock().secondsLeft() > RefusalDeadline.PROMISED_GRACE_SECONDS / 2
         && limit.origin().isEmpty()
         && question.factor() <= 1
         && !trips.wasAskedFor()
@@ -268,7 +289,17 @@ final class NearestRadiusEngine implements Engine {
       endSearch(new Searched(start, audit.radius(), audit.violators(), noCertificate()), cut);
       return SearchTerms.NO_SEARCH;
     }
-    run = new Run(start, cut, nets, audit, hurried, auditSeconds, tallySeconds, reserve);
+    run =
+        new Run(
+            start,
+            cut,
+            nets,
+            audit,
+            estimate.isPresent(),
+            hurried,
+            auditSeconds,
+            tallySeconds,
+            reserve);
     return terms;
   }
 
@@ -293,11 +324,12 @@ final class NearestRadiusEngine implements Engine {
     var searches =
         searches(
             run.start, run.audit.radius(), cut, run.nets, run.hurried ? holes.hurried() : holes);
-    searches.startWasAuditedIn(run.hurried ? run.tallySeconds : run.auditSeconds);
+    searches.startWasAuditedIn(run.isEstimate ? run.tallySeconds : run.auditSeconds);
     if (!trips.wasAskedFor()) {
-      searches.leaveLastAuditToCaller(run.hurried);
+      searches.leaveLastAuditToCaller(run.hurried || (run.isEstimate && !run.start.searched()));
     }
     searches.startSitesFrom(lateDrops.unchangedSites());
+    searches.focusOn(focus);
     siteCount = problem.k() - lateDrops.spareSites();
     try {
       searches.run(siteCount, scheduler);
@@ -322,6 +354,12 @@ final class NearestRadiusEngine implements Engine {
 
   private Certificate noCertificate() {
     return Certificate.none(problem.space());
+  }
+
+  @Override
+  public void helpWith(SearchFocus asked) {
+    isHelping = true;
+    focus = asked;
   }
 
   /// Shorter trips take half of the time, and are this planner's work alone.
