@@ -43,6 +43,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Fencing](decisions/fencing.md) | Two replicas promise to ignore the silent third, and the catalog records it, so that a restart need not wait |
 | [The fewest sites for a radius](decisions/fewest-sites.md) | A search over k, in rounds that grow longer |
 | [Finding solid discs](decisions/finding-discs.md) | A bitmap of occupied cells, and balls on a raster in a chart for each tile; the sweep stays for sparse drops |
+| [Fine cells on the planner](decisions/fine-cells.md) | A cover or a capacity on a large cluster searches cells that the planner keeps, and packs its last queries |
 | [The wait for the first plan](decisions/first-plan.md) | One pin, a remembered scale, and code that is compiled beforehand on real drops |
 | [Who enforces the five seconds](decisions/five-seconds.md) | The catalog's leader stamps every entry; a repeated audit reads only what is new |
 | [Upgrades that lose nothing](decisions/format-levels.md) | Stop at an unknown entry, and raise one level in the catalog once every member supports it |

@@ -19,8 +19,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /// Counts the drops in each of some boxes, and finds for each site the farthest and the nearest
-/// drop of the boxes that list it. Each box must hold a drop of the cut, so that the
-/// boxes alone show how far and how near those are at least, and most subtrees stay unopened.
+/// drop of the boxes that list it. Each box must hold a drop of the cut, so that the boxes alone
+/// show how far and how near those are at least, and most subtrees stay unopened.
 public final class TripAudit {
   /// @param boxes those that hold drops, ascending
   /// @param drops how many each holds

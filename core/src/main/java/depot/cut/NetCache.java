@@ -22,8 +22,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The merged nets that a planner keeps from one plan to the next, one for each level, so that it
-/// fetches only what is new; and with them its hulls, bitmaps and fine cells. Losing them
-/// costs time alone.
+/// fetches only what is new; and with them its hulls, bitmaps and fine cells. Losing them costs
+/// time alone.
 public final class NetCache {
   /// Past this much growth, fetching afresh costs little more than fetching the difference.
   private static final double MAX_GROWTH = 1.25;

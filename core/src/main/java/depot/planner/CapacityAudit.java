@@ -65,7 +65,8 @@ record CapacityAudit(CapacityCells on, CellAssignment assigned) {
     Cut cut = on.cut();
     Assignment assignment = published();
     CellBoxes cells = assigned.cells();
-    TripAudit.Result trips = cut.ask(PackedQuery.of(new TripQuery(tripAudit(assignment)), cut.drops()));
+    TripAudit.Result trips =
+        cut.ask(PackedQuery.of(new TripQuery(tripAudit(assignment)), cut.drops()));
     int[] starts = assignment.boxStarts();
     require(trips.boxes().length == starts.length - 1, "a box is empty");
     var drops = new long[assigned.sites().size()];
@@ -117,7 +118,8 @@ record CapacityAudit(CapacityCells on, CellAssignment assigned) {
   }
 
   private TripAudit tripAudit(Assignment assignment) {
-    CellBoxes boxes = CellBoxes.between(assignment.boxLows(), assignment.boxHighs()).roundedOutwards();
+    CellBoxes boxes =
+        CellBoxes.between(assignment.boxLows(), assignment.boxHighs()).roundedOutwards();
     return new TripAudit(
         assigned.sites(),
         new Points(boxes.space(), boxes.corners()),

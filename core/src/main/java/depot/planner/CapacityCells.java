@@ -62,7 +62,8 @@ record CapacityCells(
   /// A few cells with all the drops.
   ///
   /// @param earlier the limits of an earlier cut, if there was one
-  static CapacityCells coarsest(SearchContext context, Cut cut, CountedDrops drops, @Nullable CapacityLimits earlier) {
+  static CapacityCells coarsest(
+      SearchContext context, Cut cut, CountedDrops drops, @Nullable CapacityLimits earlier) {
     return of(context, cut, drops, drops.coarsest(), earlier, null);
   }
 
@@ -96,7 +97,8 @@ record CapacityCells(
         known == null || question.siting() instanceof Siting.AtDrops
             ? AllowedPlaces.of(question.siting(), cells, drops.refiner())
             : known;
-    return new CapacityCells(context, cut, drops, cells, drops.allowance(context.model()), limits, places);
+    return new CapacityCells(
+        context, cut, drops, cells, drops.allowance(context.model()), limits, places);
   }
 
   CapacityCells forSites(int newSites) {

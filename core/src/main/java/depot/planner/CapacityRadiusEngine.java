@@ -115,7 +115,8 @@ final class CapacityRadiusEngine implements Engine {
         start.isFinal()
             ? SearchTerms.NO_SEARCH
             : SearchTerms.reserving(
-                finalSteps.expectedSeconds(drops, FINAL_SHARE_OF_SUMMARY * context.timer().charge("summarise"))
+                finalSteps.expectedSeconds(
+                        drops, FINAL_SHARE_OF_SUMMARY * context.timer().charge("summarise"))
                     + context.secondsToPublish(start, PUBLISHING_SHARE));
     overtime =
         start.isFinal() ? CapacityOvertime.onFinalCut(context) : CapacityOvertime.forSites(context);

@@ -16,7 +16,9 @@ final class CapacityScoreEngine implements Engine {
 
   @Override
   public SearchTerms start(SearchStart start) {
-    CapacityCells on = CapacityCells.coarsest(context, start.cut(), CountedDrops.byQueries(start.cut()), null).forSites(0);
+    CapacityCells on =
+        CapacityCells.coarsest(context, start.cut(), CountedDrops.byQueries(start.cut()), null)
+            .forSites(0);
     keep(
         new AssignedCut(
             on,

@@ -69,7 +69,9 @@ final class CapacitySitesEngine implements Engine {
   @Override
   public SearchTerms start(SearchStart start) {
     Points kept = start.sites().get();
-    CapacityCells coarse = CapacityCells.coarsest(context, start.cut(), CountedDrops.byQueries(start.cut()), null).forChord(chord);
+    CapacityCells coarse =
+        CapacityCells.coarsest(context, start.cut(), CountedDrops.byQueries(start.cut()), null)
+            .forChord(chord);
     keep(
         new AssignedCut(
             coarse,

@@ -17,7 +17,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /// The counted cells of one cut, and the searches that work on them.
-record CoverCells(SearchContext context, Cut cut, CountedDrops drops, CellBalls cells, Allowance allowance) {
+record CoverCells(
+    SearchContext context, Cut cut, CountedDrops drops, CellBalls cells, Allowance allowance) {
   private static final int CELLS_PER_SITE = 100;
   private static final int MIN_CELLS = 4_096;
   private static final double MAX_GROWTH_BY_WEIGHT = 5;
@@ -77,7 +78,8 @@ record CoverCells(SearchContext context, Cut cut, CountedDrops drops, CellBalls 
 
   /// With the allowance that a later cut is unlikely to exceed.
   CoverCells withRoomForArrivals() {
-    return new CoverCells(context, cut, drops, cells, context.model().withRoomForArrivals(allowance, cut));
+    return new CoverCells(
+        context, cut, drops, cells, context.model().withRoomForArrivals(allowance, cut));
   }
 
   /// Some new sites, with their radius on this cut. Fine cells overstate it by about their reach,

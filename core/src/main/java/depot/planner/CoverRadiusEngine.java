@@ -82,7 +82,8 @@ final class CoverRadiusEngine implements Engine {
     return start.isFinal()
         ? SearchTerms.NO_SEARCH
         : SearchTerms.reserving(
-                finalSteps.expectedSeconds(on.drops(), AUDITS_RESERVED * context.timer().charge("audit"))
+                finalSteps.expectedSeconds(
+                        on.drops(), AUDITS_RESERVED * context.timer().charge("audit"))
                     + context.secondsToPublish(start, PUBLISHING_SHARE))
             .handingOver(on.withRoomForArrivals().allowance().uncovered());
   }
@@ -142,7 +143,8 @@ final class CoverRadiusEngine implements Engine {
   }
 
   private CoverCells startOn(Cut cut, CountedDrops drops, Points given, double known) {
-    CoverCells on = CoverCells.coarsest(context, cut, drops).forSites(k + context.fixed().size(), 1);
+    CoverCells on =
+        CoverCells.coarsest(context, cut, drops).forSites(k + context.fixed().size(), 1);
     Plan earlier = context.origin().earlier();
     Bound bound = best.bound();
     BoxWeights before =
@@ -157,7 +159,10 @@ final class CoverRadiusEngine implements Engine {
             .untimedScheduler()
             .compute(loop -> {
               if (before.radius() > 0) {
-                on.withRoomForArrivals().withQueries().boundSearch(k, again::add).proveAgainForK(before, loop);
+                on.withRoomForArrivals()
+                    .withQueries()
+                    .boundSearch(k, again::add)
+                    .proveAgainForK(before, loop);
               }
               return search.startFrom(given, k, known, loop);
             });

@@ -11,8 +11,9 @@ import java.util.zip.Deflater;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.Inflater;
 
-/// A query about many boxes, in fewer bytes: each node of a tree sends it to all its children. Boxes
-/// in Z-order differ in few bits, once they are [rounded][depot.spatial.CellBoxes#roundedOutwards].
+/// A query about many boxes, in fewer bytes: each node of a tree sends it to all its children.
+/// Boxes in Z-order differ in few bits, once they are
+/// [rounded][depot.spatial.CellBoxes#roundedOutwards].
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
 public record PackedQuery<R>(Space space, PartitionQuery<R> inner) implements PartitionQuery<R> {
   private static final Set<QueryType> INNER_TYPES = Set.of(QueryType.PIVOT_CELLS, QueryType.TRIPS);

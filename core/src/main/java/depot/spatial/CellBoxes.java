@@ -108,8 +108,8 @@ public record CellBoxes(Space space, double[] corners, long[] weights, int[] par
     return box;
   }
 
-  /// Slightly larger boxes, whose corners end in runs of equal bits. Each stays in the smallest cell
-  /// of the grid around it, so if it held all of that cell's drops it gains none.
+  /// Slightly larger boxes, whose corners end in runs of equal bits. Each stays in the smallest
+  /// cell of the grid around it, so if it held all of that cell's drops it gains none.
   public CellBoxes roundedOutwards() {
     double[] wider = corners.clone();
     for (int at = 0; at < wider.length; at += STRIDE) {
@@ -123,7 +123,8 @@ public record CellBoxes(Space space, double[] corners, long[] weights, int[] par
           long rest = (differing >> KEPT_BITS) - 1;
           wider[inner] = Double.longBitsToDouble(near & ~rest);
           wider[outer] =
-              Math.clamp(Double.longBitsToDouble(far | rest), -space.limit(axis), space.limit(axis));
+              Math.clamp(
+                  Double.longBitsToDouble(far | rest), -space.limit(axis), space.limit(axis));
           if (!space.allows(axis, wider[inner])) {
             wider[inner] = corners[inner];
           }

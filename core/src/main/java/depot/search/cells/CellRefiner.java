@@ -66,7 +66,8 @@ public record CellRefiner(BoxSource source) {
   public CellBalls finely(Space space, int budget) {
     return repeatedly(
         coarsest(space),
-        (cells, cell) -> StrictMath.cbrt(cells.weight(cell) * cells.reach(cell)) * cells.reach(cell),
+        (cells, cell) ->
+            StrictMath.cbrt(cells.weight(cell) * cells.reach(cell)) * cells.reach(cell),
         budget,
         FINE_GROWTH_PER_QUERY,
         FINE_FULL_SHARE);
@@ -166,8 +167,7 @@ public record CellRefiner(BoxSource source) {
           split(
               coarse.boxes(),
               cell -> priority.of(coarse, cell),
-              Math.min(
-                  budget, Math.max(MIN_CELLS_PER_QUERY, maxGrowth * coarse.size())));
+              Math.min(budget, Math.max(MIN_CELLS_PER_QUERY, maxGrowth * coarse.size())));
       if (finer.size() == coarse.size()) {
         break;
       }

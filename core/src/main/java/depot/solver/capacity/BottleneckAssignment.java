@@ -231,7 +231,8 @@ public final class BottleneckAssignment {
   /// Replaces as many of some cells as there is room for by their parts. Says whether it did any.
   private boolean split(List<Cell> wanted) {
     int room = Math.max(0, problem.maxCells() - cells.size()) >> HALVINGS;
-    var chosen = wanted.stream().filter(cell -> !cell.isIndivisible).limit(room).collect(Collectors.toSet());
+    var chosen =
+        wanted.stream().filter(cell -> !cell.isIndivisible).limit(room).collect(Collectors.toSet());
     if (chosen.isEmpty()) {
       return false;
     }
