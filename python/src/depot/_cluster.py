@@ -21,6 +21,7 @@ from depot import _area, _points, _removals
 from depot._errors import DepotError
 from depot._http import CONDITIONAL, Connection
 from depot._plan import Plan, Progress, site_records, warn_of_misplaced_depots
+from depot._stream import StreamSender
 
 # The other names that a cluster knows for a column of depots' codes.
 _CODE_HEADER = re.compile(
@@ -196,6 +197,14 @@ class Cluster:
             )
             raise DepotError(detail, 409, {"detail": detail})
         return saved["rowsBySender"].get(sender, 0)
+
+    def stream(self, partition: int, name: str, from_offset: int = 0) -> StreamSender:
+        """A sender for rows that have offsets, such as those of one partition of a Kafka topic.
+
+        `partition` and `name` must be the same in every run. `from_offset` is where the caller begins
+        to read: 0, or a `resume_offset` of an earlier run.
+        """
+        return StreamSender(self._connection, self.space, partition, name, from_offset)
 
     def _loads(self, partition: int, **filters: str) -> "list[dict[str, Any]]":
         """One page of a partition's loads."""

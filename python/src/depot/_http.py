@@ -15,7 +15,7 @@ import urllib.request
 from email.message import Message
 from urllib.parse import urlsplit
 
-from depot import _identity
+from depot import _identity, _keep_alive
 from depot._errors import TRANSIENT_STATUSES, DepotError, NoReply
 
 _FIRST_PAUSE_SECONDS = 0.05
@@ -55,8 +55,8 @@ class Connection:
         self._current = 0
         self._identity = _identity.parse(identity) if identity else None
         self._voting = threading.Lock()
-        tls = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=ca_file))
-        self._opener = urllib.request.build_opener(tls, _NoRedirects)
+        tls = _keep_alive.HttpsHandler(context=ssl.create_default_context(cafile=ca_file))
+        self._opener = urllib.request.build_opener(tls, _keep_alive.HttpHandler, _NoRedirects)
 
     def json(self, method, path, body=None, headers=None, timeout=10.0, expect=None):
         """The reply's JSON. A body that is not bytes is sent as JSON.

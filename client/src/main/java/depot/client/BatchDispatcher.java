@@ -23,7 +23,8 @@ final class BatchDispatcher {
   /// Batches with no known leader go to the first URL, and beyond this many at once to others too.
   private static final int MAX_DEMAND_AT_FIRST_URL = 32;
 
-  private static final int SAMPLED_NODES = 8;
+  /// Of a thousand leaders, one of so many has answered since a zone went.
+  private static final int SAMPLED_NODES = 32;
 
   /// @param lease present for a batch, and granted
   record Target(URI node, Optional<ConnectionPool.Lease> lease) {}
@@ -78,14 +79,18 @@ final class BatchDispatcher {
   /// For a leader that is unknown, unconfirmed, or has failed.
   private URI forwarder(Optional<URI> leader, Set<URI> failed) {
     Optional<URI> first =
-        Optional.of(failed)
-            .filter(_ -> failed.isEmpty() && leader.filter(nodes::isKnown).isEmpty())
-            .map(none -> nodes.choose(Optional.empty(), none));
-    if (first.filter(it -> pool.demandAt(it) < MAX_DEMAND_AT_FIRST_URL).isPresent()) {
+        failed.isEmpty() && leader.filter(nodes::isKnown).isEmpty()
+            ? Optional.of(nodes.choose(Optional.empty(), failed))
+                .filter(it -> pool.demandAt(it) < MAX_DEMAND_AT_FIRST_URL)
+            : Optional.empty();
+    if (first
+        .filter(it -> pool.demandAt(it) == 0 || nodes.hasAnsweredWithin(it, SILENCE))
+        .isPresent()) {
       return first.get();
     }
     List<URI> others = nodes.sample(SAMPLED_NODES, failed);
     return ready(others)
+        .or(() -> first)
         .or(() -> others.stream().min(Comparator.comparingInt(pool::demandAt)))
         .orElseGet(() -> nodes.choose(leader, failed));
   }

@@ -64,6 +64,6 @@ record BatchReceipt(BatchKey batch, long version, int drops, boolean restored, b
     }
     return batch.isForgotten()
         ? new SaveResult.Forgotten(version, drops)
-        : new SaveResult.Conflict(version);
+        : new SaveResult.Conflict(version, drops);
   }
 }

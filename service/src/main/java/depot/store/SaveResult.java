@@ -7,8 +7,8 @@ public sealed interface SaveResult {
   /// @param drops those of the batch alone
   record Saved(long version, int drops) implements SaveResult {}
 
-  /// The batch that made this version has the same id and other content.
-  record Conflict(long version) implements SaveResult {}
+  /// The batch that made this version has the same id and other content, of so many drops.
+  record Conflict(long version, int drops) implements SaveResult {}
 
   /// The part is kept, but counts for nothing until the others come.
   record Incomplete() implements SaveResult {}

@@ -75,7 +75,7 @@ class PartitionStoreTest {
       assertThat(rig.offer("" + version, same))
           .isEqualTo(new SaveResult.Saved(version, same.size()));
       assertThat(rig.offer("" + version, same.concat(same)))
-          .isEqualTo(new SaveResult.Conflict(version));
+          .isEqualTo(new SaveResult.Conflict(version, same.size()));
     }
   }
 
@@ -229,7 +229,7 @@ class PartitionStoreTest {
             .isEqualTo(new SaveResult.Saved(2, 210));
       }
       assertThat(rig.store.save(new BatchPart(rival, 0, 3), parts.getFirst()))
-          .isEqualTo(new SaveResult.Conflict(2));
+          .isEqualTo(new SaveResult.Conflict(2, 210));
       assertThat(rig.read(rig.store.pin().version())).contains(rig.expected(2));
       assertThat(StoreFixture.filesIn(rig.scratch))
           .noneMatch(file -> file.toString().endsWith("part"));

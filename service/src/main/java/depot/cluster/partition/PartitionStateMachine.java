@@ -544,8 +544,8 @@ final class PartitionStateMachine implements StateMachine, AutoCloseable {
         boolean replayed = isReplay(version, version > before, save.request());
         yield new PartitionReply(Kind.DONE, version, drops, 0, "", replayed, List.of());
       }
-      case SaveResult.Conflict(long version) ->
-          new PartitionReply(Kind.CONFLICT, version, 0, 0, "");
+      case SaveResult.Conflict(long version, int drops) ->
+          new PartitionReply(Kind.CONFLICT, version, drops, 0, "");
       case SaveResult.Forgotten(long version, int drops) ->
           new PartitionReply(Kind.FORGOTTEN, version, drops, 0, "");
       case SaveResult.Incomplete() -> INCOMPLETE;

@@ -269,14 +269,7 @@ public final class PartitionRoutes {
           outcome.replayed()
               ? acknowledge(call, partition, outcome).withHeader("Idempotent-Replayed", "true")
               : acknowledge(call, partition, outcome);
-      case CONFLICT ->
-          throw withShard(
-              outcome,
-              new ProblemException(
-                      409,
-                      "%s of partition %s was saved with other drops, as version %s. To change its places, weights or dates, retract it first, and then use a new id"
-                          .formatted(name, partition, outcome.version()))
-                  .with("version", outcome.version()));
+      case CONFLICT -> throw withShard(outcome, conflict(name, partition, outcome));
       case FORGOTTEN ->
           throw withShard(
               outcome,
@@ -292,6 +285,17 @@ public final class PartitionRoutes {
       case INCOMPLETE, REFUSED, UNKNOWN, NOT_LEADER, PASSED ->
           throw tryAgain(503, partition, outcome);
     };
+  }
+
+  /// A leader of release 0.3 does not say how many drops were saved.
+  private static ProblemException conflict(String name, int partition, PartitionReply outcome) {
+    ProblemException conflict =
+        new ProblemException(
+                409,
+                "%s of partition %s was saved with other drops, as version %s. To change its places, weights or dates, retract it first, and then use a new id"
+                    .formatted(name, partition, outcome.version()))
+            .with("version", outcome.version());
+    return outcome.drops() > 0 ? conflict.with("drops", outcome.drops()) : conflict;
   }
 
   /// A version is a shard's.

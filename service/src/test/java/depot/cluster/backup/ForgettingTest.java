@@ -88,7 +88,7 @@ class ForgettingTest {
     assertThat(save("one place", atOnePlace)).isInstanceOf(SaveResult.Forgotten.class);
     assertThat(save("large", large(1000))).isEqualTo(new SaveResult.Saved(3, LARGE));
     assertThat(save("later", at(2))).isEqualTo(new SaveResult.Saved(5, 1));
-    assertThat(save("later", at(3))).isEqualTo(new SaveResult.Conflict(5));
+    assertThat(save("later", at(3))).isEqualTo(new SaveResult.Conflict(5, 1));
     assertThat(retract("later", at(2))).isEqualTo(new RemovalResult.Removed(6, 1, false));
   }
 

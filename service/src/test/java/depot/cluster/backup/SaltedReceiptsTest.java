@@ -78,7 +78,7 @@ class SaltedReceiptsTest {
     salted = true;
 
     assertThat(save("c", 3)).isEqualTo(new SaveResult.Saved(3, 1));
-    assertThat(save("c", 4)).isEqualTo(new SaveResult.Conflict(3));
+    assertThat(save("c", 4)).isEqualTo(new SaveResult.Conflict(3, 1));
     assertThat(retract("a", 1)).isEqualTo(new RemovalResult.Removed(4, 1, true));
     assertThat(retract("c", 4)).isEqualTo(new RemovalResult.Conflict(3));
     assertThat(erase("e", 2)).isEqualTo(new RemovalResult.Removed(5, 1, true));

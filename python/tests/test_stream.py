@@ -1,0 +1,134 @@
+"""The sender for streams, against the cluster at $URL; and connections that are kept, against a stub."""
+
+import http.server
+import json
+import os
+import threading
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pandas
+
+import depot
+from depot import _stream
+
+IDENTITY = "aaaaaaaa-0000-0000-0000-000000000000"
+
+
+class StreamTest(unittest.TestCase):
+    def setUp(self):
+        self.cluster = depot.Cluster(os.environ["URL"])
+
+    def drops(self):
+        return self.cluster.plan(k=1, seconds=0).drops
+
+    def test_each_row_counts_once_however_it_is_read_again(self):
+        random = np.random.default_rng(1)
+        offsets = np.flatnonzero(random.random(12_000) < 0.8)
+        frame = pandas.DataFrame({"at": offsets, "lat": offsets / 1e3, "lon": 5.0, "kg": 1 + (offsets % 301 == 0)})
+        self.cluster.ingest([[1, 2]], 1, load="before the stream")
+        before, resume = self.drops(), 0
+        for end in [*range(900, 6_000, 900), None]:
+            resume = resume if end else 0
+            sender = self.cluster.stream(1, "orders", resume)
+            unread = frame[frame["at"].between(resume, end or 12_000)]
+            while len(unread):
+                size = random.integers(1, 400)
+                poll, unread = unread[:size], unread[size:]
+                sender.add(poll["at"], poll, weights="kg")
+                if random.random() < 0.5:
+                    sender.flush()
+            resume = sender.resume_offset
+        self.assertEqual(sender.flush(), offsets[-1] + 1)
+        self.assertEqual(self.drops() - before, len(frame))
+
+    def test_other_rows_and_bad_offsets_are_refused(self):
+        first = self.cluster.stream(1, "refusals")
+        first.add(0, [[1, 2], [3, 4]])
+        first.add([], [])
+        self.assertEqual(first.flush(), 2)
+        for offsets in (1, [5, 5], [2.0, 3.0], [7], -1):
+            with self.subTest(offsets), self.assertRaises(ValueError):
+                first.add(offsets, [[1, 2], [3, 4]])
+        with self.assertRaisesRegex(ValueError, "read it from 1000"):
+            self.cluster.stream(1, "refusals", 1234)
+        second = self.cluster.stream(1, "refusals")
+        second.add(0, [[1, 2]])
+        self.assertEqual(second.flush(), 0)
+        second.add(1, [[3, 5], [6, 7]])
+        with self.assertRaisesRegex(depot.DepotError, "other rows for its offsets 0 to 499"):
+            second.flush()
+
+    def test_the_ids_are_those_of_java(self):
+        self.assertEqual(_stream.batch_id("orders", 500, 1), "stream:orders:500:1:2609")
+
+
+class StubTest(unittest.TestCase):
+    def cluster(self, status=200, hang_up=False):
+        self.peers = peers = set()
+        self.arrived = arrived = threading.Semaphore(0)
+        self.answering = answering = threading.Event()
+        answering.set()
+
+        class Stub(http.server.BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1"
+
+            def answer(self):
+                sent = self.rfile.read(int(self.headers["Content-Length"] or 0))
+                if sent:
+                    peers.add(self.client_address)
+                    arrived.release()
+                    answering.wait()
+                drops = int.from_bytes(sent[6:10], "little")
+                body = json.dumps({"space": "geo", "partition": 0, "version": 1, "drops": drops}).encode()
+                self.send_response(status if sent else 200)
+                self.send_header("Depot-Identity", IDENTITY)
+                self.send_header("Content-Length", str(len(body)))
+                self.end_headers()
+                self.wfile.write(body)
+                self.close_connection |= hang_up
+
+            do_GET = do_PUT = answer
+
+            def log_message(self, *_):
+                pass
+
+        class Server(http.server.ThreadingHTTPServer):
+            request_queue_size = 64
+
+        server = Server(("127.0.0.1", 0), Stub)
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        self.addCleanup(server.server_close)
+        self.addCleanup(server.shutdown)
+        self.addCleanup(answering.set)
+        return depot.Cluster(f"http://127.0.0.1:{server.server_port}", retry_seconds=0, identity=IDENTITY)
+
+    def send_singly(self, cluster):
+        sender = cluster.stream(0, "a")
+        for offset in range(5):
+            sender.add(offset, [[1, 2]])
+            self.assertEqual(sender.flush(), offset + 1)
+
+    def test_batches_share_a_connection(self):
+        self.send_singly(self.cluster())
+        self.assertEqual(len(self.peers), 1)
+
+    def test_a_connection_that_the_node_has_closed_is_no_failure(self):
+        self.send_singly(self.cluster(hang_up=True))
+        self.assertEqual(len(self.peers), 5)
+
+    def test_rows_that_a_purge_has_forgotten_are_confirmed(self):
+        self.send_singly(self.cluster(410))
+
+    def test_it_pushes_back(self):
+        sender = self.cluster().stream(0, "a")
+        self.answering.clear()
+        with ThreadPoolExecutor(1) as pool:
+            adding = pool.submit(sender.add, 0, np.ones((20_000, 2)))
+            self.assertTrue(all(self.arrived.acquire(timeout=60) for _ in range(16)))
+            self.assertEqual((adding.done(), sender.confirmed_offset), (False, 0))
+            self.answering.set()
+            adding.result()
+        self.assertEqual(sender.flush(), 20_000)
+        self.assertEqual(len(self.peers), 16)

@@ -1,0 +1,93 @@
+package depot.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.client.PartitionClient;
+import depot.client.StreamSender;
+import depot.cluster.TestCluster;
+import depot.geometry.Drops;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StreamsIT {
+  private static final int OFFSETS = 12_000;
+
+  @TempDir Path directory;
+
+  /// A sender that is left without a flush goes on beside its successor, as one that was only
+  /// paused would.
+  @Test
+  void eachRowCountsOnceThoughSendersComeAndGoANodeDiesAndThePartitionSplits() throws IOException {
+    var random = new SplittableRandom(1);
+    try (var cluster =
+            TestCluster.up(
+                directory.resolve("cluster"), 3, 1, "--space", "geo", "--split-at", "64kB");
+        var connection = cluster.connect()) {
+      var client = new PartitionClient(connection);
+      long resume = 0;
+      for (int end = 600; end < OFFSETS; end += 600) {
+        var sender = new StreamSender(client, 0, "orders", resume);
+        read(sender, resume, end - random.nextInt(500), random);
+        resume = random.nextInt(4) == 0 ? resume : sender.resumeOffset();
+        if (end == OFFSETS / 2) {
+          cluster.awaitStatus(status ->
+              assertThat(status.partitions().getFirst().shards().orElse(List.of()))
+                  .hasSizeGreaterThan(1));
+          cluster.kill(cluster.nodes().getLast());
+        }
+      }
+      var last = new StreamSender(client, 0, "orders", 0);
+      read(last, 0, OFFSETS, random);
+      assertThat(last.flush()).isEqualTo(OFFSETS);
+
+      List<Long> saved = new ArrayList<>();
+      client.exportCurrent(
+          0,
+          page -> {
+            Drops rows = page.toDrops();
+            for (int row = 0; row < rows.size(); row++) {
+              double latitude = rows.places().coordinates()[rows.places().offset(row)];
+              LongStream.range(0, rows.count(row))
+                  .forEach(_ -> saved.add(Math.round(latitude * 1e3)));
+            }
+          });
+      assertThat(saved.stream().sorted())
+          .containsExactlyElementsOf(
+              LongStream.range(0, OFFSETS).filter(StreamsIT::exists).boxed().toList());
+    }
+  }
+
+  private static void read(StreamSender sender, long from, long to, SplittableRandom random)
+      throws IOException {
+    for (long offset = from; offset < to; offset++) {
+      if (exists(offset)) {
+        sender.add(offset, rowAt(offset));
+      }
+      if (random.nextInt(200) == 0) {
+        sender.flush();
+      }
+    }
+  }
+
+  private static boolean exists(long offset) {
+    return offset % 7 != 2 && (offset < 3_900 || offset > 4_600);
+  }
+
+  /// Few have a weight or a date, so that some batches have those columns and others do not.
+  private static Drops rowAt(long offset) {
+    Drops row =
+        Drops.weighted(
+            Points.of(Space.GEO, offset / 1e3, new SplittableRandom(offset).nextDouble()),
+            offset % 301 == 0 ? 2.5 : 1);
+    return offset % 401 == 0 ? row.on(LocalDate.of(2026, 1, 1)) : row;
+  }
+}
