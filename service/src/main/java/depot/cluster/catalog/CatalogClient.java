@@ -3,6 +3,7 @@ package depot.cluster.catalog;
 import depot.cluster.catalog.CatalogState.Command;
 import depot.cluster.catalog.CatalogState.Verdict;
 import depot.cluster.rpc.Backoff;
+import depot.cluster.rpc.Crowd;
 import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.LeaderSearches;
@@ -321,7 +322,7 @@ public final class CatalogClient implements Catalog {
           searches.noteAnswer(GroupId.CATALOG);
           return verdict;
         }
-        if (answer.isEmpty() && likelyLeader.equals(member)) {
+        if (likelyLeader.equals(member) && (answer.isEmpty() || isInCrowd())) {
           likelyLeader = "";
         }
         Optional<String> leader = answer.flatMap(Answer::leader);
@@ -390,6 +391,10 @@ public final class CatalogClient implements Catalog {
     return known.askedAtNanos - sinceNanos > 0 && !known.member.equals(member);
   }
 
+  private boolean isInCrowd() {
+    return Crowd.isCrowd(cache.map().nodeRecords().size());
+  }
+
   private boolean leads(String member, Deadline deadline) {
     return peers
         .tryCall(
@@ -407,7 +412,13 @@ public final class CatalogClient implements Catalog {
   /// This node may lead though the map does not list it: a move that was called off can end all the
   /// same. With single copies no listed node knows of it, and only this one can move the catalog
   /// back.
+  ///
+  /// In a crowd, a leader that answers stands alone, since to list a suspected member pings it.
   private List<String> likeliestFirst() {
+    String leader = likelyLeader;
+    if (isInCrowd() && !leader.isEmpty() && !peers.detector().isSuspected(leader)) {
+      return List.of(leader);
+    }
     List<String> members =
         Stream.of(
                 cache.map().member(likelyLeader).stream(),
