@@ -265,7 +265,11 @@ public final class ExportRoutes {
       throw PartitionRoutes.unavailable(partition);
     }
     if (reason.isPresent()) {
-      throw new ProblemException(409, reason.get()).with("version", pinned.versionOf(partition));
+      var refusal =
+          new ProblemException(409, reason.get()).with("version", pinned.versionOf(partition));
+      throw pinned.entries().size() == 1
+          ? refusal
+          : refusal.with("shards", pinned.entries().stream().map(ShardVersion::new).toList());
     }
     return pinned;
   }
