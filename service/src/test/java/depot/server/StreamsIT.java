@@ -28,9 +28,7 @@ class StreamsIT {
   @Test
   void eachRowCountsOnceThoughSendersComeAndGoANodeDiesAndThePartitionSplits() throws IOException {
     var random = new SplittableRandom(1);
-    try (var cluster =
-            TestCluster.up(
-                directory.resolve("cluster"), 3, 1, "--space", "geo", "--split-at", "64kB");
+    try (var cluster = TestCluster.up(directory.resolve("cluster"), 3, 1, "--space", "geo");
         var connection = cluster.connect()) {
       var client = new PartitionClient(connection);
       long resume = 0;
@@ -39,9 +37,7 @@ class StreamsIT {
         read(sender, resume, end - random.nextInt(500), random);
         resume = random.nextInt(4) == 0 ? resume : sender.resumeOffset();
         if (end == OFFSETS / 2) {
-          cluster.awaitStatus(status ->
-              assertThat(status.partitions().getFirst().shards().orElse(List.of()))
-                  .hasSizeGreaterThan(1));
+          cluster.split(0, 4);
           cluster.kill(cluster.nodes().getLast());
         }
       }
