@@ -33,6 +33,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /// Plans, exports and verification over partitions that split.
 @SuppressWarnings("NullAway.Init") // Each test starts a cluster of its own size.
@@ -152,23 +154,14 @@ class ShardedPlansIT {
     start(3);
     save(0, 50);
     save(1, 50);
-    cluster.down();
-    for (String node : cluster.nodes()) {
-      copy(rootOn(node), directory.resolve(node));
-    }
-    cluster.upAgain();
+    copyGroup(ShardId.root(0));
     client().save(0, "lost", Points.of(Space.GEO, 42.5, 1.5));
     cluster.split(0, 2);
     for (int batch = 0; batch < 10; batch++) {
       save(0, 50);
     }
     assertThat(planAndVerify("--seconds=0").coverage().drops()).isEqualTo(drops() + 1);
-    cluster.down();
-    for (String node : cluster.nodes()) {
-      DurableFiles.deleteTree(rootOn(node));
-      copy(directory.resolve(node), rootOn(node));
-    }
-    cluster.start(cluster.nodes().toArray(String[]::new));
+    putGroupBack(ShardId.root(0));
 
     cluster.awaitStatus(
         status -> assertThat(status.missingFor(MissingPartitions.Cause.LOSS)).containsExactly(0));
@@ -179,6 +172,54 @@ class ShardedPlansIT {
     save(0, 50);
     assertThat(planAndVerify("--seconds=0").coverage().drops()).isEqualTo(drops());
     cluster.awaitHealthy();
+  }
+
+  @Test
+  void aPartitionWhoseChildHasLostChangesCanBeExportedShardByShard() throws IOException {
+    start(3);
+    cluster.split(0, 2);
+    var child = new ShardId(0, 1);
+    copyGroup(child);
+    for (int batch = 0; batch < 10; batch++) {
+      save(0, 50);
+    }
+    Coverage cut = planAndVerify("--seconds=0").coverage();
+    putGroupBack(child);
+
+    String refusal =
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .ignoreExceptions()
+            .until(() -> get("drops"), it -> it.statusCode() == 409)
+            .body();
+
+    var left = new AtomicLong();
+    for (JsonNode shard : JsonMapper.shared().readTree(refusal).path("shards")) {
+      var entry =
+          new Coverage.Entry(
+              new ShardId(0, shard.path("shard").asInt()), shard.path("version").asLong(), 0, 0);
+      client().export(entry, 0, Long.MAX_VALUE, rows -> left.addAndGet(rows.count()));
+    }
+    assertThat(left)
+        .hasPositiveValue()
+        .hasValue(drops() - cut.entryOf(child).orElseThrow().drops());
+  }
+
+  private void copyGroup(ShardId shard) throws IOException {
+    cluster.down();
+    for (String node : cluster.nodes()) {
+      copy(groupOn(node, shard), directory.resolve(node));
+    }
+    cluster.upAgain();
+  }
+
+  private void putGroupBack(ShardId shard) throws IOException {
+    cluster.down();
+    for (String node : cluster.nodes()) {
+      DurableFiles.deleteTree(groupOn(node, shard));
+      copy(directory.resolve(node), groupOn(node, shard));
+    }
+    cluster.start(cluster.nodes().toArray(String[]::new));
   }
 
   private void start(int nodes, String... options) throws IOException {
@@ -264,8 +305,8 @@ class ShardedPlansIT {
     return "--url=" + cluster.url();
   }
 
-  private Path rootOn(String node) {
-    return Path.of(cluster.node(node).dir(), "groups", "partition-0");
+  private Path groupOn(String node, ShardId shard) {
+    return Path.of(cluster.node(node).dir(), "groups", "partition-" + shard.code());
   }
 
   private static void copy(Path from, Path to) throws IOException {
