@@ -6,7 +6,6 @@ import depot.cluster.archive.PlanArchive;
 import depot.cluster.archive.RecordCheck;
 import depot.cluster.archive.Requester;
 import depot.cluster.catalog.Catalog;
-import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
 import depot.cluster.jobs.BackgroundPlanner;
@@ -405,12 +404,8 @@ final class PlanningServices implements NodePurge.Planning, AutoCloseable {
   }
 
   private void wakeTree(Topology topology) {
-    // A planner of another zone would take over on other replicas.
-    if (topology.map().membersWith(NodeRole.PLANNER).stream()
-        .map(Member::id)
-        .filter(topology::isNear)
-        .limit(1)
-        .anyMatch(topology.self().id()::equals)) {
+    // Any planner may take over, or help.
+    if (topology.self().has(NodeRole.PLANNER)) {
       tree.keepAlive();
     }
   }

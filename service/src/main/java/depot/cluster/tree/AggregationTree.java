@@ -145,7 +145,9 @@ public final class AggregationTree {
             partitions,
             new QueryExecutor(queryThreads, cores, nanoClock),
             new QueryResultCache(nanoClock),
-            replies);
+            replies,
+            new HedgeBudget(),
+            new AtomicReference<>());
     this.withdrawals = new Withdrawals(peers);
     this.fanIn = fanIn;
     this.nanoClock = nanoClock;
@@ -519,7 +521,7 @@ public final class AggregationTree {
         Deadline retryUntil,
         Deadline deadline) {
       List<String> suspects =
-          operation instanceof TreeOperation.Pin
+          operation instanceof TreeOperation.Pin && owner.priority() != Priority.BACKGROUND
               ? nodesOf(tasks, caller.peers().detector()::isSuspected)
               : List.of();
 

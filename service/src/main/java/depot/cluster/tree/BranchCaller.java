@@ -1,5 +1,6 @@
 package depot.cluster.tree;
 
+import depot.cluster.catalog.ClusterMap;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionAccess;
 import depot.cluster.rpc.HeaderAndPayload;
@@ -17,9 +18,11 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +34,9 @@ record BranchCaller(
     PartitionAccess partitions,
     QueryExecutor executor,
     QueryResultCache cache,
-    ReplyMemory replies) {
+    ReplyMemory replies,
+    HedgeBudget hedges,
+    AtomicReference<@Nullable RelayTree> relays) {
   static final RpcMethod<
           HeaderAndPayload<TreeRequest.Header>, HeaderAndPayload<TreeResponse.Header>>
       GATHER =
@@ -75,6 +80,17 @@ record BranchCaller(
     // the next pin's new connection would be.
     boolean interrupts = !local && !(operation instanceof TreeOperation.Pin);
     return new Handle(() -> future.cancel(interrupts), () -> false);
+  }
+
+  /// Those of the current map.
+  RelayTree relays(int fanIn) {
+    ClusterMap map = topology.map();
+    RelayTree known = relays.get();
+    if (known == null || known.epoch != map.epoch()) {
+      known = new RelayTree(map, fanIn);
+      relays.set(known);
+    }
+    return known;
   }
 
   boolean isSelf(String node) {
@@ -153,7 +169,9 @@ record BranchCaller(
                 parent.suspects())
             .pack();
     var reply = peers.call(branch.node(), GATHER, request, deadline.timeLeft());
-    reply.header().failed().forEach(peers.detector()::suspect);
+    if (parent.owner().priority() != AggregationTree.Priority.BACKGROUND) {
+      reply.header().failed().forEach(peers.detector()::suspect);
+    }
     TreeResponse<R> response = TreeResponse.unpack(parent.operation(), reply);
     return response.withBytesMoved(response.bytesMoved() + request.sizeBytes() + reply.sizeBytes());
   }
