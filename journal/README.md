@@ -182,6 +182,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [`assign`, run file by file, overfilled depots in silence](bugs/assigned-file-by-file.md) | AN10 |
 | [The output of `assign` was read as more drops](bugs/assignment-with-codes-read-as-drops.md) | FI3 |
 | [An audit was too long for a message](bugs/audit-too-long-for-a-message.md) | TR3 |
+| [Background work at once](bugs/background-work-at-once.md) | Five planners' rehearsals kept one-core data nodes too busy to answer |
 | [A backup from before format levels was refused as damaged](bugs/backup-before-levels.md) | ST17 |
 | [A backup's directory was unsynced and open to all](bugs/backup-directory.md) | ST16, SE13 |
 | [A backup from a follower that was behind lacked a confirmed retraction](bugs/backup-from-a-stale-follower.md) | TB8 |

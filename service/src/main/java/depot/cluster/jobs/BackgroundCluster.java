@@ -20,7 +20,11 @@ import java.util.function.BooleanSupplier;
 ///
 /// @param busyHere whether this node is answering a question
 record BackgroundCluster(
-    AggregationTree tree, PlanArchive archive, PlannerClient planners, BooleanSupplier busyHere)
+    AggregationTree tree,
+    PlanArchive archive,
+    PlannerClient planners,
+    BackgroundTurns turns,
+    BooleanSupplier busyHere)
     implements BackgroundPlanner.Cluster {
 
   @Override
@@ -37,11 +41,13 @@ record BackgroundCluster(
   }
 
   @Override
-  public boolean isStandby() {
-    return !planners.peers().detector().unsuspected(planners.planners()).stream()
-        .filter(planners.topology()::isNear)
-        .limit(1)
-        .allMatch(planners.topology().self().id()::equals);
+  public boolean takeTurn(boolean queues) {
+    return turns.take(queues);
+  }
+
+  @Override
+  public void endTurn(double restSeconds, boolean keepsPlace) {
+    turns.end(restSeconds, keepsPlace);
   }
 
   @Override

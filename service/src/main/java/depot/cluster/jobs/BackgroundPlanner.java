@@ -8,6 +8,7 @@ import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.planner.DraftHandover;
+import depot.planner.PlanAttempts;
 import depot.planner.PlanOutcome;
 import depot.planner.PlanPublisher;
 import depot.planner.Planner;
@@ -17,6 +18,7 @@ import depot.search.Deadline;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleFunction;
@@ -31,7 +33,8 @@ import org.slf4j.LoggerFactory;
 /// only brings the summaries up to date, and runs the [BackgroundSearch]. See
 /// journal/decisions/no-cold-plans.md.
 ///
-/// It rests while little changes, waits for the end of a backfill, and stops for any question.
+/// It rests while little changes, waits for the end of a backfill and for its
+/// [turn][BackgroundTurns], backs off when the data nodes are slow, and stops for any question.
 ///
 /// One thread calls [#step] repeatedly.
 public final class BackgroundPlanner {
@@ -63,8 +66,22 @@ public final class BackgroundPlanner {
   /// One that gains no more than this over the last ran on compiled code.
   private static final double SETTLED_FACTOR_GAIN = 0.005;
 
-  /// A standby leaves the data nodes to the first planner for the length of this many rehearsals.
-  private static final int STANDBY_DELAY_REHEARSALS = 3;
+  /// A node that has just started leaves its replicas to recover for the length of this many
+  /// rehearsals.
+  private static final int START_DELAY_REHEARSALS = 3;
+
+  /// After work that a partition did not answer, all planners rest for the length of a rehearsal,
+  /// and twice as long after each further failure, up to this many.
+  private static final int MAX_BACKOFF_REHEARSALS = 16;
+
+  /// During a backfill, surveys pause for this many times as long as they take.
+  private static final int PAUSE_TO_SURVEY_RATIO = 20;
+
+  private static final PlanOutcome FAILED_ATTEMPT =
+      new PlanOutcome.Unavailable("the first attempt gave no plan", List.of());
+
+  /// One that has failed counts as this share of one.
+  private static final double FAILED_REHEARSAL_SHARE = 0.25;
 
   private static final double BRIEF_REHEARSAL_SHARE = 0.1;
   private static final int TYPICAL_SITES = 2_000;
@@ -94,8 +111,11 @@ public final class BackgroundPlanner {
     /// Each turn prefers other replicas, so that those which would take over are ready too.
     DropSource drops(int turn);
 
-    /// Whether questions go first to another planner of this zone, which asks the same replicas.
-    boolean isStandby();
+    /// See [BackgroundTurns#take].
+    boolean takeTurn(boolean queues);
+
+    /// See [BackgroundTurns#end].
+    void endTurn(double restSeconds, boolean keepsPlace);
 
     /// The plan that was published last, of any question.
     Optional<PlanListing> newestPlan() throws IOException;
@@ -134,8 +154,16 @@ public final class BackgroundPlanner {
   private @Nullable Coverage surveyed;
   private Deadline nextSurvey;
 
-  /// Whether the last step met a question.
+  /// Whether the last step met a question, or another planner's turn.
   private boolean yielded;
+
+  /// How many tasks in a row have failed.
+  private int failures;
+
+  /// Whether the task under way has, and by how long its plans were late.
+  private boolean failed;
+
+  private double lateSeconds;
 
   private Coverage refreshed = Coverage.NONE;
   private Deadline rest;
@@ -200,19 +228,15 @@ public final class BackgroundPlanner {
       expected = next;
       next.ifPresent(question -> memory.keepAlso(question.scope()));
       rehearseAgain(now);
-      if (cluster.isStandby()) {
-        nextSurvey = nextSurvey.endingAfter(STANDBY_DELAY_REHEARSALS * sizes.seconds());
-        return;
-      }
     }
     try {
       Question warm = expected.filter(Question::startsWarm).orElse(null);
       if (!settled) {
-        work(this::rehearse);
+        work(true, this::rehearse);
       } else if (isRefreshDue(now)) {
-        work(this::refresh);
+        work(true, this::refresh);
       } else if (warm != null && isSearchDue(warm)) {
-        work(stop -> search(warm, stop));
+        work(false, stop -> search(warm, stop));
       } else {
         postponed = Optional.empty();
       }
@@ -249,6 +273,7 @@ public final class BackgroundPlanner {
     double seconds = nextSurvey.secondsElapsed();
     Coverage before = surveyed;
     Coverage now = cluster.survey().orElse(null);
+    double took = nextSurvey.secondsElapsed() - seconds;
     if (now == null) {
       // A backfill may have kept the answer from coming in time.
       nextSurvey =
@@ -264,10 +289,15 @@ public final class BackgroundPlanner {
     dropsWereRemoved |= before != null && showsRemoval(now, before);
     if (before == null) {
       // This node has just joined, or is back: its replicas' recovery goes first.
-      nextSurvey = nextSurvey.endingAfter(STANDBY_DELAY_REHEARSALS * sizes.seconds());
+      nextSurvey = nextSurvey.endingAfter(START_DELAY_REHEARSALS * sizes.seconds());
       return Optional.empty();
     } else if (now.drops() > before.drops() * (1 + BACKFILL_GROWTH_PER_SECOND * seconds)) {
-      nextSurvey = after(Timing.Planning.BUSY_SURVEY_DELAY);
+      nextSurvey =
+          nextSurvey.endingAfter(
+              Math.clamp(
+                  PAUSE_TO_SURVEY_RATIO * took,
+                  Timing.Planning.BUSY_SURVEY_DELAY.toMillis() / 1e3,
+                  Timing.Planning.IDLE_SURVEY_DELAY.toMillis() / 1e3));
       return Optional.empty();
     }
     return Optional.of(now);
@@ -301,7 +331,35 @@ public final class BackgroundPlanner {
     search.wake();
   }
 
-  private void work(Task task) throws IOException, InterruptedException {
+  /// @param queues false for work that can wait for every other planner's
+  private void work(boolean queues, Task task) throws IOException, InterruptedException {
+    if (!cluster.takeTurn(queues)) {
+      yielded = true;
+      nextSurvey = nextSurvey.endingAfter(Timing.Planning.BUSY_SURVEY_DELAY.toMillis() / 1e3);
+      return;
+    }
+    failed = false;
+    lateSeconds = 0;
+    double restSeconds = 0;
+    try {
+      workUntilQuestion(task);
+      failures = failed ? failures + 1 : 0;
+      restSeconds =
+          failed
+              ? Math.min(Math.scalb(1.0, failures - 1), MAX_BACKOFF_REHEARSALS) * sizes.seconds()
+              : Math.min(lateSeconds, sizes.seconds());
+    } finally {
+      cluster.endTurn(restSeconds, queues && !failed);
+    }
+    if (failed) {
+      log.info("Background work has failed, and rests for {} s", restSeconds);
+    }
+    if (restSeconds > 0) {
+      nextSurvey = nextSurvey.endingAfter(nextSurvey.secondsElapsed() + restSeconds);
+    }
+  }
+
+  private void workUntilQuestion(Task task) throws IOException, InterruptedException {
     long purges = memory.purges();
     try (Watch watch = cluster.watch(postponed.filter(Deadline::passed).isPresent())) {
       if (!watch.sawQuestion()) {
@@ -346,14 +404,14 @@ public final class BackgroundPlanner {
                 likely.withSeconds(share * sizes.seconds()), null, DraftHandover.NONE, drops, stop);
     PlanOutcome outcome;
     try {
-      var _ = planFor.apply(0);
-      outcome = planFor.apply(1);
+      outcome = planFor.apply(0);
+      outcome = failed ? outcome : planFor.apply(1);
       // The first seldom gets as far as the finest summaries, and those matter most.
-      if (rehearsals > 0) {
+      if (rehearsals > 0 && !failed) {
         var _ = planFor.apply(BRIEF_REHEARSAL_SHARE);
       }
     } finally {
-      rehearsals += stop.getAsBoolean() ? full.fraction() : 1;
+      rehearsals += failed ? FAILED_REHEARSAL_SHARE : stop.getAsBoolean() ? full.fraction() : 1;
       settled = rehearsals >= MAX_REHEARSALS;
     }
     if (outcome instanceof PlanOutcome.Issued(Plan plan)
@@ -389,16 +447,26 @@ public final class BackgroundPlanner {
             sizes.heapBytes(),
             InstantSource.system(),
             turn);
-    PlanOutcome outcome =
-        planner.answer(
+    Deadline deadline = Deadline.after(question.seconds(), nanoClock).orWhen(stop);
+    // A second attempt would only add to the load that has made the first fail.
+    PlanAttempts attempts =
+        planner.begin(
             question.withThreads(Math.min(MAX_THREADS, sizes.cores())),
-            Deadline.after(question.seconds(), nanoClock).orWhen(stop),
+            deadline,
             earlier,
             _ -> {},
             drafts);
+    PlanOutcome outcome = attempts.next().orElse(FAILED_ATTEMPT);
+    if (!stop.getAsBoolean()) {
+      failed |= outcome instanceof PlanOutcome.Unavailable;
+      lateSeconds +=
+          question.seconds() == 0 ? 0 : Math.max(0, deadline.secondsElapsed() - question.seconds());
+    }
+    if (failed || question.seconds() >= sizes.seconds()) {
+      log.info("Timeline of a background plan: {}", attempts.timeline());
+    }
     if (outcome instanceof PlanOutcome.Issued(Plan plan) && question.seconds() >= sizes.seconds()) {
       log.info("A background plan of {} s reached factor {}", question.seconds(), plan.factor());
-      log.debug("Its steps were {}", plan.steps());
     }
     return outcome;
   }
@@ -418,6 +486,8 @@ public final class BackgroundPlanner {
       if (summaries.kinds() < rehearsedKinds) {
         rehearseAgain(refreshed);
       }
+    } else {
+      failed = !stop.getAsBoolean();
     }
   }
 

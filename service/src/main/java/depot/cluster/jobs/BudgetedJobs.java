@@ -144,7 +144,6 @@ public final class BudgetedJobs implements PlanJobServer.Work {
               help.request(),
               help.task(),
               help.focus(),
-              help.sharesReplicas(),
               watch.deadline().orWhen(watch::isHurried),
               Math.min(bytes, help.heapBytes()),
               help.seed(),

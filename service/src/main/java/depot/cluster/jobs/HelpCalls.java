@@ -35,8 +35,6 @@ final class HelpCalls {
 
   /// @param question as JSON, with no number of threads, which differs among planners
   /// @param threads the most that the user allows; 0 for any number
-  /// @param sharesReplicas another planner of the helper's zone has the task, and asks the same
-  ///   replicas
   record Start(
       String request,
       String asker,
@@ -45,8 +43,7 @@ final class HelpCalls {
       Coverage cut,
       int threads,
       SearchFocus focus,
-      Times times,
-      boolean sharesReplicas) {
+      Times times) {
     Start {
       Objects.requireNonNull(request, "request");
       Objects.requireNonNull(asker, "asker");

@@ -80,7 +80,7 @@ final class HelpClient implements HelpingPlanners {
     }
     byte[] question = json(task.question());
     var cut = new Coverage(task.cut().entries());
-    var searching = new ArrayList<>(List.of(topology.self()));
+
     List<Member> helpers = helpers();
     for (Member helper : helpers) {
       var start =
@@ -92,9 +92,7 @@ final class HelpClient implements HelpingPlanners {
               cut,
               threads,
               focusOf(helpers.indexOf(helper), helpers.size()),
-              times,
-              searching.stream().anyMatch(other -> other.zone().equals(helper.zone())));
-      searching.add(helper);
+              times);
       listener.asked(helper.id());
       Thread.startVirtualThread(() -> {
         Ending ending = Ending.GIVEN_UP;

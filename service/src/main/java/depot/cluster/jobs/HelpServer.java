@@ -173,7 +173,6 @@ final class HelpServer {
                     start.request(),
                     start.task(capacity.cores()),
                     start.focus(),
-                    start.sharesReplicas(),
                     deadline.orWhen(() -> !isRunning() || isForgotten()),
                     capacity.longSlotBytes(),
                     id.hashCode(),

@@ -85,8 +85,11 @@ public final class PlanJobRunner implements PlanJobServer.Work {
 
   /// What keeps this runner ready between questions.
   public BackgroundPlanner background(Topology topology, Peers peers, PlannerCapacity capacity) {
+    var planners = new PlannerClient(topology, peers);
+    var turns = new BackgroundTurns(planners, System::nanoTime);
+    turns.serve();
     return new BackgroundPlanner(
-        new BackgroundCluster(tree, archive, new PlannerClient(topology, peers), this::isBusy),
+        new BackgroundCluster(tree, archive, planners, turns, this::isBusy),
         memory,
         BackgroundPlanner.Sizes.of(capacity),
         System::nanoTime);
@@ -130,8 +133,8 @@ public final class PlanJobRunner implements PlanJobServer.Work {
     return outcome;
   }
 
-  /// Without summaries of many drops it would have to fetch them, which would slow any other
-  /// planner that asks the same replicas.
+  /// It declines without summaries of many drops. Fetching them would load the data nodes, and
+  /// leave it no time to be of use.
   @Override
   public HelpingPlanners.Ending help(PlanJobServer.Help help) {
     SearchTask task = help.task();
@@ -139,9 +142,7 @@ public final class PlanJobRunner implements PlanJobServer.Work {
     NetCache summaries = memory.summaries();
     NetCache ofScope =
         question.scope().equals(Scope.EVERYTHING) ? summaries : summaries.within(question.scope());
-    if (help.sharesReplicas()
-        && ofScope.kinds() == 0
-        && task.cut().drops() >= BackgroundPlanner.MIN_DROPS) {
+    if (ofScope.kinds() == 0 && task.cut().drops() >= BackgroundPlanner.MIN_DROPS) {
       return HelpingPlanners.Ending.GIVEN_UP;
     }
     log.info("Helping with request {}, for {}", help.request(), help.focus());

@@ -98,13 +98,11 @@ public final class PlanJobServer {
     default void onFullHeap(Consumer<String> listener) {}
   }
 
-  /// @param sharesReplicas see [HelpCalls.Start]
   /// @param drafts is given each better one
   public record Help(
       String request,
       SearchTask task,
       SearchFocus focus,
-      boolean sharesReplicas,
       Deadline deadline,
       long heapBytes,
       long seed,

@@ -16,8 +16,10 @@ import depot.plan.Question;
 import depot.plan.Scope;
 import depot.plan.Siting;
 import depot.planner.SearchDraft;
+import depot.query.CoveredResult;
 import depot.query.DropSource;
 import depot.query.LocalDropSource;
+import depot.query.PartitionQuery;
 import depot.query.PartitionSnapshot;
 import depot.search.Deadline;
 import depot.search.schedule.WorkClock;
@@ -26,6 +28,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
 import java.util.SplittableRandom;
 import java.util.concurrent.ForkJoinPool;
 import org.junit.jupiter.api.BeforeEach;
@@ -92,6 +95,31 @@ class BackgroundPlannerTest {
 
     cluster.questionOpen = false;
     assertThat(piecesOfWorkIn(2)).isPositive();
+  }
+
+  @Test
+  void itBeginsNothingAndSeldomSurveysDuringAnotherPlannersTurn() throws Exception {
+    cluster.save(DROPS);
+    cluster.anotherWorks = true;
+    assertThat(piecesOfWorkIn(60)).isZero();
+    assertThat(cluster.surveys).isLessThanOrEqualTo(5);
+
+    cluster.anotherWorks = false;
+    assertThat(piecesOfWorkIn(2)).isPositive();
+  }
+
+  @Test
+  void workThatFailsIsNotTriedAgainAtOnceAndRestsLongerEachTime() throws Exception {
+    cluster.save(DROPS);
+    cluster.answersNoQuery = true;
+
+    int pieces = piecesOfWorkIn(8);
+
+    assertThat(cluster.queries).isEqualTo(pieces);
+    assertThat(cluster.rests).startsWith(0.01, 0.02, 0.04, 0.08, 0.16, 0.16);
+    cluster.answersNoQuery = false;
+    assertThat(piecesOfWorkIn(60)).isPositive();
+    assertThat(prepared()).isPresent();
   }
 
   @Test
@@ -222,6 +250,10 @@ class BackgroundPlannerTest {
     int turns;
     volatile boolean questionOpen;
     boolean asksOnceWorkBegins;
+    boolean anotherWorks;
+    boolean answersNoQuery;
+    int queries;
+    final List<Double> rests = new ArrayList<>();
 
     void save(int drops) {
       double[] coordinates = new SplittableRandom(++version).doubles(2L * drops).toArray();
@@ -252,12 +284,47 @@ class BackgroundPlannerTest {
     public DropSource drops(int turn) {
       turns++;
       questionOpen = asksOnceWorkBegins;
-      return cut().drops();
+      return answersNoQuery ? silent(cut().drops()) : cut().drops();
+    }
+
+    private DropSource silent(DropSource drops) {
+      return new DropSource() {
+        @Override
+        public Space space() {
+          return PLANE;
+        }
+
+        @Override
+        public SortedSet<Integer> partitions() {
+          return drops.partitions();
+        }
+
+        @Override
+        public Coverage pin(Deadline deadline) {
+          return drops.pin(deadline);
+        }
+
+        @Override
+        public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline deadline) {
+          queries++;
+          return query.emptyCoveredResult();
+        }
+
+        @Override
+        public long bytesMoved() {
+          return 0;
+        }
+      };
     }
 
     @Override
-    public boolean isStandby() {
-      return false;
+    public boolean takeTurn(boolean queues) {
+      return !anotherWorks;
+    }
+
+    @Override
+    public void endTurn(double restSeconds, boolean keepsPlace) {
+      rests.add(restSeconds);
     }
 
     @Override

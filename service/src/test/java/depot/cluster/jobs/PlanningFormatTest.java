@@ -17,6 +17,7 @@ class PlanningFormatTest {
     FormatSamples.checkCodec("fetch from a helper", HelpCalls.Fetch.class);
     FormatSamples.checkCodec("news of a helper", HelpCalls.NewsHeader.class);
     FormatSamples.checkCodec("open request", OpenRequest.class);
+    FormatSamples.checkJson("background turns", BackgroundTurns.State[].class);
     FormatSamples.checkJson("requesters", Requester[].class);
     FormatSamples.checkJson("planner actions", PlanJobServer.Action[].class);
   }
