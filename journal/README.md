@@ -128,7 +128,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [One structure for storage, index and net](decisions/segments.md) | Drops in Z-order under the grid's own tree |
 | [Serving only from format level 4](decisions/serving-from-level-4.md) |  |
 | [Serving only from format level 6](decisions/serving-from-level-6.md) |  |
-| [Several planners on one question](decisions/several-planners.md) | Idle planners run the whole search on the same cut, and the best sites go with the best certificate |
+| [Several planners on one question](decisions/several-planners.md) | Idle planners run the search too, on the same cut, and the best sites go with the best certificate |
 | [Plans on distributions that the searches were not tuned to](decisions/shapes.md) | Twenty-one terrains; audits look sites up where they outnumber the drops |
 | [Partitions, shards and groups have different types](decisions/shard-types.md) | Each place that assumed one shard called `ShardId.only` or `asPartition`, which listed the work of splitting. Both are now deleted |
 | [Sharing a planner](decisions/sharing-a-planner.md) | Slots with a fixed share of the heap |

@@ -67,3 +67,14 @@ In run 3, partitions of 38 to 86 million drops took 143 to 419 s, and at most 1.
 - **`--capacity 2x` was refused after 70 s,** on a planner that had just restarted. It had fetched boxes for 35 s.
 - **A restarted planner takes questions at once,** though a standby is warm. In run 4 that gave 1.146.
 - **A dump of a node's threads crashed its JVM** (`jcmd Thread.dump_to_file`, Temurin 25.0.3).
+
+## The roofline with helping planners
+
+[Several planners](several-planners.md) has the runs behind these limits.
+
+| A fresh plan of ten seconds, k = 2,000 | The limit | What sets it |
+|---|---|---|
+| The radius | 36.70 km | 36.645 on eight threads, and four spare sites. Twice the time gains 0.03 |
+| The bound | 34.75 km | About 8.3 s on seven threads: ten, less the first pin, two queries, delivery and publication. Twice the time gains 0.13 or less |
+| The factor | 1.056 | Those two. Each second of pins and queries before the search costs 0.0005 |
+| The wait | 10 s | Only publication, about three trips between zones, follows the last search |
