@@ -3,7 +3,7 @@
 > Five planners' rehearsals kept one-core data nodes too busy to answer
 
 **Seen.** On 30 one-core machines with three nodes each, TLS and five planners, seven of eight plans were refused after the backfill. The machines stayed 80 to 95% busy with no client at all.
-The loop itself was in the transport and the tree: calls timed out, closed their connections, and caused handshakes and hedges. Background work fed it. In ten minutes the planners logged one finished rehearsal, with a factor of 2.03.
+The loop itself was in the transport and the tree: calls timed out, closed their connections, and caused handshakes and hedges. Background work fed it. The planners logged one finished rehearsal, with a factor of 2.03.
 
 **The planners' part.**
 

@@ -39,7 +39,7 @@
 | ... and one for the bound | 1.0561 | 0.0006 |
 | ... whose first stage the planner's own search makes needless | **1.0551** | 0.0009 |
 
-A cluster's four spare sites add 0.0014. A second more for the bound is worth about 0.0005 at this length, by the two rows above.
+A cluster's four spare sites add 0.0014. A second more for the bound is worth about 0.0007 at this length, by the two rows above.
 Going on during the last step gives it about one, and skipping the audit of greedy sites gives it that audit's time: 0.2 s on one machine. Neither was measured by itself.
 
 **So 1.055 is out of reach with spare sites on eight cores:** the limit is about 1.056. Ten minutes prove 1.047. [The solver's settings no longer matter](finding-discs.md), and what is left of the bound needs summaries four times as large.
@@ -77,7 +77,7 @@ In the two late plans the search was on time, and pins then took 8.9 and 6.0 s. 
 | A part of the map for each planner's bound | The gap between parts would lose about 1% of the weight, and three times the work gains 0.003. Estimated |
 | Deleting the standby | It still serves short questions, covers, capacities, roads, curves, and clusters with no idle planner |
 | Helpers that pre-empt what-ifs for the schedule | A long nightly plan would then leave the crowd one thread on every planner, to gain 0.003 |
-| An early audit, a pin in one trip, a search on a recent cut | Each would give the search under a second, or 0.0005. The bound's helpers now use the last step's time anyway |
+| An early audit, a pin in one trip, a search on a recent cut | Each would give the search under a second, or 0.0007. The bound's helpers now use the last step's time anyway |
 | `weighted` in the pin | Its query runs beside the final audit |
 
 ## Under faults
