@@ -44,6 +44,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Fencing](decisions/fencing.md) | Two replicas promise to ignore the silent third, and the catalog records it, so that a restart need not wait |
 | [The fewest sites for a radius](decisions/fewest-sites.md) | A search over k, in rounds that grow longer |
 | [Finding solid discs](decisions/finding-discs.md) | A bitmap of occupied cells, and balls on a raster in a chart for each tile; the sweep stays for sparse drops |
+| [Fine cells on the planner](decisions/fine-cells.md) | A cover or a capacity on a large cluster searches cells that the planner keeps, and packs its last queries |
 | [The wait for the first plan](decisions/first-plan.md) | One pin, a remembered scale, and code that is compiled beforehand on real drops |
 | [Who enforces the five seconds](decisions/five-seconds.md) | The catalog's leader stamps every entry; a repeated audit reads only what is new |
 | [Upgrades that lose nothing](decisions/format-levels.md) | Stop at an unknown entry, and raise one level in the catalog once every member supports it |
@@ -128,7 +129,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [One structure for storage, index and net](decisions/segments.md) | Drops in Z-order under the grid's own tree |
 | [Serving only from format level 4](decisions/serving-from-level-4.md) |  |
 | [Serving only from format level 6](decisions/serving-from-level-6.md) |  |
-| [Several planners on one question](decisions/several-planners.md) | Idle planners run the whole search on the same cut, and the best sites go with the best certificate |
+| [Several planners on one question](decisions/several-planners.md) | Idle planners run the search too, on the same cut, and the best sites go with the best certificate |
 | [Plans on distributions that the searches were not tuned to](decisions/shapes.md) | Twenty-one terrains; audits look sites up where they outnumber the drops |
 | [Partitions, shards and groups have different types](decisions/shard-types.md) | Each place that assumed one shard called `ShardId.only` or `asPartition`, which listed the work of splitting. Both are now deleted |
 | [Sharing a planner](decisions/sharing-a-planner.md) | Slots with a fixed share of the heap |
@@ -141,6 +142,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [The bound in a solid volume](decisions/solid-volumes.md) | Rows on a rotated lattice, weights fitted to soft balls, and one proof |
 | [Splitting a partition into shards](decisions/splitting-partitions.md) | A child remembers its ancestors' seals, and every cut checks them; a start needs no rule of its own |
 | [A standby for each planner](decisions/standby-planner.md) | It holds the latest draft in memory, and resumes on the lost planner's cut |
+| [A stream's rows count once, with no new state in the partitions](decisions/stream-sender.md) | Fixed ranges of offsets, each a chain of batches whose sizes a later sender learns from refusals |
 | [A replica's copy is streamed](decisions/streaming-a-copy.md) | A window of pieces that grows while they come quickly; old versions are left out only while writes wait |
 | [Which summary](decisions/summaries.md) | A grid net, whose error is the same in any tree, over farthest-point and a pruned r-net |
 | [An acknowledgment rests on three disks](decisions/three-disks.md) | Three replicas, or two and the catalog as their witness. So a start may miss a member, and one survivor can go on |
@@ -182,6 +184,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [`assign`, run file by file, overfilled depots in silence](bugs/assigned-file-by-file.md) | AN10 |
 | [The output of `assign` was read as more drops](bugs/assignment-with-codes-read-as-drops.md) | FI3 |
 | [An audit was too long for a message](bugs/audit-too-long-for-a-message.md) | TR3 |
+| [Background work at once](bugs/background-work-at-once.md) | Five planners' rehearsals kept one-core data nodes too busy to answer |
 | [A backup from before format levels was refused as damaged](bugs/backup-before-levels.md) | ST17 |
 | [A backup's directory was unsynced and open to all](bugs/backup-directory.md) | ST16, SE13 |
 | [A backup from a follower that was behind lacked a confirmed retraction](bugs/backup-from-a-stale-follower.md) | TB8 |
