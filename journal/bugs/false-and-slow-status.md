@@ -9,6 +9,7 @@
 | One call of 2 s decided that a node was unreachable, and so that its groups had no leader | The first wait is 1 s. A silent node is asked again for 3 s, unless its leaders miss it too, it is away, or its whole zone is silent |
 | The reports are of different moments, so a handover showed no leader | A group with a running majority is asked again |
 | A copy had to have *applied* every entry | It also counts if the leader of the latest term knows that it has synced all that is committed |
+| Under traffic the slower follower seldom has the *newest* committed entry, and its leader was asked only once. `ProceduresIT` failed a third time, on a follower that was two entries behind | It is enough to have synced what was applied when the survey began, and the leader is asked again too |
 | Under traffic most followers lag, so most nodes were asked up to five times more | In a crowd, only those for which no leader vouches |
 | Each subtree's first node collected from the others, so a silent zone cost a timeout for each level | The inner nodes are all from the asker's zone, and a silent zone has only leaves |
 

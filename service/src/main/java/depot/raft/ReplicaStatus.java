@@ -51,14 +51,16 @@ public record ReplicaStatus(
   ///   leader took over from it
   /// @param slow whether it has lately been slow to sync, and so should not lead
   /// @param holdsCommitted whether it has synced every committed entry. Release 0.3.0 does not say
+  /// @param syncedIndex the last entry that it has synced, likewise
   public record Follower(
       RaftMember peer,
       long lagEntries,
       Duration silence,
       boolean slow,
-      @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Boolean> holdsCommitted) {
+      @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Boolean> holdsCommitted,
+      @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> syncedIndex) {
     public Follower(RaftMember peer, long lagEntries, Duration silence, boolean slow) {
-      this(peer, lagEntries, silence, slow, Optional.empty());
+      this(peer, lagEntries, silence, slow, Optional.empty(), Optional.empty());
     }
   }
 

@@ -23,9 +23,9 @@ import java.util.stream.Stream;
 /// Counts each group's real copies, from the nodes' reports.
 ///
 /// A copy is a running replica that the group's leader has as a member, and that has applied all
-/// that any replica had when first asked, or that the leader knows to have synced every committed
-/// entry. A replica applies only what it has synced. Copies are counted by the machines on which
-/// the nodes say that they run, so an old map can only make the count too low.
+/// that any replica had when first asked, or that the leader knows to have synced that much, or
+/// every committed entry. A replica applies only what it has synced. Copies are counted by the
+/// machines on which the nodes say that they run, so an old map can only make the count too low.
 final class ReplicaCopies {
   private final CatalogMap map;
   private final Map<String, NodeReport> reports;
@@ -95,8 +95,9 @@ final class ReplicaCopies {
     return Optional.ofNullable(leaders.get(group));
   }
 
-  /// The nodes whose next report may be better, in order of name: those that lag, and those of a
-  /// group that has a running majority and no leader, as if it was just being handed over.
+  /// The nodes whose next report may be better, in order of name: those that lag, their leaders,
+  /// and those of a group that has a running majority and no leader, as if it was just being handed
+  /// over.
   ///
   /// @param orApplying also those that hold every entry, and have yet to apply some
   List<Member> unsettled(boolean orApplying) {
@@ -111,8 +112,12 @@ final class ReplicaCopies {
   private Stream<String> unsettled(GroupAssignment group, boolean orApplying) {
     GroupId id = group.group();
     if (leader(id).isPresent()) {
-      return group.target().stream()
-          .filter(node -> orApplying ? hasAppliedLess(id, node) : lags(id, node));
+      return Stream.concat(
+          group.target().stream()
+              .filter(node -> orApplying ? hasAppliedLess(id, node) : lags(id, node)),
+          leader(id)
+              .filter(_ -> group.target().stream().anyMatch(node -> lags(id, node)))
+              .stream());
     }
     List<String> running =
         group.hosts().stream().filter(node -> running(id, node).isPresent()).toList();
@@ -249,9 +254,15 @@ final class ReplicaCopies {
     return leader(group)
         .filter(leader -> status(group, leader).orElseThrow().term() == latestTerm)
         .filter(leader ->
-            leader.equals(node)
-                || asFollower(group, node).anyMatch(it -> it.holdsCommitted().orElse(false)))
+            leader.equals(node) || asFollower(group, node).anyMatch(it -> holdsEnough(group, it)))
         .isPresent();
+  }
+
+  /// Under traffic the slower follower seldom has the newest committed entry, however well it keeps
+  /// up. So what was committed when the survey began is enough.
+  private boolean holdsEnough(GroupId group, ReplicaStatus.Follower follower) {
+    return follower.holdsCommitted().orElse(false)
+        || follower.syncedIndex().orElse(-1L) >= requiredIndexes.getOrDefault(group, 0L);
   }
 
   private Optional<ReplicaStatus> running(GroupId group, String node) {

@@ -365,7 +365,8 @@ public final class RunningReplica {
                 Math.max(0, lag),
                 sender.timeSinceContact(),
                 sender.isFollowerSlow(),
-                Optional.of(holdsCommitted)));
+                Optional.of(holdsCommitted),
+                Optional.of(sender.acknowledgedIndex())));
       }
     }
     return new ReplicaStatus(

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
 
 /// The catalog on n0, n1 and n2. Each test says what a node reports in each round.
@@ -81,6 +82,37 @@ class CopySurveyTest {
     assertThat(missingBesideASlowFollower(2, true)).isOne();
   }
 
+  @Test
+  void soIsOneThatKeepsUpWithTrafficAFewEntriesBehindButNotOneThatIsStuck() {
+    assertThat(missingUnderTraffic(round -> 98 + 10 * round)).isZero();
+    assertThat(missingUnderTraffic(_ -> 98)).isOne();
+  }
+
+  /// Ten entries are committed in each round, and n2 applies none.
+  private long missingUnderTraffic(IntToLongFunction syncedInRound) {
+    rounds.clear();
+    return missing(
+        survey((node, round) -> {
+          if (!node.equals("n0")) {
+            return following(1, node.equals("n2") ? 5 : 100);
+          }
+          Optional<Long> synced = Optional.of(syncedInRound.applyAsLong(round));
+          List<Follower> followers =
+              List.of(
+                  new Follower(peers.get(1), 0, Duration.ZERO, false),
+                  new Follower(peers.get(2), 2, Duration.ZERO, false, Optional.of(false), synced));
+          return Optional.of(
+              new ReplicaStatus(
+                  Phase.LEADING,
+                  "",
+                  Optional.of(peers.getFirst()),
+                  peers,
+                  1,
+                  100 + 10L * round,
+                  followers));
+        }));
+  }
+
   private long missingBesideASlowFollower(long othersTerm, boolean holdsCommitted) {
     return missing(
         survey((node, _) ->
@@ -97,8 +129,10 @@ class CopySurveyTest {
   private Optional<ReplicaStatus> leading(long term, Duration silence, boolean holdsCommitted) {
     List<Follower> followers =
         List.of(
-            new Follower(peers.get(1), 0, Duration.ZERO, false, Optional.of(true)),
-            new Follower(peers.get(2), 0, silence, false, Optional.of(holdsCommitted)));
+            new Follower(
+                peers.get(1), 0, Duration.ZERO, false, Optional.of(true), Optional.empty()),
+            new Follower(
+                peers.get(2), 0, silence, false, Optional.of(holdsCommitted), Optional.empty()));
     return Optional.of(
         new ReplicaStatus(
             Phase.LEADING, "", Optional.of(peers.getFirst()), peers, term, 100, followers));
