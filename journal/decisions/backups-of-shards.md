@@ -38,6 +38,17 @@ The files cannot keep an unfinished erasure, so the node finishes it and takes t
 A shard with an open restore shows no seal, so no batch passes shard 0 and nothing splits. Its installation is the one decision. An abandonment races it in the same log, by skipping shard 0 to version 1, after which no image can be installed.
 If the abandonment wins, every child is emptied, and the tree stays. If it loses, every image is on the disks and has been checked, so it finishes the restore. Either way shard 0's load is closed last, so a failure leaves the restore unfinished.
 
+## Fault runs
+
+`PartitionRestoresTest` resends every batch, or abandons the restore, before each entry of each shard's log, and also finishes the restore before each step of an abandonment. It found that a check's reply had the shard's own state in place of the image's, so that no grandchild was installed. It fails without the skip to version 1, and without the recount.
+
+An independent tester's recorder ran twice on five nodes with shards of 64 kB, on a machine with five to eight runnable threads to a core:
+
+| Restore | Result |
+|---|---|
+| From the store, seed 901 | Its checks of shards held: 15 shards, 360 changes, 26 plans. But 70 s after the last fault two shards had no leader, with all three replicas following. Starved elections are the likely cause; that was not shown |
+| From files, interrupted, seed 902 | The restore ended, and the checks of shards held: 11 shards, 511 changes, 11 plans. Those have no rule of their own for a restore, so `ShardedBackupsIT` is the evidence that each id counts once |
+
 ## Wrong guesses
 
 - We meant an abandonment to close shard 0 first, and to tell the two outcomes apart by its seal. But the driver seals an empty root that has children, and a crash after that closing would have left the children's restores open for good.

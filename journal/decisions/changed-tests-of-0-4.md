@@ -71,3 +71,29 @@ A 410 must carry the first receipt. The judge had also excused any refused retra
 | `mixed`, seed 2, beside about 80 runnable threads | 25 faults, 200 plans, no loss and no wrong answer; 3,021 410s and 21 409s excused. **Promise 58 broken once:** an export took 6.2 s |
 
 The three missed time limits came on shared, overloaded cores. That is the likely cause, but no run on cores of its own has shown it.
+
+## The tests that changed with shards
+
+A second reader, who wrote the backups of shards, read every changed test from 31bf62f4 on but those of backups. Their author's neighbour read those, and found only signatures and fixtures. No test file was deleted.
+
+| Test | Change | Verdict |
+|---|---|---|
+| About 45 files | `ShardId` for an `int`, new constructor arguments, renamed commands, `removals()` and its siblings | The same. Compared statement by statement with those names taken out |
+| `SavedBatches`, `PlanCheck`, `PlanOrderCheck` | Go by shard | The same for a partition of one shard, and each shard's count is checked too. In a split partition no unanswered batch may fill a gap by the old rule |
+| `RecoveryCheck`, `CopyCountCheck` | Pass over children that are still opening | The same without splits. **A split that never opens would pass them;** only the count of splits in a trial notices |
+| `LastStepTimesTest` | Questions of 8 s or more leave a longer margin | As strict, for the new rule. The old figures are kept for 5 s |
+| `ForgettingTest`, the ledger's `may_be_gone` | A load's forgotten batch gets 410 | The test is stricter: other rows are refused too. The ledger excuses more, but only by the rule for plain batches, which is the documented one |
+| `PartitionStoreTest`, `SaltedReceiptsTest` | A conflict names the saved count | Stricter |
+| `NodeTlsTest` | A certificate out of its time exits with 1 | As strict, for the new code |
+| `EveryFieldForgedTest` | Forges a plan with shards, and exempts a shard's number | As strict: drops cannot show that number, as they cannot a version |
+| `LayersTest` | The verifier may read `ShardId` | Looser by one record, which a plan's entries now hold |
+| `ShardIdTest`, `RandomPartitionCommands` | A deleted method; only a root's samples are drawn | As strict. Every earlier sample is still drawn |
+| `LateRequestsIT` | Two more routes, and its proxy hides the leader | Stricter |
+| `AggregationTreeTest`, the zones of a query | The same assertions on a stopped clock | Read from its description alone. No hedge can then cross a zone, which is not its subject |
+| The reproductions of a power cut and a slow boot | `depot init`, and new types | Limits unchanged |
+
+Three more were changed by this reader, after a whole run:
+
+- Two planted bugs no longer fitted the code. `level-raised-too-early` edits the same call in its new method. `no-version-floor` silences the same check at publication, which is now a call.
+- `SimulationIT.everyPromiseHoldsWhileShardsSplit` wants over three splits, and seed 1 had three. A replay of a later build had five, and each shard was asked to split within 3.2 kB of the limit and sealed within five seconds: the traffic fills no more. Any change of the program changes the trace, so the count lay too near its guard.
+  The shards now have 6 kB in place of 16. The seeds, the traffic and the guard are as they were.

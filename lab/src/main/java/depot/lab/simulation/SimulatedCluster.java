@@ -51,7 +51,7 @@ final class SimulatedCluster {
       Duration repairDelay,
       long splitAtBytes) {
     /// A few dozen batches, so that a trial has about a dozen splits.
-    private static final long SMALL_SHARD_BYTES = 16_000;
+    private static final long SMALL_SHARD_BYTES = 6_000;
 
     /// In a crowd, the seeds hold the catalog, the first of them plan, and the others hold the
     /// data.

@@ -80,7 +80,7 @@ public enum PlantedBug {
       FaultSchedule.ROLLING_UPGRADE,
       Set.of(Promise.RECOVERS),
       new BytecodeEdit.Call(
-          "depot.cluster.membership.PlacementDriver", "place", "newestCommonTo", "newestOfAny"),
+          "depot.cluster.membership.PlacementDriver", "improve", "newestCommonTo", "newestOfAny"),
       new BytecodeEdit.Call(
           "depot.cluster.catalog.MapChange$RaiseFormatLevel",
           "applyTo",

@@ -24,7 +24,7 @@ public record ProgramVariant(boolean smallFiles, Optional<PlantedBug> sabotage) 
   private static final List<BytecodeEdit> SMALL_FILE_EDITS =
       List.of(
           new BytecodeEdit.Constant(
-              RAFT + "replica.CheckpointPolicy", "maintain", 16L << 20, 32L << 10),
+              RAFT + "replica.CheckpointPolicy", "logBytesWorthACheckpoint", 16L << 20, 32L << 10),
           new BytecodeEdit.Constant(
               RAFT + "ratis.RatisSettings", "configureForGroup", 4L << 20, 128L << 10));
 

@@ -27,7 +27,7 @@ public enum SimulatedBug {
   /// The catalog lists a plan that another has overtaken with newer versions.
   NO_VERSION_FLOOR(
       Promise.NEVER_BACK,
-      new BytecodeEdit.AlwaysEqual("depot.cluster.archive.PlanChain", "lowersAVersion")),
+      new BytecodeEdit.Call("depot.cluster.archive.PlanChain", "isAcceptable", "isBelow", "never")),
 
   /// A planner goes on without a partition that does not answer its pin.
   PARTIAL_UNASKED(

@@ -39,10 +39,12 @@ public final class SmallFileBuild {
   private static final List<BytecodeEdit> EDITS =
       List.of(
           new BytecodeEdit.Constant(
-              RAFT + "replica.CheckpointPolicy", "maintain", 16L << 20, 64L << 10),
+              RAFT + "replica.CheckpointPolicy", "logBytesWorthACheckpoint", 16L << 20, 64L << 10),
           new BytecodeEdit.Constant(
-              RAFT + "replica.CheckpointPolicy", "maintain", 1L << 20, 64L << 10),
-          // TRIM_DELAY is the only time of 10 s in that class.
+              RAFT + "replica.CheckpointPolicy", "logBytesWorthACheckpoint", 1L << 20, 64L << 10),
+          new BytecodeEdit.Constant(
+              RAFT + "replica.CheckpointPolicy", "logBytesWorthACheckpoint", 128L << 10, 64L << 10),
+          // For TRIM_DELAY. It shortens QUIET_INTERVAL too, which the equal sizes above make moot.
           new BytecodeEdit.Constant("depot.runtime.Timing$Checkpoints", "<clinit>", 10L, 1L),
           new BytecodeEdit.Constant(
               RAFT + "ratis.RatisSettings", "configureForGroup", 4L << 20, 4L << 10),
