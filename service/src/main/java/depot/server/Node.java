@@ -39,6 +39,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -59,6 +60,7 @@ public final class Node implements AutoCloseable {
         Optional<SSLContext> tls,
         Router router,
         Supplier<Crowd> crowd,
+        BooleanSupplier catalogIsStarting,
         PrometheusRegistry metrics)
         throws IOException {
       return new HttpServer(
@@ -66,7 +68,10 @@ public final class Node implements AutoCloseable {
           settings.credentials(),
           settings.allowedHosts(),
           HttpServer.Capacity.of(
-              heapBytes(), settings.self().has(NodeRole.PLANNER), new HubAddresses(crowd)),
+              heapBytes(),
+              settings.self().has(NodeRole.PLANNER),
+              new HubAddresses(crowd),
+              catalogIsStarting),
           tls,
           router,
           metrics);
@@ -120,11 +125,17 @@ public final class Node implements AutoCloseable {
                 settings.cluster(), self.id(), settings.credentials().secret(), tls));
     RpcRoute.addTo(router, transport);
     transport.setCrowd(crowdIn(Optional.empty()));
-    open(environment.listen(settings, tls, router, transport::crowd, metrics));
+    var catalogStart = new CatalogStart(settings.directory());
+    open(
+        environment.listen(
+            settings, tls, router, transport::crowd, catalogStart::isUnderWay, metrics));
     var directory = open(new NodeDirectory(settings.directory(), settings.cluster(), self.id()));
     log.info("{} listens at {}", self.id(), transport.url(self.endpoint()));
 
     MembershipTasks.Parts parts = findCluster(transport, directory, tls, router);
+    if (tls.isPresent()) {
+      catalogStart.watch(() -> parts.replicas().get(GroupId.CATALOG));
+    }
     router.setIdentity(parts.cache().map().identity());
     NodeServices services =
         open(

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -162,6 +163,7 @@ final class SimulatedCluster {
           Optional<SSLContext> tls,
           Router router,
           Supplier<Crowd> crowd,
+          BooleanSupplier catalogIsStarting,
           PrometheusRegistry metrics) {
         process.machine().listener = new SimulatedHttpServer(process, router, crowd, report);
         return () -> {};

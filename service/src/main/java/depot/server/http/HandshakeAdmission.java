@@ -4,9 +4,14 @@ import depot.runtime.Timing;
 import java.io.IOException;
 import java.nio.channels.SelectableChannel;
 import java.nio.channels.SocketChannel;
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.eclipse.jetty.io.SelectorManager;
 import org.eclipse.jetty.util.IO;
@@ -16,13 +21,23 @@ import org.eclipse.jetty.util.IO;
 ///
 /// It counts addresses, since they take turns. So a flood from one refuses nobody: behind a proxy
 /// or on loopback, a stranger shares its address with honest callers. Hubs always pass.
+///
+/// While its replica of the catalog starts, a node gives further addresses only a small share of
+/// its cores, so that the members reach one another first.
 final class HandshakeAdmission implements SelectorManager.AcceptListener {
   /// However slow the node has been, as in a pause for garbage collection.
   static final int ALWAYS_ADMITTED_ADDRESSES = 16;
 
+  /// Between two new addresses, the workers could make this many steps. Each address takes a few.
+  private static final int STEPS_PER_ADDRESS_WHILE_STARTING = 100;
+
   private final FairHandshakes handshakes;
   private final IntSupplier waitingToBeRead;
   private final Predicate<String> isHub;
+  private final BooleanSupplier catalogIsStarting;
+  private final LongSupplier nanoClock;
+  private final Set<String> admittedWhileStarting = new HashSet<>();
+  private long lastAdmittedNanos;
 
   /// The connections that the selector has yet to take, which no queue shows.
   private final Map<SelectableChannel, String> opening = new HashMap<>();
@@ -31,7 +46,13 @@ final class HandshakeAdmission implements SelectorManager.AcceptListener {
 
   /// @param waitingToBeRead how many addresses are
   HandshakeAdmission(
-      FairHandshakes handshakes, IntSupplier waitingToBeRead, Predicate<String> isHub) {
+      FairHandshakes handshakes,
+      IntSupplier waitingToBeRead,
+      Predicate<String> isHub,
+      BooleanSupplier catalogIsStarting,
+      LongSupplier nanoClock) {
+    this.catalogIsStarting = catalogIsStarting;
+    this.nanoClock = nanoClock;
     this.handshakes = handshakes;
     this.waitingToBeRead = waitingToBeRead;
     this.isHub = isHub;
@@ -48,17 +69,33 @@ final class HandshakeAdmission implements SelectorManager.AcceptListener {
     }
   }
 
-  private synchronized boolean admit(SelectableChannel channel, String address) {
+  synchronized boolean admit(SelectableChannel channel, String address) {
     int ahead =
         openingByAddress.size() + waitingToBeRead.getAsInt() + handshakes.addressesWaiting();
-    if (ahead >= ALWAYS_ADMITTED_ADDRESSES
-        && ahead >= handshakes.stepsIn(Timing.Http.MAX_HANDSHAKE_TURN_WAIT)
-        && !isHub.test(address)) {
+    boolean isLate =
+        ahead >= ALWAYS_ADMITTED_ADDRESSES
+            && ahead >= handshakes.stepsIn(Timing.Http.MAX_HANDSHAKE_TURN_WAIT);
+    boolean isStarting = catalogIsStarting.getAsBoolean();
+    if ((isLate || isStarting) && !isHub.test(address) && (isLate || !takeShare(address))) {
       return false;
     }
     opening.put(channel, address);
     openingByAddress.merge(address, 1, Integer::sum);
     return true;
+  }
+
+  private boolean takeShare(String address) {
+    if (admittedWhileStarting.contains(address)) {
+      return true;
+    }
+    long now = nanoClock.getAsLong();
+    if (admittedWhileStarting.size() >= ALWAYS_ADMITTED_ADDRESSES
+        && handshakes.stepsIn(Duration.ofNanos(now - lastAdmittedNanos))
+            < STEPS_PER_ADDRESS_WHILE_STARTING) {
+      return false;
+    }
+    lastAdmittedNanos = now;
+    return admittedWhileStarting.add(address);
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.http.UriCompliance;
@@ -57,16 +58,23 @@ public final class HttpServer implements AutoCloseable {
   /// @param clients the most connections of clients
   /// @param total the same with those of other nodes
   /// @param isHub tells by a caller's IP address whether it is a seed or a member of the catalog
-  public record Capacity(int clients, int total, Predicate<String> isHub) {
+  /// @param catalogIsStarting whether this node's own replica of the catalog is
+  public record Capacity(
+      int clients, int total, Predicate<String> isHub, BooleanSupplier catalogIsStarting) {
     static Capacity ofClients(int clients) {
-      return new Capacity(clients, MAX_CONNECTIONS, _ -> false);
+      return new Capacity(clients, MAX_CONNECTIONS, _ -> false, () -> false);
     }
 
-    public static Capacity of(long heapBytes, boolean planner, Predicate<String> isHub) {
+    public static Capacity of(
+        long heapBytes,
+        boolean planner,
+        Predicate<String> isHub,
+        BooleanSupplier catalogIsStarting) {
       return new Capacity(
           clientConnectionsFor(heapBytes, planner),
           Math.clamp(heapBytes / HEAP_BYTES_PER_PEER, MAX_CONNECTIONS, MAX_CONNECTIONS_WITH_PEERS),
-          isHub);
+          isHub,
+          catalogIsStarting);
     }
   }
 
@@ -131,7 +139,9 @@ public final class HttpServer implements AutoCloseable {
           new HandshakeAdmission(
               handshakes,
               () -> turns.map(StrangerTurns::addressesWaiting).orElse(0),
-              capacity.isHub()));
+              capacity.isHub(),
+              capacity.catalogIsStarting(),
+              System::nanoTime));
     }
     server.addConnector(connector);
     server.addBean(new NetworkConnectionLimit(capacity.total() + MAX_OPENING_CONNECTIONS, server));

@@ -31,6 +31,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLSocket;
@@ -90,7 +93,9 @@ class FairHandshakesTest {
         var listener =
             ServerSocketChannel.open()
                 .bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0))) {
-      var admission = new HandshakeAdmission(handshakes, () -> 0, _ -> hub.get());
+      var admission =
+          new HandshakeAdmission(
+              handshakes, () -> 0, _ -> hub.get(), () -> false, System::nanoTime);
       handshakes.add("first", mayEnd::join);
       for (int step = 0; step < 1_000; step++) {
         handshakes.add("one stranger", () -> {});
@@ -107,6 +112,32 @@ class FairHandshakesTest {
       hub.set(false);
       mayEnd.complete(null);
       await().atMost(TIMEOUT).until(() -> admits(admission, listener));
+    }
+  }
+
+  @Test
+  void aCatalogThatIsStartingAdmitsHubsAndAFewOthers() throws IOException {
+    var starting = new AtomicBoolean(true);
+    var nanos = new AtomicLong();
+    try (var handshakes = new FairHandshakes(1, _ -> false);
+        var channel = SocketChannel.open()) {
+      var admission =
+          new HandshakeAdmission(handshakes, () -> 0, "hub"::equals, starting::get, nanos::get);
+      Predicate<String> admits =
+          address -> {
+            boolean admitted = admission.admit(channel, address);
+            admission.onAccepted(channel);
+            return admitted;
+          };
+
+      assertThat(IntStream.range(0, 1_000).mapToObj(i -> "node " + i).filter(admits))
+          .hasSize(HandshakeAdmission.ALWAYS_ADMITTED_ADDRESSES);
+      assertThat(admits).accepts("hub", "node 0").rejects("operator");
+      nanos.addAndGet(Duration.ofSeconds(2).toNanos());
+      assertThat(admits.test("operator")).isTrue();
+      assertThat(admits.test("another")).isFalse();
+      starting.set(false);
+      assertThat(admits.test("another")).isTrue();
     }
   }
 

@@ -128,7 +128,12 @@ class NodePortTest {
     Router router = new Router().get("/healthz", _ -> HttpReply.json(200, "alive"));
     return (HttpServer)
         smallHeap.listen(
-            settings, Optional.empty(), router, () -> Crowd.NONE, new PrometheusRegistry());
+            settings,
+            Optional.empty(),
+            router,
+            () -> Crowd.NONE,
+            () -> false,
+            new PrometheusRegistry());
   }
 
   private Socket connect(HttpServer server) throws IOException {
