@@ -370,9 +370,12 @@ public final class Timing {
   public static final class Http {
     private Http() {}
 
-    /// A silent connection is closed after this long. Nodes close their own idle connections
-    /// sooner.
+    /// A silent connection is closed after this long.
     public static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
+
+    /// The same between two calls of another node, which closes it sooner itself. It spans all work
+    /// that recurs, and is less than the four minutes after which some networks forget a flow.
+    public static final Duration PEER_IDLE_TIMEOUT = Duration.ofSeconds(230);
 
     /// For a TLS handshake or a request's headers, which come before any credentials are checked.
     public static final Duration HEADER_TIMEOUT = Duration.ofSeconds(10);

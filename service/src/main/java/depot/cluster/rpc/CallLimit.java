@@ -2,6 +2,7 @@ package depot.cluster.rpc;
 
 import depot.raft.AdaptiveTimeout;
 import depot.runtime.Starvation;
+import depot.runtime.Timing;
 import depot.search.Deadline;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -27,8 +28,11 @@ import java.util.function.Supplier;
 /// A hub is spared further, since every node of the [Crowd] may be calling it: all methods together
 /// open one connection at a time, and none for a while after one was refused.
 final class CallLimit {
-  /// Less than the server's 30 s.
-  static final Duration IDLE_CONNECTION_LIFETIME = Duration.ofSeconds(20);
+  /// Less than the server's.
+  static final Duration IDLE_CONNECTION_LIFETIME = Timing.Http.PEER_IDLE_TIMEOUT.minusSeconds(20);
+
+  /// Of all methods together, under TLS. The second lets a ping pass a call.
+  private static final int MAX_HANDSHAKES = 2;
 
   private static final int MAX_OVERDUE = 2;
 
@@ -111,6 +115,7 @@ final class CallLimit {
   /// An estimate of the HTTP client's pool, which it does not show.
   private final Deque<Long> idleSinceNanos = new ArrayDeque<>();
 
+  private final boolean hasTls;
   private final Supplier<Crowd> crowd;
 
   /// The connections in a row that could not be opened.
@@ -120,7 +125,12 @@ final class CallLimit {
 
   /// @param adaptiveTimeout learns of slow handshakes and late replies
   /// @param crowd the one that surrounds this peer, or [Crowd#NONE]
-  CallLimit(AdaptiveTimeout adaptiveTimeout, Supplier<Crowd> crowd, LongSupplier nanoClock) {
+  CallLimit(
+      AdaptiveTimeout adaptiveTimeout,
+      boolean hasTls,
+      Supplier<Crowd> crowd,
+      LongSupplier nanoClock) {
+    this.hasTls = hasTls;
     this.crowd = crowd;
     this.mayConnectNanos = nanoClock.getAsLong();
     this.adaptiveTimeout = adaptiveTimeout;
@@ -163,11 +173,12 @@ final class CallLimit {
   private long nanosToWait(Lane lane) {
     long now = nanoClock.getAsLong();
     long nanos = isFull(lane) ? lane.nextTrialNanos - now : 0;
-    if (!crowd.get().isOneOfMany() || hasIdleConnection()) {
+    if (hasIdleConnection()) {
       return nanos;
     }
-    boolean connecting = lanes.values().stream().anyMatch(it -> !it.connecting.isEmpty());
-    return connecting ? Long.MAX_VALUE : Math.max(nanos, mayConnectNanos - now);
+    int allowed = crowd.get().isOneOfMany() ? 1 : hasTls ? MAX_HANDSHAKES : Integer.MAX_VALUE;
+    int connecting = lanes.values().stream().mapToInt(it -> it.connecting.size()).sum();
+    return connecting >= allowed ? Long.MAX_VALUE : Math.max(nanos, mayConnectNanos - now);
   }
 
   private boolean isFull(Lane lane) {

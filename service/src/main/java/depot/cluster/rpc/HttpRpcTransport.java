@@ -28,7 +28,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -37,6 +36,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
@@ -53,6 +53,9 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
   /// How long the caller waits for the reply, in milliseconds. It is a duration and not a time of
   /// day, so the nodes' clocks need not agree.
   public static final String TIMEOUT_HEADER = "Depot-Timeout-Millis";
+
+  /// By which the caller may [cancel][RunningCalls] the call. Release 0.3.0 sends none.
+  public static final String CALL_HEADER = "Depot-Call";
 
   /// The CRC-32C of the body, in a request and in a reply. TCP's checksum is weak, and a leader
   /// would store a damaged batch under a good checksum of its own.
@@ -77,9 +80,12 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
   /// The statuses for a caller without TLS, the secret or a certificate.
   private static final Set<Integer> REJECTED_CALLER = Set.of(400, 401, 403);
 
+  /// Many calls that are given up are about to end anyway.
+  private static final Duration CANCEL_DELAY = Duration.ofMillis(20);
+
   static {
     // A node may meet thousands of others.
-    System.getProperties().putIfAbsent("jdk.httpclient.connectionPoolSize", "256");
+    System.getProperties().putIfAbsent("jdk.httpclient.connectionPoolSize", "512");
     System.getProperties()
         .putIfAbsent(
             "jdk.httpclient.keepalive.timeout",
@@ -94,7 +100,8 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
   }
 
   /// The client reports no connections, but asks for a body's length only as it sends the headers.
-  private record WatchedBody(byte[] bytes, CallLimit.Call call) implements BodyPublisher {
+  private record WatchedBody(byte[] bytes, CallLimit.Call call, String id)
+      implements BodyPublisher {
     @Override
     public long contentLength() {
       call.noteConnected();
@@ -117,6 +124,10 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
   private final HttpClient client;
   private final AdaptiveTimeout adaptiveTimeout = new AdaptiveTimeout(System::nanoTime);
   private final Map<String, CallLimit> limitByAddress = new ConcurrentHashMap<>();
+  private final RunningCalls running = new RunningCalls();
+  private final String process = UUID.randomUUID() + "/";
+  private final AtomicLong calls = new AtomicLong();
+  private final boolean hasTls;
   private volatile String identity = "";
   private volatile Crowd crowd = Crowd.NONE;
 
@@ -132,13 +143,18 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
     this.self = self;
     this.secret = secret;
     this.proofs = secret.filter(_ -> tls.isEmpty()).map(SecretProof::new);
+    this.hasTls = tls.isPresent();
+    handlers.put(RunningCalls.CANCEL, (id, _) -> running.cancel(id));
+    // Otherwise each handshake begins with two key pairs, and uses one.
+    var oneKeyShare = new SSLParameters();
+    oneKeyShare.setNamedGroups(new String[] {"x25519"});
     this.client =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .proxy(HttpClient.Builder.NO_PROXY)
             .connectTimeout(Timing.Http.HEADER_TIMEOUT)
             .sslContext(tls.orElseGet(NoTls::new))
-            .sslParameters(new SSLParameters())
+            .sslParameters(oneKeyShare)
             .executor(threads)
             .build();
   }
@@ -158,6 +174,10 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
   /// From now on every call, in either direction, must carry this identity, except [#HELLO].
   public void setIdentity(UUID clusterIdentity) {
     identity = clusterIdentity.toString();
+  }
+
+  public RunningCalls running() {
+    return running;
   }
 
   public void setCrowd(Crowd latest) {
@@ -272,7 +292,7 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
       throw new RpcException(Kind.UNREACHABLE, call + ": it has just refused a connection");
     }
     CallLimit.Call inFlight = begun.orElseThrow(TimeoutException::new);
-    var body = new WatchedBody(request, inFlight);
+    var body = new WatchedBody(request, inFlight, process + calls.incrementAndGet());
     Duration timeout = deadline.timeLeft();
     // The request's own timeout would not cover a reply that stalls half way.
     var sent =
@@ -283,7 +303,7 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
           }
         };
     threads.execute(sent);
-    HttpResponse<byte[]> response = await(sent, inFlight, timeout, crowd.surrounds(node));
+    HttpResponse<byte[]> response = await(sent, node, method, body, timeout);
     if (knowsNoProofs(response)) {
       throw new RpcException.NoProofs(call);
     }
@@ -292,7 +312,10 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
 
   private CallLimit newLimit(RpcEndpoint node) {
     return new CallLimit(
-        adaptiveTimeout, () -> crowd.surrounds(node) ? crowd : Crowd.NONE, System::nanoTime);
+        adaptiveTimeout,
+        hasTls,
+        () -> crowd.surrounds(node) ? crowd : Crowd.NONE,
+        System::nanoTime);
   }
 
   private HttpResponse<byte[]> post(
@@ -301,6 +324,7 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
     URI uri = URI.create("%s/wire/%s/%s".formatted(url(node), node.node(), method));
     var request = HttpRequest.newBuilder(uri).POST(body);
     request.header(CLUSTER_HEADER, cluster + "/" + identity);
+    request.header(CALL_HEADER, body.id());
     request.header(CHECKSUM_HEADER, checksum(body.bytes()));
     request.header(TIMEOUT_HEADER, Long.toString(timeout.toMillis()));
     try {
@@ -343,7 +367,8 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
     for (boolean mayRepeat = true; ; mayRepeat = false) {
       String proof = proofs.orElseThrow().ofCall(challenge, subjectOf(path, digest));
       // With no challenge, it is sure to be refused.
-      request.POST(challenge.isEmpty() ? new WatchedBody(new byte[0], body.call()) : body);
+      request.POST(
+          challenge.isEmpty() ? new WatchedBody(new byte[0], body.call(), body.id()) : body);
       HttpResponse<byte[]> response =
           exchange(request.setHeader("Authorization", PROOF_SCHEME + proof));
       String receipt = response.headers().firstValue(RECEIPT_HEADER).orElse("");
@@ -392,41 +417,74 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
         kind, "%s: %s %s".formatted(call, response.statusCode(), reason(response)));
   }
 
-  /// To cancel a request closes its connection. So one that times out is left for as long as the
-  /// peer would wait for its headers, or longer where live peers have been slow: otherwise a slow
-  /// reply would cost a handshake, which makes the next slow. See
+  /// To cancel a request would close its connection, so one that is given up is [left][#leave].
+  /// Otherwise a slow reply would cost a handshake, which makes the next slow. See
   /// journal/bugs/handshakes-after-a-failure.md.
-  ///
-  /// @param toHub a short call to one is also left if it is cancelled
-  private <T> T await(Future<T> reply, CallLimit.Call call, Duration timeout, boolean toHub)
+  private <T> T await(
+      Future<T> reply, RpcEndpoint node, String method, WatchedBody body, Duration timeout)
       throws InterruptedException, ExecutionException, TimeoutException {
     Deadline deadline = Timeouts.after(timeout);
     Duration slow = adaptiveTimeout.stretch(Timeouts.SLOW_CALL);
-    boolean isLeft = toHub && timeout.compareTo(Timing.Http.HEADER_TIMEOUT) <= 0;
     try {
       while (true) {
         try {
           return reply.get(Timeouts.within(deadline, slow).toNanos(), TimeUnit.NANOSECONDS);
         } catch (TimeoutException e) {
           if (deadline.passed()) {
-            isLeft = true;
             throw e;
-          } else if (call.isConnecting()) {
+          } else if (body.call().isConnecting()) {
             throw new ExecutionException(
                 new TimeoutException("no connection in %s ms".formatted(slow.toMillis())));
           }
         }
       }
     } finally {
-      if (isLeft && !reply.isDone()) {
-        call.noteGivenUp();
+      if (!reply.isDone()) {
+        boolean toHub = crowd.surrounds(node);
+        if (deadline.passed() || toHub) {
+          body.call().noteGivenUp();
+        }
+        // A small call ends as soon by itself.
+        boolean needsCancel =
+            !deadline.passed()
+                && timeout.compareTo(toHub ? Timing.Http.HEADER_TIMEOUT : Timeouts.CALL) > 0
+                && !method.equals(RunningCalls.CANCEL);
         Duration grace = Collections.max(List.of(slow, Timing.Http.HEADER_TIMEOUT));
-        CompletableFuture.delayedExecutor(grace.toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
-            .execute(() -> reply.cancel(true));
-      } else {
-        reply.cancel(true);
+        threads.execute(() -> leave(reply, node, body, needsCancel, Timeouts.after(grace)));
       }
     }
+  }
+
+  /// Waits for a reply that nobody wants, and asks the callee to stop. The connection is closed
+  /// only if none comes in time, or the callee knows no such request.
+  private void leave(
+      Future<?> reply, RpcEndpoint node, WatchedBody body, boolean needsCancel, Deadline end) {
+    boolean mustAsk = needsCancel;
+    try {
+      for (Duration pause = CANCEL_DELAY;
+          !endsWithin(reply, mustAsk ? Timeouts.within(end, pause) : end.timeLeft())
+              && !end.passed();
+          pause = pause.multipliedBy(2)) {
+        if (mustAsk && !body.call().isConnecting()) {
+          // An empty reply: it has overtaken the request.
+          byte[] id = body.id().getBytes(UTF_8);
+          mustAsk = send(node, RunningCalls.CANCEL, id, end.timeLeft()).length == 0;
+        }
+      }
+    } catch (RpcException | InterruptedException _) {
+      // Closing the connection cancels it too.
+    } finally {
+      reply.cancel(true);
+    }
+  }
+
+  private static boolean endsWithin(Future<?> reply, Duration time) throws InterruptedException {
+    try {
+      var _ = reply.get(time.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (ExecutionException | TimeoutException _) {
+      // The outcome is of no interest.
+    }
+    return reply.isDone();
   }
 
   @Override

@@ -47,7 +47,11 @@ public final class RpcRoute {
       throw new ProblemException(403, "the request is not the one that its proof was made for");
     }
     try {
-      byte[] reply = handler.answer(request, deadline);
+      byte[] reply =
+          transport
+              .running()
+              .answer(
+                  call.header(HttpRpcTransport.CALL_HEADER).orElse(""), handler, request, deadline);
       if (reply.length > RpcTransport.MAX_MESSAGE_BYTES) {
         // The caller would cut it off, and take this node for a silent one.
         throw new IllegalStateException(

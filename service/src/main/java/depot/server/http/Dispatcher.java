@@ -2,6 +2,7 @@ package depot.server.http;
 
 import depot.formats.RequestIntegrity;
 import depot.runtime.Threads;
+import depot.runtime.Timing;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -152,6 +153,7 @@ final class Dispatcher extends Handler.Abstract {
             ? Caller.WITH_SECRET
             : credentials.identify(Optional.ofNullable(request.getHeaders().get("Authorization")));
     SlicedEndPoint socket = JettyHttpCall.socketOf(request);
+    socket.setIdleTimeout(Timing.Http.IDLE_TIMEOUT.toMillis());
     socket.requestBegan(caller);
     if (!caller.isAuthenticated()) {
       socket.paceStranger(headChars(request), strangers::awaitTurn);
@@ -196,7 +198,12 @@ final class Dispatcher extends Handler.Abstract {
     if (!betweenNodes(match) || !caller.unrestricted()) {
       limitSendBuffer(request);
     }
-    write(reusable ? reply : reply.withHeader("Connection", "close"), response, callback);
+    Callback sent =
+        betweenNodes(match) && caller.unrestricted()
+            ? Callback.from(
+                () -> socket.setIdleTimeout(Timing.Http.PEER_IDLE_TIMEOUT.toMillis()), callback)
+            : callback;
+    write(reusable ? reply : reply.withHeader("Connection", "close"), response, sent);
   }
 
   private Router.Match withPreconditions(Router.Match match, Request request, List<String> path) {

@@ -2,6 +2,7 @@ package depot.server.http;
 
 import depot.runtime.Threads;
 import depot.runtime.Timing;
+import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -50,6 +51,7 @@ public final class HttpServer implements AutoCloseable {
   private final AccessLog accessLog = new AccessLog(LoggerFactory.getLogger(AccessLog.class)::info);
   private final FairHandshakes handshakes;
   private final RefusalPacer strangers = new RefusalPacer(Integer.MAX_VALUE);
+  private final Counter opened;
   private final Server server;
   private final ServerConnector connector;
 
@@ -124,6 +126,12 @@ public final class HttpServer implements AutoCloseable {
           "refusing to listen on %s without a cluster secret: set DEPOT_SECRET or give --secret-file"
               .formatted(address.getHostString()));
     }
+    opened =
+        Counter.builder()
+            .name("depot_http_connections_total")
+            .help("Connections accepted, each of which costs a handshake under TLS")
+            .withoutExemplars()
+            .register(metrics);
     var threads = new QueuedThreadPool(16, 2);
     threads.setName("http");
     threads.setVirtualThreadsExecutor(Threads.virtualPerTask("http-request"));
@@ -220,6 +228,7 @@ public final class HttpServer implements AutoCloseable {
           @Override
           protected void onEndPointOpened(EndPoint socket) {
             super.onEndPointOpened(socket);
+            opened.inc();
             table.opened(socket);
           }
 
@@ -250,6 +259,10 @@ public final class HttpServer implements AutoCloseable {
 
   long strangersPaced() {
     return strangers.turnsGiven();
+  }
+
+  public long connectionsOpened() {
+    return opened.getLongValue();
   }
 
   public int port() {

@@ -14,7 +14,7 @@ class CallLimitTest {
   private final AtomicLong nanos = new AtomicLong();
   private final AdaptiveTimeout timeouts = new AdaptiveTimeout(nanos::get);
   private Crowd crowd = Crowd.NONE;
-  private final CallLimit limit = new CallLimit(timeouts, () -> crowd, nanos::get);
+  private final CallLimit limit = new CallLimit(timeouts, false, () -> crowd, nanos::get);
 
   @Test
   void aBurstOpensOneConnectionAndDoublesThemAsTheyAreMade() throws InterruptedException {

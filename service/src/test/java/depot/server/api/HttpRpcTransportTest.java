@@ -34,6 +34,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -173,6 +175,34 @@ class HttpRpcTransportTest {
         assertThat(reused.join()).isTrue();
       }
     }
+  }
+
+  @Test
+  void aCancelledCallStopsItsHandlerAndKeepsItsConnection() throws InterruptedException {
+    var begun = new Semaphore(0);
+    var stopped = new Semaphore(0);
+    callee.handle(
+        "until-cancelled",
+        (request, deadline) -> {
+          begun.release();
+          while (!deadline.passed()) {
+            Thread.sleep(1);
+          }
+          stopped.release();
+          return request;
+        });
+
+    for (int call = 0; call < 20; call++) {
+      Thread waiting =
+          Thread.startVirtualThread(
+              () -> failure(caller, endpoint, "until-cancelled", Duration.ofHours(1)));
+      begun.acquire();
+      waiting.interrupt();
+      assertThat(stopped.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
+      waiting.join();
+    }
+
+    assertThat(server.connectionsOpened()).isLessThan(10);
   }
 
   /// Besides the first two, one call goes after each pause of the back-off.
