@@ -16,11 +16,11 @@ The work itself is small. Each of 3,000 nodes needs one handshake with each seed
 | A tree of relays for the catalog's commands | The only design in which no node has thousands of callers. It puts two one-core machines, and their pauses, into every write while a zone is away. Not built |
 | Send marks to the nearest member, which merges and forwards them | Spreads the calls over three members, but a paused follower would then delay writes, and it needs a format level. Not built |
 | Take pins out of the log | Changes what a pin proves, and leaves the batches' marks |
-| **A share for each node, refusal at the hub, merging at the leader** | No new format, and below 100 nodes no pause is added |
+| **A share for each node, refusal at the hub, merging at the leader** | No new format, and below 50 nodes no pause is added |
 
 ## What was built
 
-A *hub* is a seed or a member of the catalog, and a *crowd* is 100 nodes or more (`Crowd`).
+A *hub* is a seed or a member of the catalog, and a *crowd* is 50 nodes or more (`Crowd`).
 
 | Part | What it removes |
 |---|---|

@@ -17,8 +17,10 @@ import depot.raft.FenceRecord;
 import depot.raft.FenceRegistry;
 import depot.raft.RaftMember;
 import depot.raft.WitnessRecord;
+import depot.runtime.Starvation;
 import depot.runtime.Timing;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -46,6 +48,11 @@ record PartitionFences(
 
   /// A last copy waits only this part of the repair delay, if others miss its peers too.
   private static final int LAST_COPY_DELAY_DIVISOR = 10;
+
+  private static final int MAX_DELAYS_IF_STARVED = 4;
+
+  /// In one call. A starved node would otherwise call every other.
+  private static final int MAX_TARGETS_TRIED = 8;
 
   @Override
   public boolean mayFence() {
@@ -118,12 +125,21 @@ record PartitionFences(
     if (!removed && silence.compareTo(repairDelay.dividedBy(LAST_COPY_DELAY_DIVISOR)) < 0) {
       return Optional.empty();
     }
+    // What a starved node hears proves little, so it relies on others for longer.
+    Duration ownDelay =
+        Collections.min(
+            List.of(
+                Starvation.OF_PROCESS.stretch(repairDelay),
+                repairDelay.multipliedBy(MAX_DELAYS_IF_STARVED)));
+    boolean isEarly = !removed && silence.compareTo(ownDelay) < 0;
     if (removed || silence.compareTo(repairDelay) >= 0) {
-      records.stream().filter(record -> !record.away()).forEach(this::reportSilent);
+      records.stream()
+          .filter(record -> !record.away())
+          .filter(record -> !isEarly || others.confirmsGone(List.of(record.member().id()), id))
+          .forEach(this::reportSilent);
     }
     CatalogMap map = cache.map();
     GroupAssignment group = map.assignment(id).orElseThrow();
-    boolean isEarly = !removed && silence.compareTo(repairDelay) < 0;
     if (isEarly
         && silent.stream().anyMatch(group.target()::contains)
         && !others.confirmsGone(silent, id)) {
@@ -150,7 +166,7 @@ record PartitionFences(
     String self = cache.self().id();
     var silent = new HashSet<>(silentMembers);
     var doubted = new HashSet<>(silentMembers);
-    while (true) {
+    for (int pass = 0; pass < MAX_TARGETS_TRIED; pass++) {
       Optional<List<String>> target =
           PlacementPolicy.aroundSurvivor(map, group, self, doubted)
               .or(() -> PlacementPolicy.aroundSurvivor(map, group, self, silent));
@@ -176,6 +192,7 @@ record PartitionFences(
         }
       }
     }
+    return Optional.empty();
   }
 
   /// Returns whether the catalog has answered. If not, it may be this node that is cut off.

@@ -11,6 +11,7 @@ import depot.raft.ReplicaStatus.Phase;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /// Has the catalog's members ask a node that this one finds silent. A starved node misses the
 /// replies of live peers, and to replace those would add copies to the overload.
@@ -70,15 +71,19 @@ final class SecondOpinion {
     return BoundedFanOut.map(nodes, node -> answers(node, question.group)).contains(true);
   }
 
+  /// A process that holds its port and does not answer may be starved, so it counts too.
   private boolean answers(Member node, Optional<GroupId> group) {
+    CompletableFuture<Boolean> listens =
+        CompletableFuture.supplyAsync(
+            () -> transport.listens(node.endpoint(), WAIT), Thread::startVirtualThread);
     return transport
         .tryCall(node.endpoint(), NodeReporter.REPLICA_STATUS, group.orElse(GroupId.CATALOG), WAIT)
-        .filter(reply ->
+        .map(reply ->
             group.isEmpty()
                 || reply
                     .status()
                     .filter(it -> it.phase() != Phase.FAILED && it.phase() != Phase.OUTSIDE)
                     .isPresent())
-        .isPresent();
+        .orElseGet(listens::join);
   }
 }

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -39,6 +40,9 @@ final class CallLimit {
   /// At most. It doubles with each refusal, up to the node's share.
   private static final Duration FIRST_REFUSAL_PAUSE = Duration.ofMillis(500);
 
+  /// Outside a crowd.
+  private static final Duration MAX_PAUSE_IF_BUSY = Duration.ofSeconds(4);
+
   /// The calls of one method.
   private static final class Lane {
     private final Set<Call> connecting = new HashSet<>();
@@ -52,6 +56,8 @@ final class CallLimit {
   final class Call {
     private final Lane lane;
     private long dueNanos = nanoClock.getAsLong();
+
+    private volatile boolean turnedAway;
 
     private Call(Lane lane) {
       this.lane = lane;
@@ -74,6 +80,15 @@ final class CallLimit {
       });
     }
 
+    /// In the handshake, that is how a live peer says that it is too busy.
+    void noteClosedByPeer() {
+      turnedAway = isConnecting();
+    }
+
+    boolean wasTurnedAway() {
+      return turnedAway;
+    }
+
     void noteGivenUp() {
       update(() -> {
         if (lane.awaited.remove(this)) {
@@ -92,7 +107,7 @@ final class CallLimit {
         lane.awaited.remove(this);
         if (lane.connecting.remove(this)) {
           idleSinceNanos.clear();
-          noteRefusal();
+          noteRefusal(turnedAway);
         } else if (answered) {
           refusals = 0;
           idleSinceNanos.addLast(nanoClock.getAsLong());
@@ -121,6 +136,7 @@ final class CallLimit {
   /// The connections in a row that could not be opened.
   private int refusals;
 
+  private boolean wasBusy;
   private long mayConnectNanos;
 
   /// @param adaptiveTimeout learns of slow handshakes and late replies
@@ -137,16 +153,25 @@ final class CallLimit {
     this.nanoClock = nanoClock;
   }
 
-  /// Whether a hub has lately refused a connection, and no call has one to wait for.
+  /// Whether the peer has lately refused a connection, and no call has one to wait for.
   synchronized boolean isTurnedAway() {
     return mayConnectNanos - nanoClock.getAsLong() > 0
         && !hasIdleConnection()
         && lanes.values().stream().allMatch(it -> it.awaited.isEmpty() && it.overdue.isEmpty());
   }
 
-  private void noteRefusal() {
+  /// Whether the last refusal was that of a live peer.
+  synchronized boolean wasBusy() {
+    return wasBusy;
+  }
+
+  private void noteRefusal(boolean busy) {
+    wasBusy = busy;
     Duration outage = FIRST_REFUSAL_PAUSE.multipliedBy(1L << Math.min(refusals++, 16));
-    mayConnectNanos = nanoClock.getAsLong() + crowd.get().pauseAfter(outage).toNanos();
+    long longest = busy ? Math.min(outage.toNanos(), MAX_PAUSE_IF_BUSY.toNanos()) : 0;
+    long pause = (long) (longest * ThreadLocalRandom.current().nextDouble());
+    mayConnectNanos =
+        nanoClock.getAsLong() + Math.max(pause, crowd.get().pauseAfter(outage).toNanos());
   }
 
   /// Waits until a call may be sent. Empty if the deadline passes first, or the caller [is turned

@@ -16,7 +16,7 @@ public record Crowd(int nodes, Set<RpcEndpoint> hubs, boolean isHub) {
   public static final Crowd NONE = new Crowd(0, Set.of(), false);
 
   /// A small machine serves fewer than this, whatever they do.
-  private static final int MIN_NODES = 100;
+  private static final int MIN_NODES = 50;
 
   /// Nodes that all keep failing make about twice as many attempts together.
   private static final int ATTEMPTS_PER_SECOND = 300;

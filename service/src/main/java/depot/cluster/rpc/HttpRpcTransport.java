@@ -12,6 +12,10 @@ import depot.runtime.Timing;
 import depot.search.Deadline;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
@@ -40,6 +44,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
+import org.jspecify.annotations.Nullable;
 
 /// Calls between nodes as `POST /wire/{node}/{method}` on the port of the API. The server hands
 /// such requests to [#handler].
@@ -145,16 +150,13 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
     this.proofs = secret.filter(_ -> tls.isEmpty()).map(SecretProof::new);
     this.hasTls = tls.isPresent();
     handlers.put(RunningCalls.CANCEL, (id, _) -> running.cancel(id));
-    // Otherwise each handshake begins with two key pairs, and uses one.
-    var oneKeyShare = new SSLParameters();
-    oneKeyShare.setNamedGroups(new String[] {"x25519"});
     this.client =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .proxy(HttpClient.Builder.NO_PROXY)
             .connectTimeout(Timing.Http.HEADER_TIMEOUT)
-            .sslContext(tls.orElseGet(NoTls::new))
-            .sslParameters(oneKeyShare)
+            .sslContext(tls.map(OneKeyShare::of).orElseGet(NoTls::new))
+            .sslParameters(new SSLParameters())
             .executor(threads)
             .build();
   }
@@ -262,10 +264,25 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
       throw new RpcException(Kind.NO_REPLY, call + ": cancelled");
     } catch (ExecutionException e) {
       Throwable cause = e.getCause();
-      boolean neverSent =
-          cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException;
+      boolean neverSent = neverConnected(cause);
       throw new RpcException(
           local ? Kind.FAILED : neverSent ? Kind.UNREACHABLE : Kind.NO_REPLY, call + ": " + cause);
+    }
+  }
+
+  private static boolean neverConnected(@Nullable Throwable failure) {
+    return failure instanceof ConnectException || failure instanceof HttpConnectTimeoutException;
+  }
+
+  @Override
+  public boolean listens(RpcEndpoint node, Duration timeout) {
+    try (var socket = new Socket(Proxy.NO_PROXY)) {
+      socket.connect(
+          new InetSocketAddress(InetAddress.getAllByName(node.host())[0], node.port()),
+          (int) timeout.toMillis());
+      return true;
+    } catch (IOException _) {
+      return false;
     }
   }
 
@@ -289,7 +306,9 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
     CallLimit limit = limitByAddress.computeIfAbsent(node.address(), _ -> newLimit(node));
     Optional<CallLimit.Call> begun = limit.begin(method, deadline);
     if (begun.isEmpty() && limit.isTurnedAway()) {
-      throw new RpcException(Kind.UNREACHABLE, call + ": it has just refused a connection");
+      throw new RpcException(
+          limit.wasBusy() ? Kind.OVERLOADED : Kind.UNREACHABLE,
+          call + ": it has just refused a connection");
     }
     CallLimit.Call inFlight = begun.orElseThrow(TimeoutException::new);
     var body = new WatchedBody(request, inFlight, process + calls.incrementAndGet());
@@ -303,7 +322,15 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
           }
         };
     threads.execute(sent);
-    HttpResponse<byte[]> response = await(sent, node, method, body, timeout);
+    HttpResponse<byte[]> response;
+    try {
+      response = await(sent, node, method, body, timeout);
+    } catch (ExecutionException e) {
+      if (inFlight.wasTurnedAway()) {
+        throw new RpcException(Kind.OVERLOADED, call + ": it is too busy for a handshake");
+      }
+      throw e;
+    }
     if (knowsNoProofs(response)) {
       throw new RpcException.NoProofs(call);
     }
@@ -339,7 +366,11 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
       }
       return response;
     } catch (IOException e) {
-      TlsErrorMessages.explain(e).ifPresent(reason -> rejectedPeers.note(node, reason));
+      Optional<String> misfit = TlsErrorMessages.explain(e);
+      misfit.ifPresent(reason -> rejectedPeers.note(node, reason));
+      if (hasTls && misfit.isEmpty() && !neverConnected(e)) {
+        body.call().noteClosedByPeer();
+      }
       throw e;
     }
   }

@@ -64,6 +64,11 @@ public interface RpcTransport {
 
   void handle(String method, Handler<byte[], byte[]> handler);
 
+  /// Whether a process holds a node's port. Its kernel answers, however starved or paused it is.
+  default boolean listens(RpcEndpoint node, Duration timeout) {
+    return false;
+  }
+
   /// As this node last knew it.
   default Crowd crowd() {
     return Crowd.NONE;
