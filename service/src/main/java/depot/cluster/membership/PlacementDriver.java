@@ -50,9 +50,11 @@ final class PlacementDriver {
   private final FlappingNodes flappingNodes;
   private final ZoneOutages zoneOutages;
   private final RoomCheck room;
+  private final SafeMode safeMode;
   private final Function<CatalogMap, PartitionWeights> sizes;
   private PartitionWeights weights = PartitionWeights.UNKNOWN;
   private long settledEpoch;
+  private boolean inSafeMode;
   private final Duration repairDelay;
 
   /// On starved machines members are dropped all the time, and moves would add to the load.
@@ -85,6 +87,7 @@ final class PlacementDriver {
     this.zoneOutages = new ZoneOutages(reports::silent, repairDelay, zoneRepairDelay, nanoClock);
     this.nanoClock = nanoClock;
     this.room = new RoomCheck(reports::of, nanoClock);
+    this.safeMode = new SafeMode(repairDelay, nanoClock);
     this.sizes = sizes;
     this.repairDelay = repairDelay;
     this.nextSubstitutionNanos = nanoClock.getAsLong();
@@ -93,6 +96,7 @@ final class PlacementDriver {
 
   void place() {
     CatalogMap map = cache.map();
+    boolean safe = safeMode.isOn(map);
     Optional<ReplicaStatus> leading =
         replicas
             .get(GroupId.CATALOG)
@@ -104,6 +108,14 @@ final class PlacementDriver {
       return;
     }
     PartitionWeights measured = sizes.apply(map);
+    if (safe != inSafeMode) {
+      log.warn(
+          safe
+              ? "many nodes that were reported silent are back: no replica is replaced or rebalanced for now"
+              : "replicas are replaced and rebalanced again");
+      inSafeMode = safe;
+      settledEpoch = 0;
+    }
     if (!measured.equals(weights)) {
       weights = measured;
       settledEpoch = 0;
@@ -165,6 +177,9 @@ final class PlacementDriver {
     if (map.formed() && new ZoneSpread(map.members()).zones().size() > 1) {
       steps = avoidingSilentZones(map, steps, stuck, awaited);
     }
+    if (inSafeMode) {
+      steps = steps.stream().filter(step -> addsNoCopyUnasked(map, step)).toList();
+    }
     if (map.formed()) {
       Set<String> kept = awaited;
       steps =
@@ -212,6 +227,17 @@ final class PlacementDriver {
     if (!steps.isEmpty()) {
       commit(map, steps);
     }
+  }
+
+  /// A move may still be called off. The catalog is still repaired, and so is a group on a node
+  /// that an operator has drained or declared lost.
+  private static boolean addsNoCopyUnasked(CatalogMap map, Step step) {
+    return step.group().isCatalog()
+        || map.assignment(step.group())
+            .map(held ->
+                held.hosts().containsAll(step.target())
+                    || held.replicas().stream().anyMatch(map::isLeaving))
+            .orElse(true);
   }
 
   private static Set<String> union(Set<String> some, Set<String> others) {

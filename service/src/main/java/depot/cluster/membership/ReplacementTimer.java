@@ -22,11 +22,13 @@ final class ReplacementTimer {
 
   private final Duration repairDelay;
   private final LongSupplier nanoClock;
+  private final SafeMode safeMode;
   private Map<String, Suspicion> suspicions = Map.of();
 
   ReplacementTimer(Duration repairDelay, LongSupplier nanoClock) {
     this.repairDelay = repairDelay;
     this.nanoClock = nanoClock;
+    this.safeMode = new SafeMode(repairDelay, nanoClock);
   }
 
   /// The reports that are due, given how long each peer has been silent.
@@ -48,7 +50,7 @@ final class ReplacementTimer {
       }
     });
     suspicions = next;
-    return due;
+    return safeMode.isOn(map) ? List.of() : due;
   }
 
   /// Never so short that the gap between two heartbeats would count.
