@@ -13,7 +13,8 @@ The loop itself was in the transport and the tree: calls timed out, closed their
 - A helper with no summaries fetched them during a question, if it was alone in its zone. None of those gave a useful result.
 
 **Fix.** `BackgroundTurns` lets one planner work at a time, in the order in which they get questions. A background plan makes one attempt, and a rehearsal ends at its first failure. All planners then rest for 10 s, doubling to 160.
-After late plans they rest for as long as those were late. Surveys in a backfill pause for twenty times their own length. A helper without summaries declines.
+After late plans they rest for as long as those were late. Surveys in a backfill pause for twenty times their own length. A helper without summaries declines, and none is asked after a pin that took 30% of the question's time.
+A search for the scheduled question can take minutes, so it waits for all other work and holds up only other searches.
 
 **The cost.** Five planners are ready in five times the time of one, and a question before then has fewer helpers.
 

@@ -75,6 +75,10 @@ final class NearestRadiusEngine implements Engine {
   /// The search for sites gets at most this share of the processor time that is left.
   private static final double SITES_WORK_SHARE = 0.35;
 
+  /// After a pin that took more of the question's time, the data nodes are probably too busy for
+  /// other planners' audits.
+  private static final double MAX_PIN_SHARE_FOR_HELP = 0.3;
+
   private static final double PUBLISHED_ROWS_PER_SECOND = 2e6;
   private static final double CERTIFICATE_SHARE = 0.01;
   private static final double MAX_CERTIFICATE_SECONDS = 0.5;
@@ -371,7 +375,7 @@ final class NearestRadiusEngine implements Engine {
             .cache()
             .tallySeconds(problem.k() + problem.fixed().size())
             .orElse(pinSeconds);
-    return trips.wasAskedFor()
+    return trips.wasAskedFor() || pinSeconds > MAX_PIN_SHARE_FOR_HELP * question.seconds()
         ? OptionalDouble.empty()
         : OptionalDouble.of(reserveSeconds(tallySeconds, pinSeconds, 0, cut));
   }

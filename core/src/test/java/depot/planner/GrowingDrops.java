@@ -23,6 +23,7 @@ final class GrowingDrops implements DropSource {
   final WorkClock clock = new WorkClock();
   final List<PartitionQuery<?>> queries = new CopyOnWriteArrayList<>();
 
+  double pinSeconds;
   private final Space space;
   private double latencySeconds;
   private double latencyOfLaterCuts;
@@ -76,6 +77,7 @@ final class GrowingDrops implements DropSource {
 
   @Override
   public Coverage pin(Deadline deadline) {
+    clock.advance((long) (pinSeconds * 1e9));
     latencySeconds = pins++ == 0 ? latencySeconds : latencyOfLaterCuts;
     Coverage cut = at(layers.size()).pin(deadline);
     if (!afterNextPin.isEmpty()) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cut.ChangingDrops;
 import depot.geometry.Points;
+import depot.index.Segment;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
@@ -177,6 +178,19 @@ class HelpedSearchTest {
         Plans.issued(
             new Planner(drops, publisher, InstantSource.system(), 1)
                 .answer(QUESTION, deadline, null, _ -> {}, helpers)));
+  }
+
+  @Test
+  void noHelperIsAskedAfterASlowPin() {
+    var slow = new GrowingDrops(drops.dropsOf(0), Segment.of(drops.dropsOf(0)), 0);
+    slow.pinSeconds = 0.4;
+    Deadline deadline = Deadline.after(1, slow.clock);
+
+    var _ =
+        new Planner(slow, PlanPublisher.ALONE, InstantSource.system(), 1)
+            .answer(QUESTION.withSeconds(1), deadline, null, _ -> {}, helpers);
+
+    assertThat(helpers.last).isEmpty();
   }
 
   @Test

@@ -25,11 +25,14 @@ final class BackgroundTurns {
     @JsonProperty("waiting")
     WAITING,
     @JsonProperty("working")
-    WORKING
+    WORKING,
+    /// On work that does not queue. That may take minutes, and holds up only more of its kind.
+    @JsonProperty("searching")
+    SEARCHING
   }
 
   private final PlannerClient planners;
-  private volatile boolean working;
+  private volatile State work = State.IDLE;
   private volatile Deadline held;
   private volatile Deadline waiting;
 
@@ -44,10 +47,11 @@ final class BackgroundTurns {
   }
 
   private State state() {
-    if (working || !held.passed()) {
+    State now = work;
+    if (!held.passed()) {
       return State.WORKING;
     }
-    return waiting.passed() ? State.IDLE : State.WAITING;
+    return now == State.IDLE && !waiting.passed() ? State.WAITING : now;
   }
 
   /// Returns whether this planner may work now, and must then call [#end]. Of those that wait, the
@@ -63,9 +67,11 @@ final class BackgroundTurns {
       return false;
     }
     // Of two that have both found it free, at least one now sees the other.
-    working = true;
-    working = isFree(queues);
-    return working;
+    work = queues ? State.WORKING : State.SEARCHING;
+    if (!isFree(queues)) {
+      work = State.IDLE;
+    }
+    return work != State.IDLE;
   }
 
   /// @param restSeconds no planner should work for this long, since the data nodes were slow
@@ -73,7 +79,7 @@ final class BackgroundTurns {
   void end(double restSeconds, boolean keepsPlace) {
     held = held.fromNow(restSeconds);
     waiting = held.fromNow(keepsPlace ? restSeconds + WAITING_SECONDS : 0);
-    working = false;
+    work = State.IDLE;
   }
 
   private boolean isFree(boolean queues) {
@@ -87,8 +93,14 @@ final class BackgroundTurns {
                   .peers()
                   .tryCall(other, ASK, new RpcMethod.Empty(), Timeouts.CALL)
                   .orElse(State.IDLE);
-      if (state == State.WORKING
-          || (state == State.WAITING && (!queues || order.indexOf(other) < order.indexOf(self)))) {
+      boolean goesFirst =
+          switch (state) {
+            case IDLE -> false;
+            case WAITING -> !queues || order.indexOf(other) < order.indexOf(self);
+            case WORKING -> true;
+            case SEARCHING -> !queues;
+          };
+      if (goesFirst) {
         return false;
       }
     }

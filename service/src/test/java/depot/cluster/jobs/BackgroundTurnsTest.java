@@ -37,13 +37,13 @@ class BackgroundTurnsTest {
   }
 
   @Test
-  void aSearchWaitsForLaterPlannersRehearsals() {
+  void aSearchWaitsForAllOtherWorkAndHoldsUpOnlySearches() {
     assertThat(first.take(false)).isTrue();
-    assertThat(third.take(true)).isFalse();
+    assertThat(second.take(false)).isFalse();
+    assertThat(third.take(true)).isTrue();
     first.end(0, false);
 
     assertThat(first.take(false)).isFalse();
-    assertThat(third.take(true)).isTrue();
   }
 
   @Test
