@@ -93,6 +93,24 @@ class AggregationTreeTest {
   }
 
   @Test
+  void otherReplicasAndAnyPartOfACutUseTheLinksThatAreOpen() {
+    var _ = trees.getFirst().backgroundDrops(0).ask(CUT, QUERY, deadline(60));
+    Set<FakeNetwork.Sent> open = gathers();
+
+    for (int turn = 0; turn < 30; turn++) {
+      int step = 2 + turn;
+      Coverage some = new Coverage(CUT.entries().stream().filter(it -> it.partition() % step == 1).toList());
+      assertThat(trees.getFirst().backgroundDrops(turn).ask(some, QUERY, deadline(60)).coverage()).isEqualTo(some);
+    }
+
+    assertThat(gathers()).isSubsetOf(open);
+  }
+
+  private Set<FakeNetwork.Sent> gathers() {
+    return network.sent.stream().filter(it -> it.method().equals(BranchCaller.GATHER.name())).collect(Collectors.toSet());
+  }
+
+  @Test
   void aQueryAboveTheClustersFormatLevelIsSentToNoNode() {
     network.setFormatLevel(QUERY.formatLevel() - 1);
 
