@@ -47,6 +47,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Fine cells on the planner](decisions/fine-cells.md) | A cover or a capacity on a large cluster searches cells that the planner keeps, and packs its last queries |
 | [The wait for the first plan](decisions/first-plan.md) | One pin, a remembered scale, and code that is compiled beforehand on real drops |
 | [Who enforces the five seconds](decisions/five-seconds.md) | The catalog's leader stamps every entry; a repeated audit reads only what is new |
+| [Fixed relays, and hedges that cannot feed on themselves](decisions/fixed-relays.md) | Over 32 data nodes, the tree follows from the members alone; slow nodes are waited for while most are slow |
 | [Upgrades that lose nothing](decisions/format-levels.md) | Stop at an unknown entry, and raise one level in the catalog once every member supports it |
 | [Founding is an act](decisions/founding.md) | Empty seeds wait for `depot init`, whose order names a number that the first seed drew |
 | [Fuzzing the parsers](decisions/fuzzing.md) | Every target, and what it found |

@@ -30,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /// Nodes `n0`, `n1`... in one process, each on its own machine; the first three are planners.
@@ -71,6 +72,9 @@ public final class FakeNetwork implements ClusterMap {
   public final Map<Integer, ShardTree> treesInCatalog = new ConcurrentHashMap<>();
 
   public final Map<Integer, ShardTree> trees = new ConcurrentHashMap<>();
+
+  /// That of failure detectors and of callees' deadlines.
+  public volatile LongSupplier clock = System::nanoTime;
 
   private final List<Member> members;
   private volatile int partitions;
@@ -145,7 +149,7 @@ public final class FakeNetwork implements ClusterMap {
         transportOf(node),
         id -> member(id).map(Member::endpoint),
         () -> {},
-        System::nanoTime);
+        () -> clock.getAsLong());
   }
 
   public RpcTransport transportOf(String node) {
@@ -176,7 +180,8 @@ public final class FakeNetwork implements ClusterMap {
     }
     long endNanos = System.nanoTime() + timeout.toNanos();
     var abandoned = new AtomicBoolean();
-    Deadline deadline = Timeouts.forCallee(timeout).orWhen(abandoned::get);
+    Deadline deadline =
+        Deadline.after(Timeouts.forCallee(timeout).secondsLeft(), clock).orWhen(abandoned::get);
     var reply = new FutureTask<>(() -> run(handler, request, deadline));
     try {
       while (paused.contains(node) && System.nanoTime() < endNanos) {

@@ -185,8 +185,10 @@ final class LeaderForwarder {
 
   /// Whether the shard may have lost its leader, as opposed to having a slow one.
   boolean mayLackLeader(ShardId shard) {
+    List<String> candidates =
+        believedLeader(shard).map(List::of).orElseGet(() -> likeliestFirst(shard));
     return leaderless.contains(shard)
-        || likeliestFirst(shard).stream().anyMatch(peers.detector()::isSuspected);
+        || candidates.stream().anyMatch(peers.detector()::isSuspected);
   }
 
   /// Whether this node's replica knows a leader, and neither that nor most replicas are suspected.

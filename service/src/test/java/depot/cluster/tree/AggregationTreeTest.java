@@ -37,6 +37,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -94,20 +95,62 @@ class AggregationTreeTest {
 
   @Test
   void otherReplicasAndAnyPartOfACutUseTheLinksThatAreOpen() {
-    var _ = trees.getFirst().backgroundDrops(0).ask(CUT, QUERY, deadline(60));
+    network.clock = () -> 0;
+    var _ = trees.getFirst().backgroundDrops(0).ask(CUT, QUERY, Deadline.after(60, network.clock));
     Set<FakeNetwork.Sent> open = gathers();
 
     for (int turn = 0; turn < 30; turn++) {
       int step = 2 + turn;
-      Coverage some = new Coverage(CUT.entries().stream().filter(it -> it.partition() % step == 1).toList());
-      assertThat(trees.getFirst().backgroundDrops(turn).ask(some, QUERY, deadline(60)).coverage()).isEqualTo(some);
+      Coverage some =
+          new Coverage(CUT.entries().stream().filter(it -> it.partition() % step == 1).toList());
+      assertThat(
+              trees
+                  .getFirst()
+                  .backgroundDrops(turn)
+                  .ask(some, QUERY, Deadline.after(60, network.clock))
+                  .coverage())
+          .isEqualTo(some);
     }
 
     assertThat(gathers()).isSubsetOf(open);
   }
 
+  @Test
+  void noWorkIsRepeatedWhileAllChildrenAreSlowAlike() throws Exception {
+    var slow = new FakeNetwork(NODES, PARTITIONS);
+    var nanos = new AtomicLong();
+    slow.clock = nanos::get;
+    DropSource root =
+        slow.members().stream()
+            .map(it -> treeOn(slow, it, new ReplyMemory(Long.MAX_VALUE), 16))
+            .toList()
+            .getFirst()
+            .drops();
+    slow.members().stream().skip(1).forEach(member -> slow.paused.add(member.id()));
+    var answer = new FutureTask<>(() -> root.ask(CUT, QUERY, Deadline.after(600, slow.clock)));
+    Thread.startVirtualThread(answer);
+
+    await()
+        .until(() -> {
+          nanos.addAndGet(200_000_000);
+          return nanos.get() > 4_000_000_000L
+              && requireNonNull(peers.get("n0")).detector().isSuspected("n1");
+        });
+    Set<String> called =
+        slow.sent.stream()
+            .filter(it -> it.method().equals(BranchCaller.GATHER.name()))
+            .map(FakeNetwork.Sent::to)
+            .collect(Collectors.toSet());
+    slow.paused.clear();
+
+    assertWhole(answer.get());
+    assertThat(called).as("the other top relays, and its own children").hasSize(15 + 16);
+  }
+
   private Set<FakeNetwork.Sent> gathers() {
-    return network.sent.stream().filter(it -> it.method().equals(BranchCaller.GATHER.name())).collect(Collectors.toSet());
+    return network.sent.stream()
+        .filter(it -> it.method().equals(BranchCaller.GATHER.name()))
+        .collect(Collectors.toSet());
   }
 
   @Test
@@ -123,13 +166,15 @@ class AggregationTreeTest {
   @Test
   void aQueryStaysInItsZoneAndAPinCrossesIntoEachOtherZoneOnce() {
     var zoned = new FakeNetwork(NODES, PARTITIONS, 3);
+    // A node that is slow by the clock would rightly be hedged in another zone.
+    zoned.clock = () -> 0;
     DropSource root = rootOn(zoned);
 
-    assertThat(root.pin(deadline(60))).isEqualTo(CUT);
+    assertThat(root.pin(Deadline.after(60, zoned.clock))).isEqualTo(CUT);
     assertThat(crossings(zoned)).containsExactlyInAnyOrder("z0 to z1", "z0 to z2");
 
     zoned.sent.clear();
-    assertWhole(root.ask(CUT, QUERY, deadline(60)));
+    assertWhole(root.ask(CUT, QUERY, Deadline.after(60, zoned.clock)));
     assertThat(crossings(zoned)).isEmpty();
   }
 
@@ -618,6 +663,11 @@ class AggregationTreeTest {
   }
 
   private AggregationTree treeOn(FakeNetwork network, Member member, ReplyMemory replies) {
+    return treeOn(network, member, replies, FAN_IN);
+  }
+
+  private AggregationTree treeOn(
+      FakeNetwork network, Member member, ReplyMemory replies, int fanIn) {
     Peers own = network.peersOf(member.id());
     peers.put(member.id(), own);
     var topology = network.topologyOf(member.id());
@@ -628,7 +678,7 @@ class AggregationTreeTest {
         new FakePartitions(network, member.id()),
         Executors.newVirtualThreadPerTaskExecutor(),
         Integer.MAX_VALUE,
-        FAN_IN,
+        fanIn,
         System::nanoTime,
         replies);
   }
