@@ -2,6 +2,7 @@ package depot.cluster.rpc;
 
 import depot.raft.AdaptiveTimeout;
 import depot.runtime.Starvation;
+import depot.runtime.Timing;
 import depot.search.Deadline;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -11,6 +12,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -27,13 +29,19 @@ import java.util.function.Supplier;
 /// A hub is spared further, since every node of the [Crowd] may be calling it: all methods together
 /// open one connection at a time, and none for a while after one was refused.
 final class CallLimit {
-  /// Less than the server's 30 s.
-  static final Duration IDLE_CONNECTION_LIFETIME = Duration.ofSeconds(20);
+  /// Less than the server's.
+  static final Duration IDLE_CONNECTION_LIFETIME = Timing.Http.PEER_IDLE_TIMEOUT.minusSeconds(20);
+
+  /// Of all methods together, under TLS. The second lets a ping pass a call.
+  private static final int MAX_HANDSHAKES = 2;
 
   private static final int MAX_OVERDUE = 2;
 
   /// At most. It doubles with each refusal, up to the node's share.
   private static final Duration FIRST_REFUSAL_PAUSE = Duration.ofMillis(500);
+
+  /// Outside a crowd.
+  private static final Duration MAX_PAUSE_IF_BUSY = Duration.ofSeconds(4);
 
   /// The calls of one method.
   private static final class Lane {
@@ -48,6 +56,8 @@ final class CallLimit {
   final class Call {
     private final Lane lane;
     private long dueNanos = nanoClock.getAsLong();
+
+    private volatile boolean turnedAway;
 
     private Call(Lane lane) {
       this.lane = lane;
@@ -70,6 +80,15 @@ final class CallLimit {
       });
     }
 
+    /// In the handshake, that is how a live peer says that it is too busy.
+    void noteClosedByPeer() {
+      turnedAway = isConnecting();
+    }
+
+    boolean wasTurnedAway() {
+      return turnedAway;
+    }
+
     void noteGivenUp() {
       update(() -> {
         if (lane.awaited.remove(this)) {
@@ -88,7 +107,7 @@ final class CallLimit {
         lane.awaited.remove(this);
         if (lane.connecting.remove(this)) {
           idleSinceNanos.clear();
-          noteRefusal();
+          noteRefusal(turnedAway);
         } else if (answered) {
           refusals = 0;
           idleSinceNanos.addLast(nanoClock.getAsLong());
@@ -111,32 +130,48 @@ final class CallLimit {
   /// An estimate of the HTTP client's pool, which it does not show.
   private final Deque<Long> idleSinceNanos = new ArrayDeque<>();
 
+  private final boolean hasTls;
   private final Supplier<Crowd> crowd;
 
   /// The connections in a row that could not be opened.
   private int refusals;
 
+  private boolean wasBusy;
   private long mayConnectNanos;
 
   /// @param adaptiveTimeout learns of slow handshakes and late replies
   /// @param crowd the one that surrounds this peer, or [Crowd#NONE]
-  CallLimit(AdaptiveTimeout adaptiveTimeout, Supplier<Crowd> crowd, LongSupplier nanoClock) {
+  CallLimit(
+      AdaptiveTimeout adaptiveTimeout,
+      boolean hasTls,
+      Supplier<Crowd> crowd,
+      LongSupplier nanoClock) {
+    this.hasTls = hasTls;
     this.crowd = crowd;
     this.mayConnectNanos = nanoClock.getAsLong();
     this.adaptiveTimeout = adaptiveTimeout;
     this.nanoClock = nanoClock;
   }
 
-  /// Whether a hub has lately refused a connection, and no call has one to wait for.
+  /// Whether the peer has lately refused a connection, and no call has one to wait for.
   synchronized boolean isTurnedAway() {
     return mayConnectNanos - nanoClock.getAsLong() > 0
         && !hasIdleConnection()
         && lanes.values().stream().allMatch(it -> it.awaited.isEmpty() && it.overdue.isEmpty());
   }
 
-  private void noteRefusal() {
+  /// Whether the last refusal was that of a live peer.
+  synchronized boolean wasBusy() {
+    return wasBusy;
+  }
+
+  private void noteRefusal(boolean busy) {
+    wasBusy = busy;
     Duration outage = FIRST_REFUSAL_PAUSE.multipliedBy(1L << Math.min(refusals++, 16));
-    mayConnectNanos = nanoClock.getAsLong() + crowd.get().pauseAfter(outage).toNanos();
+    long longest = busy ? Math.min(outage.toNanos(), MAX_PAUSE_IF_BUSY.toNanos()) : 0;
+    long pause = (long) (longest * ThreadLocalRandom.current().nextDouble());
+    mayConnectNanos =
+        nanoClock.getAsLong() + Math.max(pause, crowd.get().pauseAfter(outage).toNanos());
   }
 
   /// Waits until a call may be sent. Empty if the deadline passes first, or the caller [is turned
@@ -163,11 +198,12 @@ final class CallLimit {
   private long nanosToWait(Lane lane) {
     long now = nanoClock.getAsLong();
     long nanos = isFull(lane) ? lane.nextTrialNanos - now : 0;
-    if (!crowd.get().isOneOfMany() || hasIdleConnection()) {
+    if (hasIdleConnection()) {
       return nanos;
     }
-    boolean connecting = lanes.values().stream().anyMatch(it -> !it.connecting.isEmpty());
-    return connecting ? Long.MAX_VALUE : Math.max(nanos, mayConnectNanos - now);
+    int allowed = crowd.get().isOneOfMany() ? 1 : hasTls ? MAX_HANDSHAKES : Integer.MAX_VALUE;
+    int connecting = lanes.values().stream().mapToInt(it -> it.connecting.size()).sum();
+    return connecting >= allowed ? Long.MAX_VALUE : Math.max(nanos, mayConnectNanos - now);
   }
 
   private boolean isFull(Lane lane) {

@@ -2,6 +2,7 @@ package depot.server.http;
 
 import depot.runtime.Threads;
 import depot.runtime.Timing;
+import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -9,6 +10,7 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.http.UriCompliance;
@@ -49,6 +51,7 @@ public final class HttpServer implements AutoCloseable {
   private final AccessLog accessLog = new AccessLog(LoggerFactory.getLogger(AccessLog.class)::info);
   private final FairHandshakes handshakes;
   private final RefusalPacer strangers = new RefusalPacer(Integer.MAX_VALUE);
+  private final Counter opened;
   private final Server server;
   private final ServerConnector connector;
 
@@ -57,16 +60,23 @@ public final class HttpServer implements AutoCloseable {
   /// @param clients the most connections of clients
   /// @param total the same with those of other nodes
   /// @param isHub tells by a caller's IP address whether it is a seed or a member of the catalog
-  public record Capacity(int clients, int total, Predicate<String> isHub) {
+  /// @param catalogIsStarting whether this node's own replica of the catalog is
+  public record Capacity(
+      int clients, int total, Predicate<String> isHub, BooleanSupplier catalogIsStarting) {
     static Capacity ofClients(int clients) {
-      return new Capacity(clients, MAX_CONNECTIONS, _ -> false);
+      return new Capacity(clients, MAX_CONNECTIONS, _ -> false, () -> false);
     }
 
-    public static Capacity of(long heapBytes, boolean planner, Predicate<String> isHub) {
+    public static Capacity of(
+        long heapBytes,
+        boolean planner,
+        Predicate<String> isHub,
+        BooleanSupplier catalogIsStarting) {
       return new Capacity(
           clientConnectionsFor(heapBytes, planner),
           Math.clamp(heapBytes / HEAP_BYTES_PER_PEER, MAX_CONNECTIONS, MAX_CONNECTIONS_WITH_PEERS),
-          isHub);
+          isHub,
+          catalogIsStarting);
     }
   }
 
@@ -116,6 +126,12 @@ public final class HttpServer implements AutoCloseable {
           "refusing to listen on %s without a cluster secret: set DEPOT_SECRET or give --secret-file"
               .formatted(address.getHostString()));
     }
+    opened =
+        Counter.builder()
+            .name("depot_http_connections_total")
+            .help("Connections accepted, each of which costs a handshake under TLS")
+            .withoutExemplars()
+            .register(metrics);
     var threads = new QueuedThreadPool(16, 2);
     threads.setName("http");
     threads.setVirtualThreadsExecutor(Threads.virtualPerTask("http-request"));
@@ -131,7 +147,9 @@ public final class HttpServer implements AutoCloseable {
           new HandshakeAdmission(
               handshakes,
               () -> turns.map(StrangerTurns::addressesWaiting).orElse(0),
-              capacity.isHub()));
+              capacity.isHub(),
+              capacity.catalogIsStarting(),
+              System::nanoTime));
     }
     server.addConnector(connector);
     server.addBean(new NetworkConnectionLimit(capacity.total() + MAX_OPENING_CONNECTIONS, server));
@@ -210,6 +228,7 @@ public final class HttpServer implements AutoCloseable {
           @Override
           protected void onEndPointOpened(EndPoint socket) {
             super.onEndPointOpened(socket);
+            opened.inc();
             table.opened(socket);
           }
 
@@ -240,6 +259,10 @@ public final class HttpServer implements AutoCloseable {
 
   long strangersPaced() {
     return strangers.turnsGiven();
+  }
+
+  public long connectionsOpened() {
+    return opened.getLongValue();
   }
 
   public int port() {
