@@ -165,6 +165,11 @@ public final class FakeNetwork implements ClusterMap {
       public void handle(String method, Handler<byte[], byte[]> handler) {
         handlers.put(node + "/" + method, handler);
       }
+
+      @Override
+      public boolean listens(RpcEndpoint other, Duration timeout) {
+        return !dead.contains(other.node());
+      }
     };
   }
 

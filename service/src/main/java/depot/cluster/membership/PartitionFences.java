@@ -49,7 +49,7 @@ record PartitionFences(
   /// A last copy waits only this part of the repair delay, if others miss its peers too.
   private static final int LAST_COPY_DELAY_DIVISOR = 10;
 
-  private static final int MAX_DELAYS_IF_STARVED = 4;
+  private static final int MAX_DELAYS_IF_STARVED = 3;
 
   /// In one call. A starved node would otherwise call every other.
   private static final int MAX_TARGETS_TRIED = 8;

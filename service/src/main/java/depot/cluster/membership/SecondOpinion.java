@@ -8,10 +8,12 @@ import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.RpcTransport;
 import depot.cluster.rpc.Timeouts;
 import depot.raft.ReplicaStatus.Phase;
+import depot.runtime.Starvation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /// Has the catalog's members ask a node that this one finds silent. A starved node misses the
 /// replies of live peers, and to replace those would add copies to the overload.
@@ -22,13 +24,27 @@ final class SecondOpinion {
   /// It adds to the time for which a last copy waits beside a silent zone.
   private static final Duration WAIT = Duration.ofSeconds(1);
 
+  private static final int STARVED_FACTOR = 4;
+
   /// @param group if present, a node counts only with a replica of it that runs or recovers
-  record Question(List<String> nodes, Optional<GroupId> group) {}
+  /// @param countsHeldPorts whether a process that holds its port and does not answer counts. It
+  ///   may be frozen, or behind a proxy; but where the asker is starved, it is more likely the same
+  record Question(List<String> nodes, Optional<GroupId> group, boolean countsHeldPorts) {}
 
   private final RpcTransport transport;
   private final MapCache cache;
+  private final BooleanSupplier starved;
 
   SecondOpinion(RpcTransport transport, MapCache cache) {
+    this(
+        transport,
+        cache,
+        () ->
+            Starvation.OF_PROCESS.stretch(WAIT).compareTo(WAIT.multipliedBy(STARVED_FACTOR)) >= 0);
+  }
+
+  SecondOpinion(RpcTransport transport, MapCache cache, BooleanSupplier starved) {
+    this.starved = starved;
     this.transport = transport;
     this.cache = cache;
     transport.serve(ANSWERS, (question, _) -> anyAnswers(question));
@@ -36,11 +52,11 @@ final class SecondOpinion {
 
   /// Whether some member has asked, and none has found a sound replica on any of the nodes.
   boolean confirmsGone(List<String> nodes, GroupId group) {
-    return confirms(new Question(nodes, Optional.of(group)));
+    return confirms(new Question(nodes, Optional.of(group), starved.getAsBoolean()));
   }
 
   boolean confirmsSilent(String node) {
-    return confirms(new Question(List.of(node), Optional.empty()));
+    return confirms(new Question(List.of(node), Optional.empty(), starved.getAsBoolean()));
   }
 
   private boolean confirms(Question question) {
@@ -68,14 +84,15 @@ final class SecondOpinion {
   private boolean anyAnswers(Question question) {
     List<Member> nodes =
         question.nodes.stream().flatMap(node -> cache.map().member(node).stream()).toList();
-    return BoundedFanOut.map(nodes, node -> answers(node, question.group)).contains(true);
+    return BoundedFanOut.map(nodes, node -> answers(node, question)).contains(true);
   }
 
-  /// A process that holds its port and does not answer may be starved, so it counts too.
-  private boolean answers(Member node, Optional<GroupId> group) {
+  private boolean answers(Member node, Question question) {
+    Optional<GroupId> group = question.group;
     CompletableFuture<Boolean> listens =
         CompletableFuture.supplyAsync(
-            () -> transport.listens(node.endpoint(), WAIT), Thread::startVirtualThread);
+            () -> question.countsHeldPorts && transport.listens(node.endpoint(), WAIT),
+            Thread::startVirtualThread);
     return transport
         .tryCall(node.endpoint(), NodeReporter.REPLICA_STATUS, group.orElse(GroupId.CATALOG), WAIT)
         .map(reply ->

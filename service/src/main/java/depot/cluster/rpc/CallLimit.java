@@ -80,9 +80,9 @@ final class CallLimit {
       });
     }
 
-    /// In the handshake, that is how a live peer says that it is too busy.
-    void noteClosedByPeer() {
-      turnedAway = isConnecting();
+    /// The peer closed the connection in its handshake, as a live one does if it is too busy.
+    void noteTurnedAway() {
+      turnedAway = true;
     }
 
     boolean wasTurnedAway() {
@@ -105,7 +105,7 @@ final class CallLimit {
       update(() -> {
         boolean late = lane.overdue.remove(this);
         lane.awaited.remove(this);
-        if (lane.connecting.remove(this)) {
+        if (lane.connecting.remove(this) || turnedAway) {
           idleSinceNanos.clear();
           noteRefusal(turnedAway);
         } else if (answered) {
@@ -154,7 +154,7 @@ final class CallLimit {
   }
 
   /// Whether the peer has lately refused a connection, and no call has one to wait for.
-  synchronized boolean isTurnedAway() {
+  private boolean isTurnedAway() {
     return mayConnectNanos - nanoClock.getAsLong() > 0
         && !hasIdleConnection()
         && lanes.values().stream().allMatch(it -> it.awaited.isEmpty() && it.overdue.isEmpty());

@@ -43,6 +43,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
@@ -305,7 +306,7 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
       throws RpcException, InterruptedException, ExecutionException, TimeoutException {
     CallLimit limit = limitByAddress.computeIfAbsent(node.address(), _ -> newLimit(node));
     Optional<CallLimit.Call> begun = limit.begin(method, deadline);
-    if (begun.isEmpty() && limit.isTurnedAway()) {
+    if (begun.isEmpty() && !deadline.passed()) {
       throw new RpcException(
           limit.wasBusy() ? Kind.OVERLOADED : Kind.UNREACHABLE,
           call + ": it has just refused a connection");
@@ -368,8 +369,10 @@ public final class HttpRpcTransport implements RpcTransport, AutoCloseable {
     } catch (IOException e) {
       Optional<String> misfit = TlsErrorMessages.explain(e);
       misfit.ifPresent(reason -> rejectedPeers.note(node, reason));
-      if (hasTls && misfit.isEmpty() && !neverConnected(e)) {
-        body.call().noteClosedByPeer();
+      // The client takes a handshake that was closed for one that has ended, until it writes.
+      boolean inHandshake = e instanceof SSLHandshakeException || body.call().isConnecting();
+      if (hasTls && inHandshake && misfit.isEmpty() && !neverConnected(e)) {
+        body.call().noteTurnedAway();
       }
       throw e;
     }

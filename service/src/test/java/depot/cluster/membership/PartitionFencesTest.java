@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -92,6 +93,7 @@ class PartitionFencesTest {
     var step = new MapChange.PlaceGroups.Step(group, 0, List.of("n5", "n6", "n7"));
     map = new MapChange.PlaceGroups(List.of(step)).applyTo(map);
     var nodes = new ArrayList<TestNode>();
+    var starved = new AtomicBoolean();
     var opinions = new ArrayList<SecondOpinion>();
     for (Member member : network.members()) {
       var node =
@@ -104,7 +106,7 @@ class PartitionFencesTest {
               directory);
       node.replicas.host(group, List.of(), node.state);
       nodes.add(node);
-      opinions.add(new SecondOpinion(node.transport, node.cache));
+      opinions.add(new SecondOpinion(node.transport, node.cache, starved::get));
     }
     TestNode survivor = nodes.getLast();
     var fences =
@@ -124,6 +126,11 @@ class PartitionFencesTest {
     network.dead.add("n5");
     assertThat(opinions.getLast().confirmsSilent("n5")).isTrue();
     assertThat(opinions.getLast().confirmsSilent("n6")).isFalse();
+    network.paused.add("n6");
+    assertThat(opinions.getLast().confirmsSilent("n6")).isTrue();
+    starved.set(true);
+    assertThat(opinions.getLast().confirmsSilent("n5")).isTrue();
+    assertThat(opinions.getLast().confirmsSilent("n6")).as("it holds its port").isFalse();
   }
 
   @ParameterizedTest

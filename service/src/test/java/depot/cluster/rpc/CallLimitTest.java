@@ -94,6 +94,18 @@ class CallLimitTest {
     assertThat(attempts).as("in 1,000 s").isBetween(120, 320);
   }
 
+  @Test
+  void underTlsAllMethodsTogetherHaveTwoHandshakesWithAPeer() throws InterruptedException {
+    var tls = new CallLimit(timeouts, true, () -> Crowd.NONE, nanos::get);
+    int begun = 0;
+    for (int second = 0; second < 9; second++) {
+      begun += tls.begin("method-" + second % 3, Timeouts.after(Duration.ZERO)).isPresent() ? 1 : 0;
+      pass(Duration.ofSeconds(1));
+    }
+
+    assertThat(begun).isEqualTo(2);
+  }
+
   private List<CallLimit.Call> connected(int bursts) throws InterruptedException {
     var calls = new ArrayList<CallLimit.Call>();
     for (int burst = 0; burst < bursts; burst++) {
