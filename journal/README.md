@@ -127,6 +127,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [One scheduler and one working set](decisions/search-structure.md) | Algorithms never read the clock; both searches share nets, a sweep and a loop |
 | [Searches without queries](decisions/searches-without-queries.md) | A short search starts from remembered summaries, and leaves its only audit to the final cut |
 | [One structure for storage, index and net](decisions/segments.md) | Drops in Z-order under the grid's own tree |
+| [A sender that falls behind catches up](decisions/senders-under-overload.md) | ZR1, ZR2: windows that follow the delay, counted connections, and late replies that still count |
 | [Serving only from format level 4](decisions/serving-from-level-4.md) |  |
 | [Serving only from format level 6](decisions/serving-from-level-6.md) |  |
 | [Several planners on one question](decisions/several-planners.md) | Idle planners run the search too, on the same cut, and the best sites go with the best certificate |
