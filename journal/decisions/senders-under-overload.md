@@ -13,7 +13,7 @@ Every batch under way took a connection, a timeout closed it, and the retry need
 - A busy sender saves up to 1,024 hedges, where it had 32, and sends each to the node that answered last. A slow request checks for its hedge ever less often; every 25 ms, thousands of them were a load of their own.
 - Python's client was bounded by its threads already, and had jitter and fixed timeouts. But it shook hands for every batch, and now keeps those connections. It does not learn leaders.
 
-**The race.** [`lab/sender-race`](../../lab/sender-race/README.md): 1,500 stand-in leaders under TLS that answer in 120 ms, 600 partitions with Zipf 1.1, and 500 batches a second from a cold JVM on two cores.
+**The race.** [`lab/peers/sender-race`](../../lab/peers/sender-race/README.md): 1,500 stand-in leaders under TLS that answer in 120 ms, 600 partitions with Zipf 1.1, and 500 batches a second from a cold JVM on two cores.
 The machine had a load of 45 to 340 on 32 cores, so the times are rough. The bare senders know every leader from the start, have no limits and check no reply; depot's client must learn the leaders through five seeds.
 
 | Two runs each, in turn | Caught up after, s | Connections | Processor time for a batch in the last 5 s, ms |
@@ -37,5 +37,5 @@ An earlier round ran beside builds on the same cores. HTTP/2 caught up after 30 
 | The same with the pool, three runs | Caught up after 35, 20 and 15 s. In the first, the stand-ins were cold too |
 | Then a third of the stand-ins fall silent, and have successors after 0.5 s | p99 of the worst 5 s: 0.79 and 0.80 s. The first run was still behind |
 | Five times the stand-ins' capacity, for 10 s | 82 to 84% of it saved, and normal 10 s after the end |
-| Three real nodes under TLS on two cores, offered five times what 128 callers saved, for 30 s | 84% and 102% of that saved, and no batch failed. The 4,000 waiting batches were gone after about 13 and 10 s. The first run fell to 32% for 5 s as a build started on those cores; we did not prove that to be the cause |
+| Three real nodes under TLS on two cores, offered five times what 128 callers saved, for 30 s | 84% and 102% of that saved, and no batch failed. The 4,000 waiting batches were gone after about 13 and 10 s. The first run fell to 32% for 5 s while the load of the machine rose from 45 to 159; we did not prove that to be the cause |
 | The reproduction, on one core | Holds, with a median of 12 ms |

@@ -108,7 +108,7 @@ class PartitionHostTest {
     group.injectedReplies.addAll(
         List.of(new RaftReply.Unavailable("lost"), new RaftReply.Unavailable("lost")));
     assertThat(save("a", 5)).isEqualTo(new PartitionReply(Kind.DONE, 1, 5, 0, "n2"));
-    assertThat(save("a", 6)).isEqualTo(new PartitionReply(Kind.CONFLICT, 1, 0, 0, "n2"));
+    assertThat(save("a", 6)).isEqualTo(new PartitionReply(Kind.CONFLICT, 1, 5, 0, "n2"));
     assertThat(outsider().pin(ShardId.root(0), TIMEOUT).orElseThrow().entries().getFirst())
         .returns(1L, Coverage.Entry::version)
         .returns(5L, Coverage.Entry::drops);
