@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -193,7 +194,7 @@ final class FakeShards implements AutoCloseable {
   }
 
   /// Returns the shards that have them.
-  TreeSet<Integer> saveAll(String load, int from, int to) throws InterruptedException {
+  SortedSet<Integer> saveAll(String load, int from, int to) throws InterruptedException {
     var shards = new TreeSet<Integer>();
     for (int index = from; index < to; index++) {
       shards.add(done(save(load, index)).shard());
