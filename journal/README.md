@@ -47,6 +47,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Fine cells on the planner](decisions/fine-cells.md) | A cover or a capacity on a large cluster searches cells that the planner keeps, and packs its last queries |
 | [The wait for the first plan](decisions/first-plan.md) | One pin, a remembered scale, and code that is compiled beforehand on real drops |
 | [Who enforces the five seconds](decisions/five-seconds.md) | The catalog's leader stamps every entry; a repeated audit reads only what is new |
+| [Fixed relays, and hedges that cannot feed on themselves](decisions/fixed-relays.md) | Over 32 data nodes, the tree follows from the members alone; slow nodes are waited for while most are slow |
 | [Upgrades that lose nothing](decisions/format-levels.md) | Stop at an unknown entry, and raise one level in the catalog once every member supports it |
 | [Founding is an act](decisions/founding.md) | Empty seeds wait for `depot init`, whose order names a number that the first seed drew |
 | [Fuzzing the parsers](decisions/fuzzing.md) | Every target, and what it found |
@@ -127,6 +128,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [One scheduler and one working set](decisions/search-structure.md) | Algorithms never read the clock; both searches share nets, a sweep and a loop |
 | [Searches without queries](decisions/searches-without-queries.md) | A short search starts from remembered summaries, and leaves its only audit to the final cut |
 | [One structure for storage, index and net](decisions/segments.md) | Drops in Z-order under the grid's own tree |
+| [A sender that falls behind catches up](decisions/senders-under-overload.md) | ZR1, ZR2: windows that follow the delay, counted connections, and late replies that still count |
 | [Serving only from format level 4](decisions/serving-from-level-4.md) |  |
 | [Serving only from format level 6](decisions/serving-from-level-6.md) |  |
 | [Several planners on one question](decisions/several-planners.md) | Idle planners run the search too, on the same cut, and the best sites go with the best certificate |

@@ -14,7 +14,7 @@ class CallLimitTest {
   private final AtomicLong nanos = new AtomicLong();
   private final AdaptiveTimeout timeouts = new AdaptiveTimeout(nanos::get);
   private Crowd crowd = Crowd.NONE;
-  private final CallLimit limit = new CallLimit(timeouts, () -> crowd, nanos::get);
+  private final CallLimit limit = new CallLimit(timeouts, false, () -> crowd, nanos::get);
 
   @Test
   void aBurstOpensOneConnectionAndDoublesThemAsTheyAreMade() throws InterruptedException {
@@ -92,6 +92,18 @@ class CallLimitTest {
     }
 
     assertThat(attempts).as("in 1,000 s").isBetween(120, 320);
+  }
+
+  @Test
+  void underTlsAllMethodsTogetherHaveTwoHandshakesWithAPeer() throws InterruptedException {
+    var tls = new CallLimit(timeouts, true, () -> Crowd.NONE, nanos::get);
+    int begun = 0;
+    for (int second = 0; second < 9; second++) {
+      begun += tls.begin("method-" + second % 3, Timeouts.after(Duration.ZERO)).isPresent() ? 1 : 0;
+      pass(Duration.ofSeconds(1));
+    }
+
+    assertThat(begun).isEqualTo(2);
   }
 
   private List<CallLimit.Call> connected(int bursts) throws InterruptedException {
