@@ -9,6 +9,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 
 | Entry | In short |
 |---|---|
+| [A partition that is larger than any disk, at a small scale](decisions/a-partition-larger-than-any-disk.md) | 402 MB on disks of 256 MiB: loaded, planned, erased, purged, backed up and restored; a restore and a backfill can each fill a follower's disk |
 | [Adding partitions under traffic](decisions/adding-partitions.md) |  |
 | [An AOT cache](decisions/aot-cache.md) | Trained with each build, and named by a digest because the JDK does not notice a changed jar |
 | [Several appends in flight](decisions/appends-in-flight.md) | On a link of 40 ms, up to six evenly spaced appends take a busy partition's write from 76 ms to 46 |
@@ -162,6 +163,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [The promises and tests that release 0.2.0 weakened](decisions/weakened-promises.md) | Each is restored, listed as an open bug, or kept because users gain by it |
 | [Weights and counts of drops](decisions/weights.md) |  |
 | [A purge forgets polygons, and small batches' hashes by deleting a secret](decisions/what-a-purge-forgets.md) |  |
+| [Years of nightly loads and plans](decisions/years-of-nightly-loads.md) | Ended loads live in a mapped file, a quiet log is checkpointed, and a purge examines sixteen plans at a time |
 | [Zones](decisions/zones.md) | Spread first, rebuild a lost zone slowly, and query the planner's own zone |
 
 ## Bugs

@@ -50,3 +50,7 @@ A shard that has only a file's short last batch does not count: it would make a 
 - An unfinished load needs every shard to be listed, opened or closed. A complete one needs only shard 0.
 - The limit on begun loads, and that on a partition's weight, now hold for each shard.
 - After an abandoned restore of level 6 that lost its batch ids, a split partition refuses to retract any load with no saved row. One shard looked at the rows first.
+
+## Fault runs
+
+An independent tester's recorder, with purges, shards of 64 kB and five nodes, held on seed 402: 12 shards, 273 changes and 15 plans, under six faults. Three earlier starts never reached the traffic: one lacked a file of our set-up, and with zones, TLS and S3 two timed out on a machine with 200 to 400 runnable threads.

@@ -36,3 +36,4 @@ So ten minutes after a checkpoint, about a hundred entries are now enough for th
 
 Whether a plan shows a removed place may depend on the sites that earlier plans had. Sixteen are examined as if those before them showed none, and are accepted in order; if one shows a new site, the rest are examined again. The command says how many are left.
 
+**No gain was shown.** With 200 small plans and no traffic, three purges took 13.8 to 14.5 s, and three of 0.3.0 12.2 to 14.3 s, on a crowded machine: the waits for checkpoints hide the plans. The stress test's 1,720 plans under traffic were not run again.
