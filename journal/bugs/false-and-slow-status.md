@@ -26,3 +26,5 @@ The simulation charges nothing for parsing reports. A silent node that holds no 
 **Metrics.** The catalog's leader exports the last status, and a scrape has one that is 30 s old renewed. So a cluster that nobody scrapes stays quiet, and no scrape waits. A backup's age is not exported; `depot_backups_failing` covers the schedule.
 
 **Tests.** `CopySurveyTest`, whose four tests of false faults failed without the fixes; `StatusCollectorTest`; `MonitoringIT`.
+
+After the last of those changes `ProceduresIT` passed once, at a load average of about 100. The failed run had also had a plan refused on its cold cluster, before any fault. That, and the follower's lag in applying, are not mended.

@@ -53,4 +53,4 @@ A shard that has only a file's short last batch does not count: it would make a 
 
 ## Fault runs
 
-An independent tester's recorder, with purges, shards of 64 kB and five nodes, held on seed 402: 12 shards, 273 changes and 15 plans, under six faults. Three earlier starts never reached the traffic: one lacked a file of our set-up, and with zones, TLS and S3 two timed out on a machine with 200 to 400 runnable threads.
+An independent tester's recorder, with purges, shards of 64 kB and five nodes, held on seed 402: 12 shards, 273 changes and 15 plans, under six faults. It held on seed 403 too, with six nodes, zones and TLS: 26 shards, 550 changes and 73 plans, under seven. Three earlier starts never reached the traffic: one lacked a file of our set-up, and with zones, TLS and S3 two timed out on a machine with 200 to 400 runnable threads.
