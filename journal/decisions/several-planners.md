@@ -83,5 +83,6 @@ In the two late plans the search was on time, and pins then took 8.9 and 6.0 s. 
 ## Under faults
 
 `HelpingPlannersIT` kills the planner in mid-search. On nine nodes sharing a crowded machine, `lab/run regions --own-cores --verify` gave six plans, one with its planner killed after 5 s; that one came after 9.5 s, and all were verified.
+In a later run, with k = 200 and so no spare sites, such a plan came after 11.55 s. Its successor had never timed a commit, and so did not begin its final cut early; a planner now starts from a guess. That run's three plans were verified too.
 One trial of `planner-lost`, with helpers forced on and questions of 7.25 s, failed its check of recovery: a plan was refused, and the catalog had no leader 60 s later. The machine had 240 runnable threads on 32 cores,
 and the cluster had taken 56 s to become healthy before any fault. Its 22 plans were right. It has not been repeated.

@@ -23,6 +23,9 @@ public final class LastStepTimes {
   /// A slower pin or commit waited for an election or for cold code, which the next will not.
   private static final double MAX_TYPICAL_SECONDS = 0.4;
 
+  /// About two round trips between zones.
+  private static final double GUESSED_COMMIT_SECONDS = 0.1;
+
   /// With no similar plan to go by, the code of the last step may not be compiled yet.
   private static final double FIRST_PLAN_SHARE = 0.04;
 
@@ -56,6 +59,13 @@ public final class LastStepTimes {
   /// Notes how long this planner waited for one commit of the catalog.
   public synchronized void noteCommit(double seconds) {
     keepLatest(commits, seconds, MAX_COMMITS);
+  }
+
+  /// For a planner that will publish through a catalog, and may not have timed a commit yet.
+  public synchronized void expectCommits() {
+    if (commits.isEmpty()) {
+      noteCommit(GUESSED_COMMIT_SECONDS);
+    }
   }
 
   synchronized void notePlan(double askedSeconds, double neededSeconds) {

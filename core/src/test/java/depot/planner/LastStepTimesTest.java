@@ -34,6 +34,16 @@ class LastStepTimesTest {
   }
 
   @Test
+  void aPlannerThatHasTimedNoCommitStillBeginsItsFinalCutEarly() {
+    times.expectCommits();
+    assertThat(times.finalCutSeconds(0.1)).isCloseTo(0.25, within(1e-9));
+
+    times.noteCommit(0.02);
+    times.expectCommits();
+    assertThat(times.finalCutSeconds(0.1)).isCloseTo(0.13, within(1e-9));
+  }
+
+  @Test
   void aLongPlanGoesByTheSlowestOfTheLastEight() {
     times.noteCommit(0.05);
     DoubleStream.of(1.4, 0.9, 0.2, 0.2, 0.2, 0.2, 0.2, 0.2, 0.2)

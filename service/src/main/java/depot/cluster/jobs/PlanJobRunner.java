@@ -198,6 +198,9 @@ public final class PlanJobRunner implements PlanJobServer.Work {
     ArchivePublisher publication =
         archive.publisherFor(
             request, requester, RefusalDeadline.of(deadline, question.seconds()).deadline());
+    if (question.seconds() > PlannerCapacity.LONG_SECONDS) {
+      publication.lastStepTimes().expectCommits();
+    }
     Deadline open =
         deadline
             .orWhen(() -> publication.isClosed() || publication.finalRefusal().isPresent())
