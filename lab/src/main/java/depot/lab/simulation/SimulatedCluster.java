@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -51,7 +52,7 @@ final class SimulatedCluster {
       Duration repairDelay,
       long splitAtBytes) {
     /// A few dozen batches, so that a trial has about a dozen splits.
-    private static final long SMALL_SHARD_BYTES = 16_000;
+    private static final long SMALL_SHARD_BYTES = 6_000;
 
     /// In a crowd, the seeds hold the catalog, the first of them plan, and the others hold the
     /// data.
@@ -162,6 +163,7 @@ final class SimulatedCluster {
           Optional<SSLContext> tls,
           Router router,
           Supplier<Crowd> crowd,
+          BooleanSupplier catalogIsStarting,
           PrometheusRegistry metrics) {
         process.machine().listener = new SimulatedHttpServer(process, router, crowd, report);
         return () -> {};
