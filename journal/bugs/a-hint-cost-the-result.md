@@ -28,4 +28,6 @@ We had expected to need annealing. Polishing alone is as good on average, and ha
 **Fix.** `HullRepair` polishes against the remembered hulls for 0.1 to 0.4 s, with one query and no audit. A warm plan of under three seconds starts with it if a place is new, however late it is, and sets no sites aside.
 Any plan uses it for late drops that its spare sites do not reach. `ShortPlansTest` has both cases.
 
+A first version threw away a polished result that was over 5% longer. With k = 200 on a starved machine, one of 5.1% gave way to gaps of 29%. It is now kept, as the start of the short search. No test covers that.
+
 **Not mended:** drops too sparse for hulls, a planner that remembers none, and a limit on moves. Those plans still depend on a search with audits.

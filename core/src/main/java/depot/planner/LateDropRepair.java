@@ -94,6 +94,9 @@ final class LateDropRepair {
   /// close.
   private static final double MAX_POLISHED_GROWTH = 1.05;
 
+  /// Up to this multiple they are still narrower than those of sites that are simply taken away.
+  private static final double MAX_USEFUL_POLISHED_GROWTH = 1.2;
+
   private final SearchContext context;
   private final DraftSource drafts;
 
@@ -451,12 +454,16 @@ final class LateDropRepair {
         exchange.isAnyRemote(sites, uncovered, searchedRadius)
                 && mayPolish(new Solution(sites, searchedRadius), cut)
             ? polished(new Solution(sites, searchedRadius), uncovered, cut)
-                .filter(it -> it.radius() < MAX_POLISHED_GROWTH * searchedRadius)
+                .filter(it -> it.radius() < MAX_USEFUL_POLISHED_GROWTH * searchedRadius)
             : Optional.empty();
     if (polished.isPresent()) {
       sites = polished.get().sites();
       spareSites = 0;
-      searchedRadius = Math.max(searchedRadius, polished.get().radius());
+      if (polished.get().radius() < MAX_POLISHED_GROWTH * searchedRadius) {
+        searchedRadius = Math.max(searchedRadius, polished.get().radius());
+      } else {
+        displacedSites++;
+      }
     } else if (exchange.isAnyRemote(sites, uncovered, searchedRadius)) {
       Points net = cachedCoarseNet(cut);
       Points covering =
