@@ -18,4 +18,8 @@ A search for the scheduled question can take minutes, so it waits for all other 
 
 **The cost.** Five planners are ready in five times the time of one, and a question before then has fewer helpers.
 
+With that, and with changes to the transport and the tree, the same 30 machines refused four plans in the first 90 s after the backfill, and gave 1.54 and 1.50. Three minutes after it they gave 1.0622, 1.0610 and 1.0629, in 10.07, 8.83 and 8.55 s.
+No helper took part: the first planner had kept the turn for all of its rehearsals, and questions then followed each other. So each planner now has two rehearsals before any has more.
+Long questions with no pause between them still keep cold planners cold.
+
 **Not built:** copying the first planner's summaries, 100 MB, to the others. It would spare the data nodes four fifths of the fetches, but not compile the other planners' code, nor that of the replicas in their zones.

@@ -57,6 +57,9 @@ public final class BackgroundPlanner {
 
   private static final double MAX_REST_SECONDS = 900;
 
+  /// With this many a planner can help others. Further ones wait until every planner has had these.
+  private static final int URGENT_REHEARSALS = 2;
+
   /// Those that were interrupted count by their time.
   private static final int MAX_REHEARSALS = 6;
 
@@ -232,7 +235,7 @@ public final class BackgroundPlanner {
     try {
       Question warm = expected.filter(Question::startsWarm).orElse(null);
       if (!settled) {
-        work(true, this::rehearse);
+        work(rehearsals < URGENT_REHEARSALS, this::rehearse);
       } else if (isRefreshDue(now)) {
         work(true, this::refresh);
       } else if (warm != null && isSearchDue(warm)) {
@@ -349,7 +352,7 @@ public final class BackgroundPlanner {
               ? Math.min(Math.scalb(1.0, failures - 1), MAX_BACKOFF_REHEARSALS) * sizes.seconds()
               : Math.min(lateSeconds, sizes.seconds());
     } finally {
-      cluster.endTurn(restSeconds, queues && !failed);
+      cluster.endTurn(restSeconds, queues && !failed && rehearsals < URGENT_REHEARSALS);
     }
     if (failed) {
       log.info("Background work has failed, and rests for {} s", restSeconds);

@@ -109,6 +109,16 @@ class BackgroundPlannerTest {
   }
 
   @Test
+  void afterTwoRehearsalsItLetsColdPlannersGoFirst() throws Exception {
+    cluster.save(DROPS);
+    cluster.anotherWaits = true;
+    assertThat(piecesOfWorkIn(60)).isEqualTo(2);
+
+    cluster.anotherWaits = false;
+    assertThat(piecesOfWorkIn(2)).isPositive();
+  }
+
+  @Test
   void workThatFailsIsNotTriedAgainAtOnceAndRestsLongerEachTime() throws Exception {
     cluster.save(DROPS);
     cluster.answersNoQuery = true;
@@ -251,6 +261,7 @@ class BackgroundPlannerTest {
     volatile boolean questionOpen;
     boolean asksOnceWorkBegins;
     boolean anotherWorks;
+    boolean anotherWaits;
     boolean answersNoQuery;
     int queries;
     final List<Double> rests = new ArrayList<>();
@@ -319,7 +330,7 @@ class BackgroundPlannerTest {
 
     @Override
     public boolean takeTurn(boolean queues) {
-      return !anotherWorks;
+      return !anotherWorks && (queues || !anotherWaits);
     }
 
     @Override
