@@ -48,6 +48,9 @@ record CapacityCells(
   private static final int PRICED_CELLS_PER_SITE = 20;
   private static final int MIN_CELLS = 2_048;
 
+  /// With less time, annealing gets half the cells. It takes a quarter of this for each site.
+  private static final double MIN_THREAD_SECONDS_PER_SITE = 0.02;
+
   /// An assignment of so many cells, and a certificate of as many rows and a quarter as many
   /// prices, fit in one message beside the most candidates.
   private static final int MAX_CELLS = 400_000;
@@ -103,9 +106,9 @@ record CapacityCells(
 
   CapacityCells forSites(int newSites) {
     int sites = newSites + context.fixed().size();
-    CellBalls even =
-        refiner().evenly(cells, allowance.stake(), sites, budget(sites, EVEN_CELLS_PER_SITE));
-    int all = budget(sites, EVEN_CELLS_PER_SITE) * CELLS_PER_SITE / EVEN_CELLS_PER_SITE;
+    int budget = budget(sites, isShortOfTime(sites) ? EVEN_CELLS_PER_SITE / 2 : EVEN_CELLS_PER_SITE);
+    CellBalls even = refiner().evenly(cells, allowance.stake(), sites, budget);
+    int all = budget * CELLS_PER_SITE / EVEN_CELLS_PER_SITE;
     return of(
         context,
         cut,
@@ -113,6 +116,12 @@ record CapacityCells(
         refiner().bySpread(even, (double) limits.capacities().greatest(), all),
         limits,
         places);
+  }
+
+  private boolean isShortOfTime(int sites) {
+    Question question = context.question();
+    return drops.fine().isPresent()
+        && question.seconds() * question.effectiveThreads() < MIN_THREAD_SECONDS_PER_SITE * sites;
   }
 
   CapacityCells forChord(double chord) {
@@ -146,6 +155,17 @@ record CapacityCells(
   BottleneckAssignment assignment(
       CellBalls finer, Points newSites, double chord, ParallelLoop loop) {
     return new BottleneckAssignment(problem(), finer, newSites, chord, loop);
+  }
+
+  /// For sites that annealing has made for a chord above 0. Under a cover, whole fine cells need
+  /// about half of their reach more than that, and no exact flow.
+  BottleneckAssignment assignmentOfAnnealed(
+      CellBalls finer, Points newSites, double chord, ParallelLoop loop) {
+    return drops
+        .fine()
+        .filter(_ -> allowance.uncovered() > 0)
+        .map(fine -> assignment(finer, newSites, chord + fine.usualReach() / 2, loop).roughly())
+        .orElseGet(() -> assignment(finer, newSites, chord, loop));
   }
 
   /// An assignment that takes no flow, to k sites that begin as some given ones.

@@ -9,6 +9,7 @@ import depot.search.cells.CellBalls;
 import depot.search.schedule.GrowingRuns;
 import depot.search.schedule.ParallelLoop;
 import depot.search.schedule.Scheduler;
+import depot.solver.capacity.BottleneckAssignment;
 import depot.solver.capacity.CapacitySearch;
 import depot.solver.capacity.CellAssignment;
 import depot.solver.capacity.SwapSearch;
@@ -334,6 +335,10 @@ final class CapacityRadiusEngine implements Engine {
   private void shrinkRadius(CapacityCells on, Points start, Scheduler scheduler) {
     CapacitySearch search = on.siteSearch();
     search.reportEstimatesTo(best::preview);
+    if (!warm && k > MAX_SITES_FOR_SEVERAL_RUNS) {
+      // A run that is cut short is worth little, and another would follow it.
+      search.allowFirstRun(overtime.share(CapacitySearch.ANNEALING_SHARE));
+    }
     var random = new SplittableRandom(context.planner().seed());
     GrowingRuns.run(
         k > MAX_SITES_FOR_SEVERAL_RUNS && context.question().factor() == 1
@@ -409,11 +414,14 @@ final class CapacityRadiusEngine implements Engine {
     int kept =
         on.cut().drops().acceptsWrites() ? Math.ceilDiv(k / CapacitySearch.SITES_PER_SPARE, 4) : 0;
     return due.during(overtime)
-        .tryCompute(loop ->
-            on.assignment(cells, on.siteSearch().withRoom(sites, k), chord, loop)
-                .dueBy(due)
-                .byLengthening(k - kept)
-                .orElseThrow())
+        .tryCompute(loop -> {
+          Points enough = on.siteSearch().withRoom(sites, k);
+          BottleneckAssignment flow =
+              chord > 0
+                  ? on.assignmentOfAnnealed(cells, enough, chord, loop)
+                  : on.assignment(cells, enough, 0, loop);
+          return flow.dueBy(due).byLengthening(k - kept).orElseThrow();
+        })
         .map(assigned -> new AssignedCut(on, assigned))
         .orElseGet(() -> on.bisected(sites, k));
   }

@@ -19,6 +19,8 @@ public final class FineCells implements BoxSource {
   /// The cells resolve a radius if few of them reach farther than this share of it.
   private static final double MAX_REACH_RADII = 0.25;
 
+  private static final int REACHES_SAMPLED = 1_000;
+
   private final CellBalls cells;
   private final double[] corners;
 
@@ -41,6 +43,16 @@ public final class FineCells implements BoxSource {
   /// In thousandths.
   public long weight() {
     return weight(0, size());
+  }
+
+  /// About the median, as a chord.
+  public double usualReach() {
+    double[] some =
+        IntStream.iterate(0, cell -> cell < size(), cell -> cell + 1 + size() / REACHES_SAMPLED)
+            .mapToDouble(cells::reach)
+            .sorted()
+            .toArray();
+    return some[some.length / 2];
   }
 
   /// Whether the cells that are large beside a radius weigh too little to decide a question.

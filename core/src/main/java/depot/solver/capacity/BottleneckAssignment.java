@@ -43,6 +43,16 @@ public final class BottleneckAssignment {
   /// Cells are split until their parts in reach should weigh this many times what is unserved.
   private static final double SPLIT_WEIGHT_PER_UNSERVED = 3;
 
+  private static final int ROUGH_SPLITS = 3;
+
+  /// Until those are done, a flow ends once it gains less than this share of the stake at a time.
+  private static final double NEGLIGIBLE_SHARE = 0.02;
+
+  /// Most of a rough assignment's cells are joined again, so it may have more.
+  private static final double ROUGH_CELL_SHARE = 1.5;
+
+  private static final double MIN_ROUGH_GROWTH = 1.004;
+
   /// @param weight how much more is unserved than may be
   /// @param cells of the start, whose service that depends on
   @SuppressWarnings("ArrayRecordComponent")
@@ -58,6 +68,8 @@ public final class BottleneckAssignment {
 
   private double chord;
   private double goodEnoughChord;
+  private boolean isRough;
+  private int roughSplits;
   private long visits;
   private DoubleSupplier secondsLate = () -> 0;
 
@@ -74,6 +86,15 @@ public final class BottleneckAssignment {
   /// From the end of a span on, or from now if that is over, the chord grows less exact.
   public BottleneckAssignment dueBy(Scheduler span) {
     secondsLate = span.secondsLateFromNow();
+    return this;
+  }
+
+  /// For a chord that is about right already, under a cover: it splits cells a few times on flows
+  /// that are not quite maximal, and after that only lengthens the chord. That takes a fifth of the
+  /// time: see journal/decisions/fine-cells.md.
+  public BottleneckAssignment roughly() {
+    isRough = true;
+    roughSplits = ROUGH_SPLITS;
     return this;
   }
 
@@ -125,11 +146,18 @@ public final class BottleneckAssignment {
 
   /// Serves as much as the present sites, cells and chord allow.
   private Blockage saturate() {
-    Blockage blockage;
-    do {
-      blockage = new Blockage(flow, flow.maximise(this::count), depots.stations(), loop);
-    } while (blockage.connectWithin(chord, loop.random()));
-    return blockage;
+    long negligible = roughSplits > 0 ? (long) (NEGLIGIBLE_SHARE * problem.allowance().stake()) : 0;
+    for (long before = Long.MAX_VALUE; ; ) {
+      var blockage =
+          new Blockage(flow, flow.maximise(negligible, this::count), depots.stations(), loop);
+      long unserved = flow.unserved();
+      if ((isRough && unserved <= problem.allowance().uncovered())
+          || before - unserved < negligible
+          || !blockage.connectWithin(chord, loop.random())) {
+        return blockage;
+      }
+      before = unserved;
+    }
   }
 
   /// @param relief acts on a blockage and its shortfall, and says whether to go on
@@ -147,13 +175,18 @@ public final class BottleneckAssignment {
   }
 
   private boolean lengthen(Blockage blockage, long shortfall, int maxSites) {
+    if (roughSplits > 0) {
+      roughSplits = splitOnRims(blockage, shortfall, tolerance()) ? roughSplits - 1 : 0;
+      return true;
+    }
     double enough = blockage.chordFor(shortfall, 1);
     int spare = problem.allowance().uncovered() == 0 ? maxSites - depots.newSites() : 0;
     double needed =
         Math.min(
             blockage.chordFor(shortfall, -1), spare > 0 ? blockage.chordForAllBut(spare) : enough);
     double wanted = Math.min(enough, needed * (1 + tolerance()));
-    if (wanted <= chord * (1 + tolerance() / 2)
+    if (!isRough
+        && wanted <= chord * (1 + tolerance() / 2)
         && enough > Math.max(wanted, goodEnoughChord)
         && splitOnRims(blockage, shortfall, tolerance())) {
       return true;
@@ -164,7 +197,8 @@ public final class BottleneckAssignment {
         return true;
       }
     }
-    double least = doublings() > 1 ? chord * (1 + tolerance() / 2) : chord;
+    double least =
+        chord * Math.max(isRough ? MIN_ROUGH_GROWTH : 1, doublings() > 1 ? 1 + tolerance() / 2 : 1);
     chord =
         Math.max(
             least,
@@ -230,7 +264,8 @@ public final class BottleneckAssignment {
 
   /// Replaces as many of some cells as there is room for by their parts. Says whether it did any.
   private boolean split(List<Cell> wanted) {
-    int room = Math.max(0, problem.maxCells() - cells.size()) >> HALVINGS;
+    int most = (int) ((isRough ? ROUGH_CELL_SHARE : 1) * problem.maxCells());
+    int room = Math.max(0, most - cells.size()) >> HALVINGS;
     var chosen =
         wanted.stream().filter(cell -> !cell.isIndivisible).limit(room).collect(Collectors.toSet());
     if (chosen.isEmpty()) {

@@ -120,17 +120,30 @@ final class CellFlow {
 
   /// Returns the *blocked* cells: those that unserved weight can still reach. All their arcs lead
   /// to full stations, which serve no other cells.
-  List<Cell> maximise(LongConsumer work) {
-    while (true) {
-      sources.removeIf(cell -> cell.left == 0);
-      var reached = new ArrayList<>(sources);
+  ///
+  /// @param negligible it stops after a phase that serves less, though some of those stations may
+  ///   then have room
+  List<Cell> maximise(long negligible, LongConsumer work) {
+    sources.removeIf(cell -> cell.left == 0);
+    // Under a cover most are out of every station's reach.
+    var linked = new ArrayList<>(sources);
+    linked.removeIf(cell -> cell.arcs.isEmpty());
+    for (long gain = negligible; ; ) {
+      var reached = new ArrayList<>(linked);
       boolean room = label(reached);
       work.accept(reached.size());
-      if (!room) {
-        return reached;
+      if (!room || gain < negligible) {
+        List<Cell> blocked = new ArrayList<>(sources);
+        blocked.removeIf(cell -> cell.left == 0);
+        blocked.addAll(reached.subList(linked.size(), reached.size()));
+        work.accept(sources.size());
+        return blocked;
       }
+      long before = unserved;
       var path = new ArrayList<Arc>();
-      sources.forEach(cell -> drain(cell, path));
+      linked.forEach(cell -> drain(cell, path));
+      linked.removeIf(cell -> cell.left == 0);
+      gain = before - unserved;
     }
   }
 
