@@ -16,7 +16,7 @@ public record BoxFetcher(Cut cut) implements BoxSource {
   public CellBoxes split(CellBoxes boxes, byte[] halvings) {
     var all = new CellBoxes.Builder(boxes.space());
     for (int from = 0, to = 0; from < boxes.size(); from = to) {
-      for (long cells = 0; to < boxes.size() && cells < CellRefiner.MAX_CELLS; to++) {
+      for (long cells = 0; to < boxes.size() && cells < CellRefiner.MAX_CELLS / 2; to++) {
         cells += 1L << halvings[to];
       }
       double[] corners =

@@ -60,6 +60,7 @@ final class CoverRadiusEngine implements Engine {
   private @Nullable Solution firstRun;
 
   private boolean warm;
+  private double reserveSeconds;
 
   CoverRadiusEngine(SearchContext context) {
     this.context = context;
@@ -79,13 +80,13 @@ final class CoverRadiusEngine implements Engine {
       requireBound(on);
       warm = false;
     }
-    return start.isFinal()
-        ? SearchTerms.NO_SEARCH
-        : SearchTerms.reserving(
-                finalSteps.expectedSeconds(
-                        on.drops(), AUDITS_RESERVED * context.timer().charge("audit"))
-                    + context.secondsToPublish(start, PUBLISHING_SHARE))
-            .handingOver(on.withRoomForArrivals().allowance().uncovered());
+    if (start.isFinal()) {
+      return SearchTerms.NO_SEARCH;
+    }
+    reserveSeconds =
+        finalSteps.expectedSeconds(on.drops(), AUDITS_RESERVED * context.timer().charge("audit"))
+            + context.secondsToPublish(start, PUBLISHING_SHARE);
+    return SearchTerms.reserving(reserveSeconds).handingOver(on.withRoomForArrivals().allowance().uncovered());
   }
 
   @Override
@@ -107,6 +108,19 @@ final class CoverRadiusEngine implements Engine {
           proof -> raiseBound(later, proof));
     }
     requireBound(on);
+  }
+
+  /// A search that has proved its sites optimal leaves time, and often sites and slack too.
+  @Override
+  public void polish() {
+    CoverCells on = Objects.requireNonNull(cells);
+    double seconds =
+        Math.min(
+            TripShortening.MAX_LEFT_OVER_SECONDS, context.deadline().secondsLeft() - reserveSeconds);
+    if (seconds > 0 && !warm && best.radius() > 0 && best.isGoodEnough() && context.question().factor() == 1 && on.drops().fine().isEmpty()) {
+      CoverTrips.shorten(on, best.solution(), k, context.deadline().fromNow(seconds))
+          .ifPresent(shorter -> best.replace(shorter, on.cut().coverage()));
+    }
   }
 
   /// The sites stay as they are, and leave out other drops.

@@ -31,8 +31,8 @@ final class TripShortening {
 
   private static final double ASKED_TIME_SHARE = 0.5;
 
-  /// A search that has proved its sites optimal leaves time, of which this much may be used.
-  private static final double MAX_LEFT_OVER_SECONDS = 1;
+  /// A search that has proved its sites optimal leaves time, of which this much may be used unasked.
+  static final double MAX_LEFT_OVER_SECONDS = 1;
 
   /// With less time than for so many audits and a pass over the net, no round would end.
   private static final int MIN_AUDITS = 4;
@@ -126,7 +126,8 @@ final class TripShortening {
       NetSource nets,
       double auditSeconds,
       double secondsLeft) {
-    double leftOver = question.factor() > 1 && !wasAskedFor() ? 0 : MAX_LEFT_OVER_SECONDS;
+    double unasked = question.factor() > 1 ? 0 : MAX_LEFT_OVER_SECONDS;
+    double leftOver = wasAskedFor() ? secondsLeft : unasked;
     double share = timeShare() / (1 - timeShare()) * context.deadline().secondsElapsed();
     double seconds = Math.min(secondsLeft, Math.max(leftOver, share));
     if (radius == 0 || found.sites().isEmpty() || !isWorth(2 * seconds, auditSeconds, nets)) {

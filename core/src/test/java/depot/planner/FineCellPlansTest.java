@@ -57,6 +57,18 @@ class FineCellPlansTest {
   }
 
   @Test
+  void manySitesUnderBothRulesGetOneWholeRunInLittleTime() {
+    prepare();
+    drops.saveDuringNextSearch(scattered(50, 3));
+
+    Plan plan = plan(Question.of(120, 0.3).withCover(0.95).withCapacity("1.5x"));
+
+    assertVerifies(plan);
+    assertThat(plan.radius()).isLessThan(1);
+    assertThat(drops.queries).filteredOn(FineCellPlansTest::asksForCells).isEmpty();
+  }
+
+  @Test
   void aQuestionLeavesItsCellsForTheNext() {
     Question question = Question.of(20, 0.2).withCover(0.99);
     var _ = plan(question);
