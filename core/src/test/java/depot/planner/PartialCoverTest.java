@@ -54,6 +54,20 @@ class PartialCoverTest {
   }
 
   @Test
+  void sitesThatTheRadiusDoesNotNeedShortenTheTrips() {
+    Points remote = Points.of(PLANE, 50, 0, -50, 0);
+    Points candidates = SQUARE.select(IntStream.range(0, 100).toArray());
+    Question question = Question.of(20, 5).withCandidates(candidates).withLeaveOut(1);
+
+    Plan plan = solve(question, SQUARE.concat(remote));
+
+    assertThat(plan.factor()).isLessThan(1.001);
+    assertThat(plan.sites().size()).isEqualTo(20);
+    assertThat(Objects.requireNonNull(plan.statistics().distances()).mean().value())
+        .isLessThan(0.16);
+  }
+
+  @Test
   void aSmallShareGetsCellsAsFineAsItsRadius() {
     Points drops = Workload.named("courier", 20_000, 1, 1).partition(0);
 
