@@ -99,6 +99,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [The plain searches under a cover or a capacity](decisions/plain-searches-under-a-rule.md) |  |
 | [Plans by drive time](decisions/plans-by-road.md) |  |
 | [Requests that end, and a nightly plan that does not wait](decisions/preemption.md) | Pre-empted what-ifs queue again; waiting clients hold leases |
+| [One iteration of prices, in Java](decisions/price-iteration.md) | Tried for the sites of a cover under a capacity, and not kept: annealing is as good for the same processor time |
 | [Closing the gaps between three balls](decisions/projection-repair.md) | Many sites move a little, to close the gaps between balls |
 | [The order of publication](decisions/publication-order.md) | One comparison in the catalog's log, and reservations for fairness |
 | [A purge goes by area, and one node examines the plans](decisions/purge-by-area.md) | N4, TO4, TL1, ST3: what a purge remembers in order to recognise a removed place, and why it ends |

@@ -47,3 +47,6 @@ That does not make it equal to a plan without the step, whose repair starts else
 At first every default plan left 4% of its time for this. `HullMethodTest`'s warm plan, on counted work, then moved 16 sites of 150 where it had moved 13, and its radius was 0.2% larger.
 Switching off the shortening alone changed nothing, so the shorter search was the cause, and the time had bought nothing. That is one case, and may be the annealing's luck.
 But a warm plan moves sites only for 2% of the mean, which is rare, so by default it now shortens only in time that its search leaves over.
+
+**Under a cover, and with time left over.** An analyst's tests found two faults. Once the radius was proved, shortening got one second even when it was asked for; it now gets all that is left.
+And a cover with a remote drop returned 2 sites of 20, since no more were needed. `CoverTrips` now gives the same search the drops that are covered, with the cover's exact radius as its audit. It runs only when a fresh search has ended early, and not yet under a capacity.

@@ -15,7 +15,7 @@ public final class FineCellCache {
   public static final long MIN_DROPS = 5_000_000;
 
   /// With so many, the cells are fetched before any question has wanted them.
-  private static final long MIN_DROPS_TO_PREPARE = 100_000_000;
+  public static final long MIN_DROPS_TO_PREPARE = 100_000_000;
 
   /// Late drops of this share of the weight can cost a hundredth of the radius.
   private static final double MAX_GROWTH = 1.002;
@@ -56,7 +56,12 @@ public final class FineCellCache {
         .orElseGet(() -> fetch(cut, budget, false));
   }
 
-  void update(Cut cut) {
+  public boolean arePrepared() {
+    return Optional.ofNullable(kept).filter(Kept::isPrepared).isPresent();
+  }
+
+  /// Says whether it fetched any.
+  boolean update(Cut cut) {
     Kept known = kept;
     long drops = cut.coverage().drops();
     if (known != null && !cut.descendsFrom(known.coverage())) {
@@ -64,12 +69,13 @@ public final class FineCellCache {
     } else if (known == null
         ? cut.drops().space().axes() != 2 || drops < MIN_DROPS_TO_PREPARE
         : known.isPrepared() && drops <= GROWTH_TO_REFRESH * known.coverage().drops()) {
-      return;
+      return false;
     }
     long before = cut.drops().bytesMoved();
     var _ = new CellRefiner(new BoxFetcher(cut)).finely(cut.drops().space(), CELLS_TO_MEASURE);
     long bytesPerCell = 1 + (cut.drops().bytesMoved() - before) / CELLS_TO_MEASURE;
     var _ = fetch(cut, (int) Math.min(maxCells, MAX_BYTES_TO_PREPARE / bytesPerCell), true);
+    return true;
   }
 
   void copyTo(FineCellCache other, Predicate<Coverage> wanted) {

@@ -148,10 +148,11 @@ public final class NetCache {
       new NetFetcher(cut, this, NetQuery.MAX_CELLS).updateAll();
       hulls.updateAll(cut);
       new HoleFetcher(cut, this, planHeapBytes).updateAll();
-      fineCells.update(cut);
     } catch (Cut.UnreachableException _) {
       return false;
     }
+    // Most questions do without these, so a failure waits for the next update.
+    var _ = cut.tryFetch(() -> false, fineCells::update);
     return ofScopes.entrySet().stream()
             .allMatch(kept -> kept.getValue().bringUpTo(cut.within(kept.getKey()), planHeapBytes))
         && !cut.isCancelled();

@@ -106,7 +106,8 @@ record CapacityCells(
 
   CapacityCells forSites(int newSites) {
     int sites = newSites + context.fixed().size();
-    int budget = budget(sites, isShortOfTime(sites) ? EVEN_CELLS_PER_SITE / 2 : EVEN_CELLS_PER_SITE);
+    int budget =
+        budget(sites, isShortOfTime(sites) ? EVEN_CELLS_PER_SITE / 2 : EVEN_CELLS_PER_SITE);
     CellBalls even = refiner().evenly(cells, allowance.stake(), sites, budget);
     int all = budget * CELLS_PER_SITE / EVEN_CELLS_PER_SITE;
     return of(

@@ -86,7 +86,8 @@ final class CoverRadiusEngine implements Engine {
     reserveSeconds =
         finalSteps.expectedSeconds(on.drops(), AUDITS_RESERVED * context.timer().charge("audit"))
             + context.secondsToPublish(start, PUBLISHING_SHARE);
-    return SearchTerms.reserving(reserveSeconds).handingOver(on.withRoomForArrivals().allowance().uncovered());
+    return SearchTerms.reserving(reserveSeconds)
+        .handingOver(on.withRoomForArrivals().allowance().uncovered());
   }
 
   @Override
@@ -116,8 +117,14 @@ final class CoverRadiusEngine implements Engine {
     CoverCells on = Objects.requireNonNull(cells);
     double seconds =
         Math.min(
-            TripShortening.MAX_LEFT_OVER_SECONDS, context.deadline().secondsLeft() - reserveSeconds);
-    if (seconds > 0 && !warm && best.radius() > 0 && best.isGoodEnough() && context.question().factor() == 1 && on.drops().fine().isEmpty()) {
+            TripShortening.MAX_LEFT_OVER_SECONDS,
+            context.deadline().secondsLeft() - reserveSeconds);
+    if (seconds > 0
+        && !warm
+        && best.radius() > 0
+        && best.isGoodEnough()
+        && context.question().factor() == 1
+        && on.drops().fine().isEmpty()) {
       CoverTrips.shorten(on, best.solution(), k, context.deadline().fromNow(seconds))
           .ifPresent(shorter -> best.replace(shorter, on.cut().coverage()));
     }

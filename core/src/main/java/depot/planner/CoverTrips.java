@@ -1,5 +1,6 @@
 package depot.planner;
 
+import depot.cut.BoxFetcher;
 import depot.cut.Cut;
 import depot.cut.DistanceQuantile;
 import depot.geometry.Points;
@@ -9,7 +10,6 @@ import depot.search.NetSource;
 import depot.search.Solution;
 import depot.search.cells.CellBalls;
 import depot.search.cells.CellRefiner;
-import depot.cut.BoxFetcher;
 import depot.solver.trips.TripCosts;
 import depot.solver.trips.TripSearch;
 import depot.spatial.NearestNeighbourIndex;
@@ -48,7 +48,8 @@ final class CoverTrips implements Auditor {
             .tryFetch(
                 deadline::passed,
                 timed -> {
-                  new CoverTrips(on, timed, found).search(found.sites(), k, deadline, shortest::set);
+                  new CoverTrips(on, timed, found)
+                      .search(found.sites(), k, deadline, shortest::set);
                   return true;
                 });
     return Optional.ofNullable(shortest.get());

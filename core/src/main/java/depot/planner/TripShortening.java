@@ -31,7 +31,8 @@ final class TripShortening {
 
   private static final double ASKED_TIME_SHARE = 0.5;
 
-  /// A search that has proved its sites optimal leaves time, of which this much may be used unasked.
+  /// A search that has proved its sites optimal leaves time, of which this much may be used
+  /// unasked.
   static final double MAX_LEFT_OVER_SECONDS = 1;
 
   /// With less time than for so many audits and a pass over the net, no round would end.

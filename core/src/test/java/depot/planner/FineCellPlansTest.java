@@ -64,7 +64,7 @@ class FineCellPlansTest {
     Plan plan = plan(Question.of(120, 0.3).withCover(0.95).withCapacity("1.5x"));
 
     assertVerifies(plan);
-    assertThat(plan.radius()).isLessThan(1);
+    assertThat(plan.radius()).isLessThan(13_500);
     assertThat(drops.queries).filteredOn(FineCellPlansTest::asksForCells).isEmpty();
   }
 

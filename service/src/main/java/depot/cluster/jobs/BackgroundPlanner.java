@@ -3,6 +3,7 @@ package depot.cluster.jobs;
 import depot.cluster.archive.PlanHeader;
 import depot.cluster.archive.PlanListing;
 import depot.cut.Cut;
+import depot.cut.FineCellCache;
 import depot.cut.NetCache;
 import depot.plan.Coverage;
 import depot.plan.Plan;
@@ -85,6 +86,8 @@ public final class BackgroundPlanner {
 
   private static final double BRIEF_REHEARSAL_SHARE = 0.1;
   private static final int TYPICAL_SITES = 2_000;
+  private static final double TYPICAL_COVER = 0.99;
+  private static final String TYPICAL_CAPACITY = "2x";
   private static final int MAX_THREADS = 8;
 
   /// Surveys also keep the connections to the leaders open.
@@ -179,6 +182,7 @@ public final class BackgroundPlanner {
   private double rehearsals;
   private double rehearsedFactor;
   private boolean settled = true;
+  private boolean hasRehearsedRules;
   private int turn;
 
   private Optional<Question> expected = Optional.empty();
@@ -235,6 +239,8 @@ public final class BackgroundPlanner {
         work(true, this::rehearse);
       } else if (isRefreshDue(now)) {
         work(true, this::refresh);
+      } else if (!hasRehearsedRules && now.drops() >= FineCellCache.MIN_DROPS_TO_PREPARE) {
+        work(true, this::rehearseRules);
       } else if (warm != null && isSearchDue(warm)) {
         work(false, stop -> search(warm, stop));
       } else {
@@ -326,6 +332,7 @@ public final class BackgroundPlanner {
   private void rehearseAgain(Coverage now) {
     rehearsedDrops = now.drops();
     rehearsals = 0;
+    hasRehearsedRules = false;
     rehearsedFactor = Double.POSITIVE_INFINITY;
     settled = false;
     search.wake();
@@ -425,6 +432,24 @@ public final class BackgroundPlanner {
     rehearsedKinds = memory.summaries().kinds();
     if (settled) {
       log.info("Ready for a plan of {} sites", likely.k());
+    }
+  }
+
+  /// Fetches the cells for covers and capacities, compiles their code, and times their last steps.
+  /// The plan is tried only once, since few clusters are asked for those.
+  private void rehearseRules(BooleanSupplier stop) throws IOException {
+    refresh(stop);
+    hasRehearsedRules = !failed && !stop.getAsBoolean();
+    if (!hasRehearsedRules || !memory.summaries().fineCells().arePrepared()) {
+      return;
+    }
+    Question both =
+        Question.of(likelyQuestion().k(), sizes.seconds())
+            .withCover(TYPICAL_COVER)
+            .withCapacity(TYPICAL_CAPACITY);
+    if (plan(both, null, DraftHandover.NONE, cluster.drops(turn++), stop)
+        instanceof PlanOutcome.Issued) {
+      log.info("Ready for a cover or a capacity");
     }
   }
 

@@ -6,8 +6,10 @@ import depot.cluster.archive.PlanListing;
 import depot.cluster.partition.PurgePoint;
 import depot.cut.Cut;
 import depot.cut.NetFetcher;
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.geometry.Weights;
 import depot.index.Segment;
 import depot.plan.Coverage;
 import depot.plan.DateWindow;
@@ -74,6 +76,17 @@ class BackgroundPlannerTest {
     cluster.save(10);
     assertThat(piecesOfWorkIn(60)).isPositive();
     assertThat(prepared().orElseThrow().cut().drops()).isEqualTo(DROPS + 11);
+  }
+
+  @Test
+  void aLargeClusterIsMadeReadyForCoversAndCapacitiesOnce() throws Exception {
+    cluster.saveRepeated(DROPS, 30_000);
+
+    assertThat(piecesOfWorkIn(60)).isPositive();
+
+    assertThat(memory.summaries().fineCells().arePrepared()).isTrue();
+    assertThat(memory.summaries().finalSeconds("capacity")).isPresent();
+    assertThat(piecesOfWorkIn(600)).isZero();
   }
 
   @Test
@@ -258,6 +271,15 @@ class BackgroundPlannerTest {
     void save(int drops) {
       double[] coordinates = new SplittableRandom(++version).doubles(2L * drops).toArray();
       layers.add(new PartitionSnapshot.Layer(Segment.of(new Points(PLANE, coordinates)), version));
+    }
+
+    void saveRepeated(int places, long times) {
+      double[] coordinates = new SplittableRandom(++version).doubles(2L * places).toArray();
+      var drops = new Drops.Builder(PLANE, places);
+      for (int place = 0; place < places; place++) {
+        drops.add(coordinates, 2 * place, times, times * Weights.UNIT);
+      }
+      layers.add(new PartitionSnapshot.Layer(Segment.of(drops.build()), version));
     }
 
     /// Its drop arrived and went between two surveys, so only the version has changed.
