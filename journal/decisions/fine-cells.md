@@ -41,7 +41,8 @@ An assignment is always recounted on the final cut. Cells serve until the weight
 - *Sending each subtree only its own boxes.* It would gain more than packing, but the planner does not know where each shard's drops lie.
 - *Half the cells for annealing.* A third gave the same radius under `2x` and 14% more with a cover too, in about three quarters of the time. Half are used when time is short; that figure was not measured by itself.
 
-**The factor.** The machine had a load of 200 to 300, so time was counted as processor seconds. With 48 of those, the whole country proved 28.09 / 22.26 = **1.26**; with 7 to 11, 1.88.
+**The factor.** The machine had a load of 200 to 300, so time was counted as processor seconds. With about 50 of those, the whole country proved 28.00 / 22.54 = **1.24**, verified; before the rough flow 1.26; and with about 11, 1.88, also verified. `2x` alone proved 1.25.
+That clock hides serial steps and round trips, so a real cluster will do worse.
 On a tenth of the country (k = 200, four to five seconds of one thread), warm runs proved 1.22 to 1.26 and cold ones up to 1.37. So a planner now rehearses both rules once. The target of 1.2 is missed: whole cells cost the sites and the bound a few percent each.
 Half the rows, twice the steps for each sweep, and coarser sweeps each changed the bound by about 1% or less (22.36 to 22.75, for 22.6).
 

@@ -1,14 +1,11 @@
 package depot.query;
 
 import depot.geometry.Space;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Set;
 import java.util.zip.DataFormatException;
 import java.util.zip.Deflater;
-import java.util.zip.DeflaterInputStream;
 import java.util.zip.Inflater;
 
 /// A query about many boxes, in fewer bytes: each node of a tree sends it to all its children.
@@ -18,6 +15,7 @@ import java.util.zip.Inflater;
 public record PackedQuery<R>(Space space, PartitionQuery<R> inner) implements PartitionQuery<R> {
   private static final Set<QueryType> INNER_TYPES = Set.of(QueryType.PIVOT_CELLS, QueryType.TRIPS);
   private static final int MAX_BYTES = 64 << 20;
+  private static final int MAX_OVERHEAD_BYTES = 128;
   private static final int LANES = BoxQuery.BOX_BYTES;
 
   public PackedQuery {
@@ -72,17 +70,17 @@ public record PackedQuery<R>(Space space, PartitionQuery<R> inner) implements Pa
         lanes[to++] = (byte) (plain[at] - (at < LANES ? 0 : plain[at - LANES]));
       }
     }
-    try (var deflater = new Deflater(Deflater.BEST_SPEED);
-        var deflated = new DeflaterInputStream(new ByteArrayInputStream(lanes), deflater)) {
-      byte[] packed = deflated.readAllBytes();
-      return type()
-          .header(space, Integer.BYTES + packed.length)
-          .putInt(plain.length)
-          .put(packed)
-          .array();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    // Bytes that cannot be packed grow by far less than this.
+    ByteBuffer packed = type().header(space, plain.length + plain.length / 8 + MAX_OVERHEAD_BYTES);
+    try (var deflater = new Deflater(Deflater.BEST_SPEED)) {
+      deflater.setInput(lanes);
+      deflater.finish();
+      var _ = deflater.deflate(packed.putInt(plain.length));
+      if (!deflater.finished()) {
+        throw new IllegalStateException("%s bytes grew when packed".formatted(plain.length));
+      }
     }
+    return Arrays.copyOf(packed.array(), packed.position());
   }
 
   static PackedQuery<?> decode(ByteBuffer bytes, Space space) {
