@@ -63,8 +63,8 @@ class PartialCoverTest {
 
     assertThat(plan.factor()).isLessThan(1.001);
     assertThat(plan.sites().size()).isEqualTo(20);
-    assertThat(Objects.requireNonNull(plan.statistics().distances()).mean().value())
-        .isLessThan(0.16);
+    Plan.SiteStatistics statistics = Objects.requireNonNull(plan.statistics());
+    assertThat(Objects.requireNonNull(statistics.distances()).mean().value()).isLessThan(0.16);
   }
 
   @Test
