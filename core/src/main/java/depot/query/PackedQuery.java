@@ -15,6 +15,10 @@ import java.util.zip.Inflater;
 public record PackedQuery<R>(Space space, PartitionQuery<R> inner) implements PartitionQuery<R> {
   private static final Set<QueryType> INNER_TYPES = Set.of(QueryType.PIVOT_CELLS, QueryType.TRIPS);
   private static final int MAX_BYTES = 64 << 20;
+
+  /// No bytes deflate to less than their length divided by this.
+  private static final long MAX_RATIO = 1_032;
+
   private static final int MAX_OVERHEAD_BYTES = 128;
   private static final int LANES = BoxQuery.BOX_BYTES;
 
@@ -85,7 +89,11 @@ public record PackedQuery<R>(Space space, PartitionQuery<R> inner) implements Pa
 
   static PackedQuery<?> decode(ByteBuffer bytes, Space space) {
     int length = bytes.getInt();
-    QueryFields.require(length > 0 && length <= MAX_BYTES, "%s bytes packed in %s", length, space);
+    QueryFields.require(
+        length > 0 && length <= Math.min(MAX_BYTES, MAX_RATIO * bytes.remaining()),
+        "%s bytes packed in %s",
+        length,
+        bytes.remaining());
     var lanes = new byte[length + 1];
     try (var inflater = new Inflater()) {
       inflater.setInput(bytes);
