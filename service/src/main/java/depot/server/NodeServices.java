@@ -163,9 +163,10 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     removalRoutes = new RemovalRoutes(topology, partitions.leaders(), partitionRoutes, purge);
     expiryRoutes = new ExpiryRoutes(partitions.leaders(), partitionRoutes, planning::agreedTime);
     growthRoutes = new GrowthRoutes(catalog);
+    // No node has room for leaves of a size that was given to turn splits off.
+    long leafBytes = Math.min(policy.splitAtBytes(), DataPolicy.DEFAULT_SPLIT_AT_BYTES);
     shardRoutes =
-        new ShardRoutes(
-            topology, catalog, partitions.leaders(), partitionRoutes, policy.splitAtBytes());
+        new ShardRoutes(topology, catalog, partitions.leaders(), partitionRoutes, leafBytes);
     splitter = new ShardSplitter(topology, catalog, peers, partitions, policy.splitAtBytes());
     opening =
         new PeriodicTask(

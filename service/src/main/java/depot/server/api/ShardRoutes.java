@@ -24,12 +24,14 @@ import java.util.stream.IntStream;
 
 /// Splitting a partition ahead of a backfill. The request names the least number of leaves, so it
 /// is safe to repeat, and its answer says whether they take batches yet.
+///
+/// @param leafBytes what placement expects each leaf to grow to
 public record ShardRoutes(
     MapCache cache,
     CatalogClient catalog,
     PartitionLeaders leaders,
     PartitionRoutes partitions,
-    long splitAtBytes) {
+    long leafBytes) {
   public static final int MAX_LEAVES = 1024;
 
   private record Progress(int partition, int leaves, boolean ready) {}
@@ -84,7 +86,7 @@ public record ShardRoutes(
                         it.number(),
                         ThreadLocalRandom.current().nextLong(),
                         0,
-                        splitAtBytes))
+                        leafBytes))
                 .toList());
     switch (catalog.change(change, Timing.CLIENT_COMMIT)) {
       case Outcome.Accepted() -> {}
