@@ -119,6 +119,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Road maps on a cluster](decisions/road-maps-on-a-cluster.md) |  |
 | [One round or several](decisions/rounds.md) | A coarse net and audits; one round cannot keep ε = 0.1 even on a square |
 | [The example alerts and the unit, run for real](decisions/running-the-examples.md) | One alert was false, and one was missing |
+| [No repairs while silence proves nothing](decisions/safe-mode.md) | Once many nodes that were reported silent have rejoined, nothing is replaced, rebalanced or deleted; every node tells that from the map |
 | [A version's digest is a sum of random numbers](decisions/salted-receipts.md) |  |
 | [Areas, and questions of many megabytes](decisions/scopes-and-large-questions.md) | Clip the index below the traversals; send a large question once |
 | [Seams for new questions](decisions/seams-for-new-questions.md) | A question is made of parts and a set of rules; each layer lists the rules in one place, and queries own their bytes |
