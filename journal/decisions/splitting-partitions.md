@@ -119,6 +119,8 @@ Five writers sent batches of 60 drops through five nodes, with `--split-at 256kB
 | `independent-check/run splits`, seed 1 | Held: 19 faults, 20 shards, 96 plans, a purge and a restore. One forgery was at first missed, since it had picked a retraction. Its judge is by the author of the splits |
 | `faults --rounds splits,removals,storm,splits,storm`, seed 1 | No wrong answer in 170 plans over 16 splits, but no recovery within 60 s of the second round. **Every split made six nodes unready** until its children had started, and one child waited 10 s behind the deletion of moved replicas. Both are mended |
 | `FaultsIT.splitsKeepEveryPromise` | Failed before its first fault, with 260 runnable threads on the machine: the catalog did not answer |
+| The same, later, with about 120 | Held: 22 faults, 15 splits, 258 plans; the slowest recovery took 39 s. The longer trial above was not repeated |
+| `simulate --splits`, seeds 20 to 25, last build | Held: 600 faults, 150 splits, 412 plans |
 | A partition of 0.3.0 over `--split-at`, through a rolling upgrade (`known_issues/run SP1`) | Sealed at level 7 and not before; old ids keep their answers; an erasure, a purge and a plan follow |
 
 ## Not modelled
