@@ -42,6 +42,8 @@
 A cluster's four spare sites add 0.0014. A second more for the bound is worth about 0.0007 at this length, by the two rows above.
 Going on during the last step gives it about one, and skipping the audit of greedy sites gives it that audit's time: 0.2 s on one machine. Neither was measured by itself.
 
+**No helper has yet finished a useful search on real machines:** in two runs [they were still cold](../bugs/background-work-at-once.md).
+
 **So 1.055 is out of reach with spare sites on eight cores:** the limit is about 1.056. Ten minutes prove 1.047. [The solver's settings no longer matter](finding-discs.md), and what is left of the bound needs summaries four times as large.
 
 ## Against choosing the quickest planner
