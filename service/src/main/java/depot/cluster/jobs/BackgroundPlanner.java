@@ -3,6 +3,7 @@ package depot.cluster.jobs;
 import depot.cluster.archive.PlanHeader;
 import depot.cluster.archive.PlanListing;
 import depot.cut.Cut;
+import depot.cut.FineCellCache;
 import depot.cut.NetCache;
 import depot.plan.Coverage;
 import depot.plan.Plan;
@@ -88,6 +89,8 @@ public final class BackgroundPlanner {
 
   private static final double BRIEF_REHEARSAL_SHARE = 0.1;
   private static final int TYPICAL_SITES = 2_000;
+  private static final double TYPICAL_COVER = 0.99;
+  private static final String TYPICAL_CAPACITY = "2x";
   private static final int MAX_THREADS = 8;
 
   /// Surveys also keep the connections to the leaders open.
@@ -182,6 +185,7 @@ public final class BackgroundPlanner {
   private double rehearsals;
   private double rehearsedFactor;
   private boolean settled = true;
+  private boolean hasRehearsedRules;
   private int turn;
 
   private Optional<Question> expected = Optional.empty();
@@ -238,6 +242,8 @@ public final class BackgroundPlanner {
         work(rehearsals < URGENT_REHEARSALS, this::rehearse);
       } else if (isRefreshDue(now)) {
         work(true, this::refresh);
+      } else if (!hasRehearsedRules && now.drops() >= FineCellCache.MIN_DROPS_TO_PREPARE) {
+        work(true, this::rehearseRules);
       } else if (warm != null && isSearchDue(warm)) {
         work(false, stop -> search(warm, stop));
       } else {
@@ -329,6 +335,7 @@ public final class BackgroundPlanner {
   private void rehearseAgain(Coverage now) {
     rehearsedDrops = now.drops();
     rehearsals = 0;
+    hasRehearsedRules = false;
     rehearsedFactor = Double.POSITIVE_INFINITY;
     settled = false;
     search.wake();
@@ -428,6 +435,24 @@ public final class BackgroundPlanner {
     rehearsedKinds = memory.summaries().kinds();
     if (settled) {
       log.info("Ready for a plan of {} sites", likely.k());
+    }
+  }
+
+  /// Fetches the cells for covers and capacities, compiles their code, and times their last steps.
+  /// The plan is tried only once, since few clusters are asked for those.
+  private void rehearseRules(BooleanSupplier stop) throws IOException {
+    refresh(stop);
+    hasRehearsedRules = !failed && !stop.getAsBoolean();
+    if (!hasRehearsedRules || !memory.summaries().fineCells().arePrepared()) {
+      return;
+    }
+    Question both =
+        Question.of(likelyQuestion().k(), sizes.seconds())
+            .withCover(TYPICAL_COVER)
+            .withCapacity(TYPICAL_CAPACITY);
+    if (plan(both, null, DraftHandover.NONE, cluster.drops(turn++), stop)
+        instanceof PlanOutcome.Issued) {
+      log.info("Ready for a cover or a capacity");
     }
   }
 
