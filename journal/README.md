@@ -338,6 +338,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A half-retracted load could not be closed, and a restore forgot it](bugs/half-retracted-load.md) | ST8, PC4 |
 | [Handshakes after a failure](bugs/handshakes-after-a-failure.md) | Short calls that timed out closed their half-made connections, so a partition stayed out of reach for seconds after its election |
 | [Strangers' handshakes took the threads of the API](bugs/handshakes-at-the-api.md) | KL27 |
+| [Busy data nodes kept one another busy with handshakes](bugs/handshakes-on-busy-nodes.md) | ZR7, SC1 |
 | [Strangers' handshakes held up replication](bugs/handshakes-on-the-replication-thread.md) | KL27, SE6 |
 | [Refusals named healthy partitions as missing](bugs/healthy-partitions-named-as-missing.md) | PC5, KN5 |
 | [A cluster with no planner was healthy (TL4)](bugs/healthy-without-a-planner.md) | TL4 |

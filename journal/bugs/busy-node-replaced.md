@@ -17,6 +17,6 @@ A peer whose replica has failed still counts as gone. After the whole delay no o
 
 **Handshakes** were 7% of a node's samples there. A call of three seconds or more closed its connection as it timed out; now any is left for ten seconds. We did not show that this was their source. The replication port still drops a connection after three silent seconds, or more where peers have been slow.
 
-**Not mended:** takeovers, which cost one election each. We have not repeated the run on real machines.
+**Not mended:** takeovers, which cost one election each. On thirty machines [this was not enough](handshakes-on-busy-nodes.md).
 
 **Tests.** `PartitionFencesTest.aLastCopyIsRebuiltEarlyOnlyIfOthersMissItsPeersToo` and `HttpRpcTransportTest.aShortCallThatTimesOutLeavesItsConnectionToLaterOnes`. Both failed without their fixes.

@@ -28,6 +28,7 @@ A *hub* is a seed or a member of the catalog, and a *crowd* is 50 nodes or more 
 | After a refusal, or a round without a leader, it pauses at random for up to nodes/300 seconds | 10,000 calls a second while there is no leader |
 | It pings a hub after 400 ms, not 100, and no other member while the leader answers | A ping and a second connection for each mark across zones |
 | `HandshakeAdmission` closes a connection as it is accepted, if its turn is over 0.5 s away by the measured time of a step | Handshakes whose callers have left. It counts addresses, so one stranger's flood refuses nobody |
+| Until a restarted member has a leader, it admits only 16 further addresses, and then one for each 100 steps (`CatalogStart`) | Half of a cold member's time, spent on callers for whom it could do nothing yet |
 | Hubs always pass, and have every other turn | The members' wait behind the crowd |
 | A port keeps four connections for each MiB of heap, and closes idle ones of nodes when it is full | 4,096 connections of nodes locked the members out |
 | Only planners poll the leader's clock; each node has its own four machines for the calendar; a doubt that the catalog did not settle goes to partners | All the work from every node to one |
@@ -55,9 +56,12 @@ Stand-ins with the product's client and TLS, against five cold JVMs without the 
 | 300 | None started in 120 s | All in 61 s; first write at 70 s |
 | 3,000 | Not tried | First write at 77 s; 89% at 150 s, and rising. **This misses two minutes.** No member had had over 67 s of a core, and a node outside the catalog took 18 to start in the smaller run |
 
+The tester's own script, with 300, then **failed twice** on a machine with a load average of 240 to 380: none had started after 120 s with 24 s of a core for each member, and 179 of 180 with 32 s.
+The members had served the whole crowd before they had a leader. With `CatalogStart` it held in its one run: all in 84 s, at 26 s of a core and a load of 195.
+
 Marks from 600 stand-ins, to a leader on one core: **2,200 a second at 0.84 of the core,** against 670. The followers shared one core, and the median was 0.2 s. The first ten seconds, with every connection new, had a p99 of 10 s.
 An earlier run, beside a build on the same cores, committed almost nothing for a minute, and the old code little more (192 a second at the end): members with a third of a core each cannot carry 600 callers.
-The better run still had 1,000 new connections a second. We took those for pings of the starved followers, and removed such pings; that was not measured again.
+The better run still had 1,000 new connections a second. We took those for pings of the starved followers, and removed such pings; that was not measured again. [A refusal that went unnoticed](../bugs/handshakes-on-busy-nodes.md) was a further cause.
 
 `lab/run simulate --crowd N` runs real nodes, where a handshake costs 15 ms at each end and a call 0.5 ms. The seeds are as slow as 3,000 nodes would make eight cores.
 
@@ -76,5 +80,5 @@ With the crowd's rules forced on, 26 real nodes with TLS wrote to all partitions
 ## What is left
 
 - A change of the map costs the catalog's members 2 ms at 3,000 nodes and 4,096 groups. When a zone's thousand nodes are marked away together, marks may wait behind about two seconds of that, once.
-- No connection to the leader is kept warm, so the first marks after a zone's loss pay for a handshake.
+- No connection to the leader is kept beyond 210 s, so the first marks after a zone's loss pay for a handshake.
 - A withdrawal that a planner misses, and a new road map, are still announced from one node to all.

@@ -1,5 +1,6 @@
 package depot.lab.simulation;
 
+import depot.runtime.Timing;
 import depot.server.http.HttpReply;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -33,7 +34,8 @@ import javax.net.ssl.SSLSession;
 /// The JDK's HTTP client, over the [SimulatedNetwork]. A request goes straight to the server of the
 /// machine that its URL names. Nodes and clients both use it, so their own code runs unchanged.
 final class SimulatedHttpClient extends HttpClient {
-  private static final long IDLE_LIFETIME_NANOS = Duration.ofSeconds(20).toNanos();
+  private static final long IDLE_LIFETIME_NANOS =
+      Timing.Http.PEER_IDLE_TIMEOUT.minusSeconds(20).toNanos();
 
   private record Response<T>(HttpRequest request, int statusCode, HttpHeaders headers, T body)
       implements HttpResponse<T>, HttpResponse.ResponseInfo {
