@@ -6,8 +6,10 @@ import depot.cluster.archive.PlanListing;
 import depot.cluster.partition.PurgePoint;
 import depot.cut.Cut;
 import depot.cut.NetFetcher;
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.geometry.Weights;
 import depot.index.Segment;
 import depot.plan.Coverage;
 import depot.plan.DateWindow;
@@ -77,6 +79,17 @@ class BackgroundPlannerTest {
   }
 
   @Test
+  void aLargeClusterIsMadeReadyForCoversAndCapacitiesOnce() throws Exception {
+    cluster.saveRepeated(DROPS, 30_000);
+
+    assertThat(piecesOfWorkIn(60)).isPositive();
+
+    assertThat(memory.summaries().fineCells().arePrepared()).isTrue();
+    assertThat(memory.summaries().finalSeconds("capacity")).isPresent();
+    assertThat(piecesOfWorkIn(600)).isZero();
+  }
+
+  @Test
   void itWaitsForTheEndOfABackfill() throws Exception {
     for (int second = 0; second < 40; second++) {
       cluster.save(DROPS / 10);
@@ -105,6 +118,16 @@ class BackgroundPlannerTest {
     assertThat(cluster.surveys).isLessThanOrEqualTo(5);
 
     cluster.anotherWorks = false;
+    assertThat(piecesOfWorkIn(2)).isPositive();
+  }
+
+  @Test
+  void afterTwoRehearsalsItLetsColdPlannersGoFirst() throws Exception {
+    cluster.save(DROPS);
+    cluster.anotherWaits = true;
+    assertThat(piecesOfWorkIn(60)).isEqualTo(2);
+
+    cluster.anotherWaits = false;
     assertThat(piecesOfWorkIn(2)).isPositive();
   }
 
@@ -251,6 +274,7 @@ class BackgroundPlannerTest {
     volatile boolean questionOpen;
     boolean asksOnceWorkBegins;
     boolean anotherWorks;
+    boolean anotherWaits;
     boolean answersNoQuery;
     int queries;
     final List<Double> rests = new ArrayList<>();
@@ -258,6 +282,15 @@ class BackgroundPlannerTest {
     void save(int drops) {
       double[] coordinates = new SplittableRandom(++version).doubles(2L * drops).toArray();
       layers.add(new PartitionSnapshot.Layer(Segment.of(new Points(PLANE, coordinates)), version));
+    }
+
+    void saveRepeated(int places, long times) {
+      double[] coordinates = new SplittableRandom(++version).doubles(2L * places).toArray();
+      var drops = new Drops.Builder(PLANE, places);
+      for (int place = 0; place < places; place++) {
+        drops.add(coordinates, 2 * place, times, times * Weights.UNIT);
+      }
+      layers.add(new PartitionSnapshot.Layer(Segment.of(drops.build()), version));
     }
 
     /// Its drop arrived and went between two surveys, so only the version has changed.
@@ -319,7 +352,7 @@ class BackgroundPlannerTest {
 
     @Override
     public boolean takeTurn(boolean queues) {
-      return !anotherWorks;
+      return !anotherWorks && (queues || !anotherWaits);
     }
 
     @Override
