@@ -163,6 +163,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [The promises and tests that release 0.2.0 weakened](decisions/weakened-promises.md) | Each is restored, listed as an open bug, or kept because users gain by it |
 | [Weights and counts of drops](decisions/weights.md) |  |
 | [A purge forgets polygons, and small batches' hashes by deleting a secret](decisions/what-a-purge-forgets.md) |  |
+| [Years of nightly loads and plans](decisions/years-of-nightly-loads.md) | Ended loads live in a mapped file, a quiet log is checkpointed, and a purge examines sixteen plans at a time |
 | [Zones](decisions/zones.md) | Spread first, rebuild a lost zone slowly, and query the planner's own zone |
 
 ## Bugs
