@@ -21,7 +21,7 @@ public final class LaterVersion {
           new BytecodeEdit.Result(LEADERS, "aboveFormatLevel", "formatLevel", "noteLevel"),
           new BytecodeEdit.Result(LEADERS, "submit", "encode", "writeAtClusterLevel"),
           new BytecodeEdit.Result(
-              "depot.cluster.partition.PartitionCommand", "decode", "wrap", "readLaterLevels"));
+              "depot.cluster.partition.CommandFormat", "decode", "wrap", "readLaterLevels"));
 
   private LaterVersion() {}
 
