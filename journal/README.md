@@ -9,6 +9,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 
 | Entry | In short |
 |---|---|
+| [A partition that is larger than any disk, at a small scale](decisions/a-partition-larger-than-any-disk.md) | 402 MB on disks of 256 MiB: loaded, planned, erased, purged, backed up and restored; a restore and a backfill can each fill a follower's disk |
 | [Adding partitions under traffic](decisions/adding-partitions.md) |  |
 | [An AOT cache](decisions/aot-cache.md) | Trained with each build, and named by a digest because the JDK does not notice a changed jar |
 | [Several appends in flight](decisions/appends-in-flight.md) | On a link of 40 ms, up to six evenly spaced appends take a busy partition's write from 76 ms to 46 |
@@ -121,6 +122,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Road maps on a cluster](decisions/road-maps-on-a-cluster.md) |  |
 | [One round or several](decisions/rounds.md) | A coarse net and audits; one round cannot keep ε = 0.1 even on a square |
 | [The example alerts and the unit, run for real](decisions/running-the-examples.md) | One alert was false, and one was missing |
+| [No repairs while silence proves nothing](decisions/safe-mode.md) | Once many nodes that were reported silent have rejoined, nothing is replaced, rebalanced or deleted; every node tells that from the map |
 | [A version's digest is a sum of random numbers](decisions/salted-receipts.md) |  |
 | [Areas, and questions of many megabytes](decisions/scopes-and-large-questions.md) | Clip the index below the traversals; send a large question once |
 | [Seams for new questions](decisions/seams-for-new-questions.md) | A question is made of parts and a set of rules; each layer lists the rules in one place, and queries own their bytes |
@@ -163,6 +165,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [The promises and tests that release 0.2.0 weakened](decisions/weakened-promises.md) | Each is restored, listed as an open bug, or kept because users gain by it |
 | [Weights and counts of drops](decisions/weights.md) |  |
 | [A purge forgets polygons, and small batches' hashes by deleting a secret](decisions/what-a-purge-forgets.md) |  |
+| [Years of nightly loads and plans](decisions/years-of-nightly-loads.md) | Ended loads live in a mapped file, a quiet log is checkpointed, and a purge examines sixteen plans at a time |
 | [Zones](decisions/zones.md) | Spread first, rebuild a lost zone slowly, and query the planner's own zone |
 
 ## Bugs
@@ -341,6 +344,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A half-retracted load could not be closed, and a restore forgot it](bugs/half-retracted-load.md) | ST8, PC4 |
 | [Handshakes after a failure](bugs/handshakes-after-a-failure.md) | Short calls that timed out closed their half-made connections, so a partition stayed out of reach for seconds after its election |
 | [Strangers' handshakes took the threads of the API](bugs/handshakes-at-the-api.md) | KL27 |
+| [Busy data nodes kept one another busy with handshakes](bugs/handshakes-on-busy-nodes.md) | ZR7, SC1 |
 | [Strangers' handshakes held up replication](bugs/handshakes-on-the-replication-thread.md) | KL27, SE6 |
 | [Refusals named healthy partitions as missing](bugs/healthy-partitions-named-as-missing.md) | PC5, KN5 |
 | [A cluster with no planner was healthy (TL4)](bugs/healthy-without-a-planner.md) | TL4 |
