@@ -31,7 +31,8 @@ import org.slf4j.LoggerFactory;
 /// take over from another replica. See journal/decisions/no-cold-plans.md.
 ///
 /// A file is used only if it passes its checksum, and its version is in the replica's history with
-/// no removal since. So losing one costs time alone, and none is synced.
+/// no removal since. So losing one costs time alone. It is synced all the same, since after a power
+/// cut every node would make its own again at once.
 ///
 /// ```
 /// SHARD_CODE/TYPE_SCALE = summary checksum:4
@@ -209,8 +210,10 @@ final class KeptSummaries {
         return;
       }
       discard(source.shard(), kind);
-      Files.createDirectories(file.resolveSibling(""));
+      DurableFiles.createDirectories(file.resolveSibling(""));
       Files.write(file, bytes);
+      DurableFiles.sync(file);
+      DurableFiles.sync(file.resolveSibling(""));
       synchronized (this) {
         storedOf(source.shard()).put(kind, summary.of());
       }
