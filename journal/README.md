@@ -101,6 +101,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [The plain searches under a cover or a capacity](decisions/plain-searches-under-a-rule.md) |  |
 | [Plans by drive time](decisions/plans-by-road.md) |  |
 | [Requests that end, and a nightly plan that does not wait](decisions/preemption.md) | Pre-empted what-ifs queue again; waiting clients hold leases |
+| [One iteration of prices, in Java](decisions/price-iteration.md) | Tried for the sites of a cover under a capacity, and not kept: annealing is as good for the same processor time |
 | [Closing the gaps between three balls](decisions/projection-repair.md) | Many sites move a little, to close the gaps between balls |
 | [The order of publication](decisions/publication-order.md) | One comparison in the catalog's log, and reservations for fairness |
 | [A purge goes by area, and one node examines the plans](decisions/purge-by-area.md) | N4, TO4, TL1, ST3: what a purge remembers in order to recognise a removed place, and why it ends |
@@ -121,6 +122,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Road maps on a cluster](decisions/road-maps-on-a-cluster.md) |  |
 | [One round or several](decisions/rounds.md) | A coarse net and audits; one round cannot keep ε = 0.1 even on a square |
 | [The example alerts and the unit, run for real](decisions/running-the-examples.md) | One alert was false, and one was missing |
+| [No repairs while silence proves nothing](decisions/safe-mode.md) | Once many nodes that were reported silent have rejoined, nothing is replaced, rebalanced or deleted; every node tells that from the map |
 | [A version's digest is a sum of random numbers](decisions/salted-receipts.md) |  |
 | [Areas, and questions of many megabytes](decisions/scopes-and-large-questions.md) | Clip the index below the traversals; send a large question once |
 | [Seams for new questions](decisions/seams-for-new-questions.md) | A question is made of parts and a set of rules; each layer lists the rules in one place, and queries own their bytes |
@@ -342,6 +344,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A half-retracted load could not be closed, and a restore forgot it](bugs/half-retracted-load.md) | ST8, PC4 |
 | [Handshakes after a failure](bugs/handshakes-after-a-failure.md) | Short calls that timed out closed their half-made connections, so a partition stayed out of reach for seconds after its election |
 | [Strangers' handshakes took the threads of the API](bugs/handshakes-at-the-api.md) | KL27 |
+| [Busy data nodes kept one another busy with handshakes](bugs/handshakes-on-busy-nodes.md) | ZR7, SC1 |
 | [Strangers' handshakes held up replication](bugs/handshakes-on-the-replication-thread.md) | KL27, SE6 |
 | [Refusals named healthy partitions as missing](bugs/healthy-partitions-named-as-missing.md) | PC5, KN5 |
 | [A cluster with no planner was healthy (TL4)](bugs/healthy-without-a-planner.md) | TL4 |
