@@ -57,7 +57,7 @@ Stand-ins with the product's client and TLS, against five cold JVMs without the 
 | 3,000 | Not tried | First write at 77 s; 89% at 150 s, and rising. **This misses two minutes.** No member had had over 67 s of a core, and a node outside the catalog took 18 to start in the smaller run |
 
 The tester's own script, with 300, then **failed twice** on a machine with a load average of 240 to 380: none had started after 120 s with 24 s of a core for each member, and 179 of 180 with 32 s.
-The members had served the whole crowd before they had a leader. With `CatalogStart` it held in its one run: all in 84 s, at 26 s of a core and a load of 195.
+The members had served the whole crowd before they had a leader. With `CatalogStart` it held: all in 84 s, at 26 s of a core and a load of 195. Once refusals were followed by pauses, it held in 65 s, at a load of 110, with 6,800 connections in place of 19,700.
 
 Marks from 600 stand-ins, to a leader on one core: **2,200 a second at 0.84 of the core,** against 670. The followers shared one core, and the median was 0.2 s. The first ten seconds, with every connection new, had a p99 of 10 s.
 An earlier run, beside a build on the same cores, committed almost nothing for a minute, and the old code little more (192 a second at the end): members with a third of a core each cannot carry 600 callers.
