@@ -14,7 +14,9 @@ Both worked on 31bf62f4, before shards, from the manual and with scripts of thei
 | [An expiry changed backups](../bugs/restart-takes-expiry-for-removal.md), in three ways | 2 of 2 each | Held |
 | [A load's forgotten batch got 200](../bugs/forgotten-batch-of-a-load.md) | 2 of 2 | 409 |
 
-These held: four runs of 300 to 530 s under kills, pauses, emptied and old disks and cut ports, two of them through an upgrade; 14 foundings under kills; a rollback; and backups' counts through an upgrade.
+With the fixes and shards, seven of those scripts hold. An eighth cannot be set up, since its expiry in mid-upgrade is now refused.
+
+These held from the start: four runs of 300 to 530 s under kills, pauses, emptied and old disks and cut ports, two of them through an upgrade; 14 foundings under kills; a rollback; and backups' counts through an upgrade.
 Of 17 purges under those faults, 16 outlasted a wait of 30 s, and no disk was searched.
 
 ## Recorded
