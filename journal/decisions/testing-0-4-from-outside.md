@@ -35,3 +35,4 @@ A script beside it found [a false refusal after an undone expiry](../bugs/undone
 - The command `expire` of 0.3.0 may expire small partitions before a large one refuses.
 
 Shards have had the recorder only in their authors' hands ([loads](loads-across-shards.md), [backups](backups-of-shards.md)), and no tester aimed at them.
+One more run on the merged code held: seed 701, with six nodes in three zones, TLS, S3, purges and no restore. It had 43 shards, 1,187 changes and 133 plans.
