@@ -97,3 +97,13 @@ Three more were changed by this reader, after a whole run:
 - Two planted bugs no longer fitted the code. `level-raised-too-early` edits the same call in its new method. `no-version-floor` silences the same check at publication, which is now a call.
 - `SimulationIT.everyPromiseHoldsWhileShardsSplit` wants over three splits, and seed 1 had three. A replay of a later build had five, and each shard was asked to split within 3.2 kB of the limit and sealed within five seconds: the traffic fills no more. Any change of the program changes the trace, so the count lay too near its guard.
   The shards now have 6 kB in place of 16. The seeds, the traffic and the guard are as they were.
+
+These came after that reading, and have had no reader but the one who merged them, from their descriptions: `PartitionHostTest` expects the saved count in a conflict; `FakeNetwork` answers `listens`; the fake cluster of `BackgroundPlannerTest` has turns;
+the margin of long plans in `LastStepTimesTest` has 0.3 s more; and the rolling upgrade of `FaultsIT` edits a method that has moved.
+
+Many new tests of shards, crowds, streams and helping planners were **not seen to fail** without their code, among them `WalksIT`, `ShardedBackupsIT`, `StreamsIT` and `SplitsIT`.
+
+**Whole runs.** The first, beside a load of over 100, failed ten groups of tests. Most were tests, descriptions and planted bugs that no longer fitted merged code. In `ProceduresIT` the status took a follower that was two entries behind for no copy, which is mended;
+its refused first plan on starved cores was not traced. The second failed `ApiIT`: the API's description lacked the `drops` of a batch's 409.
+
+**Single trials that missed their time to recover** under loads of over 200, with no loss, and were not repeated: `planner-lost` with helpers forced on; a long trial with splits, after which two causes were mended; and a recorder's restore, which ended with two shards leaderless.

@@ -4,7 +4,7 @@
 
 **Problem.** A prototype in C++ took a cover of 99% under `2x` from 1.41 to 1.13. Cells have prices, which rise while they are short of supply; sites are open in part, and open further while they earn over 1. Parts are then made dearer, rounded and polished.
 
-**What was tried.** Its search for sites, in scalar Java with a list of cells for each site, on the branch `rules-prices`. Its proof was not ported: it prices 1.9 million cells, and a plan holds 400,000.
+**What was tried.** Its search for sites, in scalar Java with a list of cells for each site. It is not kept in this tree. Its proof was not ported: it prices 1.9 million cells, and a plan holds 400,000.
 
 **Measured** on a tenth of 100 million weighted `courier` drops, with k = 200 and the same counted processor time, on a crowded machine.
 
