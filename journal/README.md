@@ -13,6 +13,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Adding partitions under traffic](decisions/adding-partitions.md) |  |
 | [An AOT cache](decisions/aot-cache.md) | Trained with each build, and named by a digest because the JDK does not notice a changed jar |
 | [Several appends in flight](decisions/appends-in-flight.md) | On a link of 40 ms, up to six evenly spaced appends take a busy partition's write from 76 ms to 46 |
+| [`depot assign` on all its threads, and into Parquet](decisions/assigning-rows.md) |  |
 | [Reading the code as an attacker](decisions/attack-reviews.md) | What independent readings found, what they suspect, and what held |
 | [A dated backfill on one-core machines](decisions/backfill-on-one-core.md) | Two batches in flight, one merge where there were three, and a scrub that rests: from 33,000 drops a second for each machine to 62,000 |
 | [The scheduled answer is ready before it is asked](decisions/background-search.md) | A background search hands over a draft, and the published plan still gives the ids and the moves |
@@ -21,6 +22,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [A batch counts once, for ever](decisions/batch-ids.md) | Receipts in the same file as the drops |
 | [A plan on billions of drops in four dimensions](decisions/billions-in-four-dimensions.md) | Branch and bound over long boxes; a late proof lowers its bound to end in time |
 | [One command that founds, joins and rejoins](decisions/bootstrap-and-identity.md) | Unanimous seeds, and a name that outlives the disk |
+| [The calls of a small batch](decisions/calls-of-a-small-batch.md) | One call for each ancestor and one to the leader do not explain the peak; new connections may |
 | [Capacities: an assignment of boxes, and prices beside the rows](decisions/capacities.md) |  |
 | [Catching up before voting](decisions/catching-up.md) | Copy from a peer's files, with no leader |
 | [The changed tests of 0.4.0, read by someone who wrote none](decisions/changed-tests-of-0-4.md) | An independent reader's verdict on each changed test, and which fixes were taken out to see a test fail |
@@ -37,12 +39,14 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Cuts over shards](decisions/cuts-over-shards.md) | A cut follows seals down the tree, and the read of the records beside it says whether its map was old; no trip is added |
 | [Dated drops, windows and expiry](decisions/dates.md) |  |
 | [A declared loss covers only replicas that have not run since](decisions/declared-losses.md) | It covers only replicas that have not run since, and never comes from a disk |
+| [A large planner calls the data nodes itself, and hedges the last of them](decisions/direct-calls.md) | On 491 small machines a pin fell from over 5 s to 1.0 without relays, and to about 0.5 with hedges of the tail |
 | [The matrix of disk faults, and power loss at every point](decisions/disk-fault-matrix.md) | Why random faults missed the loss of data; every fault on every file, and power loss at every point |
 | [Ending on time](decisions/ending-on-time.md) | A search leaves 2.5% of its time for a repair, and is skipped if it could only be late |
 | [An erasure walks down from shard 0, and the catalog does not number it](decisions/erasures-across-shards.md) | Each receipt says whether its shard was sealed, so a repeat reaches the same shards; no counter, and no polygons in the catalog |
 | [What stands behind "no known loss"](decisions/evidence-for-0-4-losses.md) | Every run after the fixes of 0.4.0, the failed ones too, and what was noticed and left |
 | [The fault suite](decisions/fault-suite.md) | Its mechanisms, its runs, the bugs that it found and its own mistakes |
 | [Fencing](decisions/fencing.md) | Two replicas promise to ignore the silent third, and the catalog records it, so that a restart need not wait |
+| [A cold plan fetches in order, and in three zones](decisions/fetching-in-order.md) | Hulls, then the bitmap, then fine nets; and one helper in each zone fetches only what its own search needs |
 | [The fewest sites for a radius](decisions/fewest-sites.md) | A search over k, in rounds that grow longer |
 | [Finding solid discs](decisions/finding-discs.md) | A bitmap of occupied cells, and balls on a raster in a chart for each tile; the sweep stays for sparse drops |
 | [Fine cells on the planner](decisions/fine-cells.md) | A cover or a capacity on a large cluster searches cells that the planner keeps, and packs its last queries |
@@ -64,21 +68,27 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [A miscompilation by the JIT](decisions/jit-miscompilation.md) | Why every JVM runs with one optimisation off |
 | [Large and uneven partitions](decisions/large-partitions.md) |  |
 | [A large erasure or expiry needs its count, and an expiry spares the backups](decisions/large-removals.md) | RW3 |
+| [The last step with 1,500 shards](decisions/last-step-at-scale.md) | Every round waits for the slowest of 500 machines, and five seconds must hold them all |
 | [The last step](decisions/last-step.md) | The final cut is pinned while the search ends, and searches end by the measured time of publication |
 | [Revisions against late requests](decisions/late-requests.md) |  |
 | [What `latest` means, and how to find the nightly plan](decisions/latest-plan.md) | Recorded ids, a reserved name, marked replays, and verification against the archive |
+| [The least mean and the least cost](decisions/least-cost.md) |  |
 | [The library, the modules and JSON binding](decisions/library.md) | What core exports and why; the client without Parquet; what binding cost |
 | [The limits of three copies are stated, and tested as stated](decisions/limits-of-three-copies.md) | Sixteen listed losses and wrong answers are no faults of the code. Their tests now assert what happens |
 | [Starting from given sites, and limiting moves](decisions/limits-on-moves.md) | The local phase of a warm start takes the limit, and the final audit checks it |
 | [A saved batch keeps its answer when the reader changes](decisions/literal-reading.md) | A frozen, literal reading recognizes it; counts in batches are refused |
 | [A load over many shards](decisions/loads-across-shards.md) | A batch reads its load after its lookups, so they carry no fence; a plan counts its open loads at its pinned versions |
 | [A load counts once](decisions/loads.md) | A stated id and a manifest, in place of guessing whether a file was seen |
+| [Look-ups that are quick and never stale](decisions/look-ups.md) |  |
 | [Cached nets and warm starts after batches are lost](decisions/lost-batches.md) | A digest of its batches beside each version |
 | [Raising the lower bound](decisions/lower-bounds.md) | Weighted drops from a linear programme, proved feasible in one pass |
 | [What many machines showed](decisions/many-machines.md) | Three partners to gossip with, a map that is seldom saved, and a status through aggregators |
 | [The map is one document](decisions/map-page.md) | Vendored libraries, and no Node in the build |
 | [Measurements up to release 0.1.0](decisions/measurements.md) | Every benchmark run, commit by commit, with its goal |
+| [Measuring release 0.4.0](decisions/measuring-0-4.md) | Against 0.3.0 and the baseline, in turn: a cluster's first search is weaker, and is not mended; a billion drops in one partition were not restored |
 | [Merging on integer keys](decisions/merging-on-keys.md) |  |
+| [Mixes of rules](decisions/mixed-rules.md) | One search on a table of trips follows every engine, and is the whole search by road under a cover or a capacity |
+| [More ordinary files](decisions/more-ordinary-files.md) | Which forms are now read, and which get a refusal that names the cause |
 | [A load is named, and never recognized](decisions/named-loads.md) | Only a partition's first load may go without a name, and a dated load owns its days |
 | [Drops in new places](decisions/new-places.md) | A search leaves a few sites spare, and the coarse levels of a cached net follow every cut |
 | [The nightly plan waits for loads](decisions/nightly-plan-and-open-loads.md) | Up to an hour while they grow, and two minutes once they have stopped |
@@ -113,12 +123,15 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Ratis: transport, settings and footprint](decisions/ratis-settings.md) | Our own transport, with a stream for each follower |
 | [A blind check of readability](decisions/readability-check.md) | What a newcomer guessed from names alone, each miss, and what was mended |
 | [Reading Parquet, gzip and dirty files](decisions/reading-other-formats.md) | One reader interface, and our own checks for damage that libraries miss |
+| [Recording whole clusters with shards](decisions/recording-with-shards.md) | The recorder is kept in the repository, and infers the versions that no reply names |
 | [Declared reference systems are converted by Proj4J, where it is right](decisions/reference-systems.md) | A list of the EPSG codes on which Proj4J agrees with PROJ; all others are refused by name |
 | [Rehearsing the run on a thousand machines](decisions/rehearsing-the-full-run.md) | One script of steps, a record that survives its sender, and what small fleets settled first |
 | [Taking drops back](decisions/removals.md) | Record a removal at once, rewrite before any read, and let one test of ancestry guard every cache |
 | [What is repaired when](decisions/repair-policy.md) | A silent zone waits ten minutes; the catalog and a last copy do not wait |
 | [Repair without loss](decisions/repair-without-loss.md) | Keep the log under a new checkpoint, verify before certifying, and wait when a majority is damaged |
+| [Earlier testers' reproductions, run on 0.4.0](decisions/reproductions-on-0-4.md) | All 189 cases and the upgrade from 0.3.0: every run, and each set-up that had to change |
 | [The restart gate](decisions/restart-gate.md) | A replica hears from all its peers before Ratis runs it |
+| [What more planners can buy](decisions/rim-drops.md) | Three times the work raises the bound by 0.05 km; 39,000 drops from the rim, and a whole machine, raise it by 0.06 |
 | [Road maps on a cluster](decisions/road-maps-on-a-cluster.md) |  |
 | [One round or several](decisions/rounds.md) | A coarse net and audits; one round cannot keep ε = 0.1 even on a square |
 | [The example alerts and the unit, run for real](decisions/running-the-examples.md) | One alert was false, and one was missing |
@@ -147,10 +160,18 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [The bound in a solid volume](decisions/solid-volumes.md) | Rows on a rotated lattice, weights fitted to soft balls, and one proof |
 | [Splitting a partition into shards](decisions/splitting-partitions.md) | A child remembers its ancestors' seals, and every cut checks them; a start needs no rule of its own |
 | [A standby for each planner](decisions/standby-planner.md) | It holds the latest draft in memory, and resumes on the lost planner's cut |
+| [Starting commands sooner](decisions/starting-commands.md) | The nodes' AOT cache now serves commands over small inputs: a third less, and only `verify` is under a second |
 | [A stream's rows count once, with no new state in the partitions](decisions/stream-sender.md) | Fixed ranges of offsets, each a chain of batches whose sizes a later sender learns from refusals |
 | [A replica's copy is streamed](decisions/streaming-a-copy.md) | A window of pieces that grows while they come quickly; old versions are left out only while writes wait |
+| [Summaries during a backfill](decisions/summaries-during-a-backfill.md) | The data nodes lacked only the scales; a planner now forecasts them from the shards that have stopped growing |
 | [Which summary](decisions/summaries.md) | A grid net, whose error is the same in any tree, over farthest-point and a pruned r-net |
+| [Territories: lines first, and then ask who serves each face](decisions/territories.md) |  |
 | [Two independent testers on the losses that 0.4.0 mended](decisions/testing-0-4-from-outside.md) | One aimed at where the new rules meet, and found six bugs; one recorded whole clusters with zones, TLS and S3, and found one |
+| [An independent tester aimed at mixed rules, what-ifs and costs](decisions/testing-rules-and-costs-from-outside.md) | No lost drop and no false figure; two kinds of plan that depot could not read back, and a search that did not end |
+| [An independent tester aimed at shards and streams](decisions/testing-shards-and-streams.md) | Reading found four bugs at the seams; random runs against an exact model found none |
+| [Twenty-eight billion drops on five hundred machines](decisions/the-full-run.md) | The run at half the target's size, twice: 1.052 in ten seconds, where the time went, and what still fails |
+| [Shortening the manual, and making it true](decisions/the-manual.md) | From 298 kB to 245, where the aim was 200; the false statements that late features had left |
+| [Thirty machines, on the code that is released](decisions/thirty-machines-on-the-final-code.md) | The first plans after a backfill, before and after their mend, and the questions that no fleet had been asked |
 | [An acknowledgment rests on three disks](decisions/three-disks.md) | Three replicas, or two and the catalog as their witness. So a start may miss a member, and one survivor can go on |
 | [The main job on 99 machines in three zones](decisions/three-zones-run.md) | What the rehearsals, the shorter last step and the workers give on separate machines |
 | [TLS](decisions/tls.md) | The JDK alone, a handshake with itself to test a node's files, and reloading without a restart |
@@ -160,12 +181,14 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Vector loops](decisions/vector-loops.md) | Twins of the inner loops in the Vector API, with the same bits, no flag and no warning |
 | [How the verifier checks a certificate](decisions/verifying-certificates.md) | Branch and bound over regions of centres |
 | [Verifying solid discs](decisions/verifying-discs.md) | A Taylor bound on the discs' weight, and a tree of regions for their holes |
+| [Verifying in blocks](decisions/verifying-in-blocks.md) | Each chunk is ordered in space once for all plans: 20 plans against 57 million drops take one core two minutes, where one plan took 42 s |
 | [Verifying in shares](decisions/verifying-in-shares.md) | Each share passes on the regions that it fills, and the drops along their border |
 | [Old versions must not hold compaction back](decisions/versions-under-compaction.md) | Merges mostly ignore pins, and one file serves many versions |
 | [Warm plans on a cluster](decisions/warm-plans.md) | Cached nets are used without a refresh, moving sites is penalised, and dense drops are annealed with a price on moves |
 | [The promises and tests that release 0.2.0 weakened](decisions/weakened-promises.md) | Each is restored, listed as an open bug, or kept because users gain by it |
 | [Weights and counts of drops](decisions/weights.md) |  |
 | [A purge forgets polygons, and small batches' hashes by deleting a secret](decisions/what-a-purge-forgets.md) |  |
+| [A what-if starts from the nightly plan](decisions/what-ifs.md) | A local repair of its sites, its certificate carried over or proved again, and a ladder for other values of k |
 | [Years of nightly loads and plans](decisions/years-of-nightly-loads.md) | Ended loads live in a mapped file, a quiet log is checkpointed, and a purge examines sixteen plans at a time |
 | [Zones](decisions/zones.md) | Spread first, rebuild a lost zone slowly, and query the planner's own zone |
 
@@ -175,9 +198,13 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 
 | Entry | Ids |
 |---|---|
+| [A count of calls depended on the clock](bugs/a-count-that-depended-on-the-clock.md) | `StatusCollectorTest` failed once it came first in a cold JVM: every helper seemed slow, so three were asked in each place |
 | [A backup job took 8 bytes of heap for every batch that a partition ever had](bugs/a-digest-for-every-version.md) | SS2 |
 | [A hint cost the result](bugs/a-hint-cost-the-result.md) | ZR4 |
 | [An old log's reopening of a load was refused, and the batches after it were lost](bugs/a-load-compared-with-itself.md) | UP6 |
+| [A brief what-if with shorter trips failed by road](bugs/a-radius-that-was-no-number.md) | Found by an independent tester's recorder |
+| [A what-if for a few more sites could be twice as long as a fresh plan](bugs/a-small-k-kept-its-base.md) | A second reader measured a known weakness, and found it wider |
+| [A least mean on a few dozen places took up to a minute](bugs/a-sweep-in-tiny-steps.md) | Found by random questions, and by an independent tester |
 | [After an abandoned restore, half-restored partitions were complete](bugs/abandoned-restore.md) | K17, VG3, WO2, WO2b, WO4, WO8, WF3 |
 | [Beside an omitted replica, a batch was acknowledged before the catalog knew of it](bugs/acknowledged-before-the-mark.md) | TF3 |
 | [An erasure's advice brought its drops back](bugs/advice-after-a-lacking-removal.md) | VO8, WF1, WF2, WI1 |
@@ -207,6 +234,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A blocked stderr stopped a node's answers (KL17)](bugs/blocked-stderr.md) | KL17 |
 | [The read token got every drop from a plan's boxes](bugs/boxes-show-every-drop.md) | SE7b |
 | [`verify` passed an assignment whose boxes share drops](bugs/boxes-that-share-drops.md) | AN5 |
+| [A busy cluster was called unavailable](bugs/busy-is-not-unavailable.md) | A leader that is too busy to report is no outage; but most of the outages were real (AP1) |
 | [A busy node was taken for a dead one, and replaced](bugs/busy-node-replaced.md) | ZR7 |
 | [The cache of results filled the heap](bugs/cache-held-segments.md) | TR2 |
 | [Behind a cache, a backup lacked batches](bugs/cached-replies.md) | CL6 |
@@ -342,6 +370,8 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A given site at a removed drop got a question refused](bugs/given-site-at-a-removed-drop.md) |  |
 | [Given sites lost their ids, or were swapped](bugs/given-sites-misread.md) | TC8 |
 | [A group gave up entries, and nothing said so](bugs/given-up-in-silence.md) | K12 |
+| [A backup in files held half an erasure](bugs/half-an-erasure-in-a-backup.md) | SH4 |
+| [Half an erasure passed from a stored backup into files, and its repeat left drops](bugs/half-an-erasure-through-two-backups.md) | An independent tester's lead, shown on real stores |
 | [A half-retracted load could not be closed, and a restore forgot it](bugs/half-retracted-load.md) | ST8, PC4 |
 | [Handshakes after a failure](bugs/handshakes-after-a-failure.md) | Short calls that timed out closed their half-made connections, so a partition stayed out of reach for seconds after its election |
 | [Strangers' handshakes took the threads of the API](bugs/handshakes-at-the-api.md) | KL27 |
@@ -439,7 +469,9 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [With no locale, commands wrote to another directory (OP2)](bugs/no-locale.md) | OP2 |
 | [A 429 from a planner that had just been cut off](bugs/no-slot-on-a-cut-off-planner.md) | A request that found no slot ended there, though other planners were idle |
 | [A secured cluster's files were readable by all (SE13)](bugs/node-directory-mode.md) | SE13 |
+| [The backup command of 0.3.0 left out a split partition's batch ids](bugs/old-backup-of-a-split-partition.md) | SH3 |
 | [A backup of 0.2.0 that lost its road maps restores without them](bugs/old-backup-without-its-maps.md) | OR2 |
+| [A load that was listed as it ended had an old count](bugs/old-count-of-an-ending-load.md) | In a partition that has split |
 | [A replica of the catalog that differed long ago took its peers' state in silence](bugs/old-difference-in-the-catalog.md) | K24 |
 | [Old files that were believed during a restart (no id)](bugs/old-files-at-a-restart.md) | no id |
 | [The old list of members had no majority left](bugs/old-list-without-a-majority.md) | A leaver stops once it sees its removal, so only a catalog that has switched still needs the old list |
@@ -484,6 +516,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A planner that heard nobody blamed only the partitions](bugs/planner-that-hears-nobody.md) | K21 |
 | [Road maps, or one large question, ended planners](bugs/planners-out-of-heap.md) | LI2, LI5, LI6, RO1 |
 | [Plans show drops, and other disclosures that stay](bugs/plans-show-drops.md) | SE7, KL27, KL28 |
+| [Three kinds of plan could not be read back](bugs/plans-that-could-not-be-read.md) | Found by an independent tester, and the third by writing and reading random plans |
 | [Plans could fill a disk to its last byte](bugs/plans-took-the-reserve.md) | JB2, WG1 |
 | [A schedule no longer reached the guard that it tests (no id)](bugs/planted-bug-behind-the-catalog.md) | no id |
 | [The Java client saved points of another space (TC4)](bugs/points-of-another-space.md) | TC4 |
@@ -534,6 +567,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A request was refused although it had a plan](bugs/refused-with-a-plan.md) |  |
 | [Reinstalled seeds took over the whole cluster](bugs/reinstalled-seeds.md) | RA7 |
 | [`up` from another directory read other files (TL5)](bugs/relative-node-options.md) | TL5 |
+| [An empty cluster of 1,478 nodes never became healthy](bugs/relays-at-fifteen-hundred-nodes.md) | Three gateways of one core, probes of every partition, and gossip with strangers each fed on their own timeouts |
 | [A removal was confirmed while the only node with the store was down](bugs/removal-without-the-store.md) | K13 |
 | [The schedule left removals out of the store](bugs/removals-behind-a-failing-backup.md) | BA3, TB3 |
 | [In mid-upgrade, a removal had no guard, and an expiry rewrote the backups](bugs/removals-in-mid-upgrade.md) | A1, A2 |
@@ -541,6 +575,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A repair went on though its node had returned](bugs/repair-of-returned-node.md) | KN1 |
 | [A repeated erasure exited with 0, and left the address](bugs/repeated-erasure-left-drops.md) | VO8 |
 | [A repeated expiry got another answer](bugs/repeated-expiry-answer.md) | SR3, RE4 |
+| [In mid-upgrade, an expiry that had taken drops was told that nothing was changed](bugs/repeated-expiry-in-mid-upgrade.md) | Found by the recorder |
 | [The verifier did not end on repeated rows](bugs/repeated-rows.md) | IN16 |
 | [A plan listed one place as several depots](bugs/repeated-sites.md) | PL4 |
 | [A replaced replica with a higher term was never deleted](bugs/replaced-replica-with-higher-term.md) | RA9 |
@@ -562,6 +597,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Retention stopped while the first planner was dead](bugs/retention-without-first-planner.md) | TO1 |
 | [A file with no good row passed for its load (TC9)](bugs/retracting-an-empty-file.md) | TC9 |
 | [`retract` succeeded, and the file's rows were saved afterwards](bugs/retraction-beside-a-late-opening.md) | UL12 |
+| [The retraction of an unsaved batch changed its answer with each split](bugs/retraction-named-its-leaf.md) | Found by the recorder |
 | [A retraction that found no row did not reach the backup store](bugs/retraction-without-a-row.md) | VB3 |
 | [A retraction that found no row left its rows in a later backup](bugs/retraction-without-rows.md) | TG6 |
 | [After a power cut, retries and polls used up the cores that recovery needed](bugs/retry-storm.md) | SL4, K35, K49, IC10, IC13 |
@@ -586,6 +622,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The same rows counted twice under another hash](bugs/same-rows-under-another-hash.md) | FI1, CL13, K16 |
 | [An opening's sample missed the rows that had changed](bugs/sample-missed-the-changed-rows.md) | WL6, WH7, WJ2, WJ5 |
 | [A saved batch with weights or dates lost its answer](bugs/saved-batch-outside-a-later-area.md) | CL8 |
+| [A batch below shard 0 lost its answer outside a later area](bugs/saved-below-shard-0.md) | SH2 |
 | [A former member still ran its nightly schedule](bugs/schedule-of-a-former-member.md) | SU3 |
 | [Damage that the page cache hid (KL6)](bugs/scrub-reads-the-disk.md) | KL6 |
 | [A second faulty disk that shows no damage (KL1)](bugs/second-faulty-disk.md) | KL1 |
@@ -629,6 +666,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A question with several values of k had no standby](bugs/standby-for-a-curve.md) | KL18 |
 | [A start passed though no peer had saved it](bugs/start-that-nobody-saved.md) | KL1e |
 | [A replica that started and failed in turn was never replaced](bugs/starts-and-fails-in-turn.md) | KL22 |
+| [A test's commands shared one node's part of the processor](bugs/starved-commands.md) | `StoredSamplesIT` failed once in CI. Linux shares the processor among sessions, and every node had one, but all of a test's commands had one together |
 | [A starved cluster refused a curve (IC4)](bugs/starved-curve.md) | IC4 |
 | [On a busy machine, the demo's plan was refused](bugs/starved-first-plan.md) | SL3, K67 |
 | [`depot status` took any JSON for a status (OP21)](bugs/status-of-a-stranger.md) | OP21 |
@@ -637,6 +675,8 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [What is still open in the store](bugs/store-still-open.md) | ST7, ST3, KN2 |
 | [A store whose node was down during the upgrade missed an erasure](bugs/store-unrecorded-at-an-upgrade.md) | UB3 |
 | [A stray quote swallowed rows (KL5, IN15)](bugs/stray-quotes.md) | KL5, IN15 |
+| [After a purge, a stream confirmed a row that it never saved](bugs/stream-after-a-purge.md) | SH1 |
+| [A stream that was read again after a loss counted rows twice](bugs/stream-past-a-lost-batch.md) | A sender now stops at a gap. One gap, across a lost seal, needs other ids |
 | [A move that could not finish kept its group from being repaired](bugs/stuck-move.md) | RA8 |
 | [What was suspected of callers](bugs/suspicions-callers.md) | no ids |
 | [Suspicions about files and commands](bugs/suspicions-commands.md) |  |
@@ -662,6 +702,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [An entry that was in no file was acknowledged after a failed write (no id)](bugs/truncation-after-a-failed-write.md) | no id |
 | [Two backups at once left one that could not be restored](bugs/two-backups-at-once.md) | TO6 |
 | [The Java client went back and forth between two dead nodes](bugs/two-dead-urls.md) | TC12 |
+| [An open load after a restore, and four plans' `leftOut`](bugs/two-doubts-of-checkers.md) | Neither is a bug of depot |
 | [Two plans that were written at once were mixed](bugs/two-plans-at-once.md) | XF6 |
 | [Two processes under one name both voted](bugs/two-processes-one-name.md) | KL1 |
 | [Two tests raced with their own set-up](bugs/two-races-in-tests.md) | FencingTest, BatchAllowanceTest |
@@ -676,6 +717,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A purge's deletions, and some outputs, were not synced](bugs/unsynced-deletions-and-outputs.md) | TC4, TC5 |
 | [Two silent URLs stopped a client of a working cluster](bugs/untried-urls.md) | CL7, TL8 |
 | [Exit code 0 for a result that was not written (IN19)](bugs/unwritten-result.md) | IN19 |
+| [`depot up` printed another cluster's URL](bugs/up-and-another-cluster.md) | Found while hunting a stall in founding, which is still untraced |
 | [`up` ignored new options, a secret among them (OP9)](bugs/up-ignored-options.md) | OP9 |
 | [`up` killed a cluster that was serving (OP7)](bugs/up-killed-a-serving-cluster.md) | OP7 |
 | [`up` ran the old release, or none (OP10)](bugs/up-ran-the-old-release.md) | OP10 |

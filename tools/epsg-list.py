@@ -115,7 +115,18 @@ def lines_of_cells(parameters: dict[int, str], jars: list[Path]) -> list[str]:
     return lines
 
 
+def write_compounds() -> None:
+    """Each system that adds a height to another, and the code of that one."""
+    lines = [f"# Written by tools/epsg-list.py, from PROJ {pyproj.proj_version_str}."]
+    for code in sorted(map(int, pyproj.get_codes("EPSG", "COMPOUND_CRS", allow_deprecated=True))):
+        horizontal = pyproj.CRS.from_epsg(code).sub_crs_list[0].to_epsg(min_confidence=100)
+        if horizontal:
+            lines.append(f"{code} {horizontal}")
+    LIST.with_name("epsg-compounds.txt").write_text("\n".join(lines) + "\n")
+
+
 def main() -> None:
+    write_compounds()
     version = re.findall(r"proj4j</artifactId>\s*<version>(.*?)<", (ROOT / "files/pom.xml").read_text())[0]
     repository = Path.home() / ".m2/repository/org/locationtech/proj4j"
     jars = [repository / name / version / f"{name}-{version}.jar" for name in ("proj4j", "proj4j-epsg")]

@@ -25,7 +25,7 @@ After every disk has gone back, only the children of splits that the catalog sti
 
 One CSV file for each partition stays, with one shard's rows after another's, because other commands read it. Receipts and erased polygons have a file for each shard.
 Putting all into shard 0 would have been simpler, but a partition of 27 GB fits no disk, and the order of batches and erasures is known only within a shard.
-The files cannot keep an unfinished erasure, so the node finishes it and takes the cut again. Seals and lineages are made anew as the images are built, parents first.
+The files cannot keep an unfinished erasure, so the node finishes it, and takes the cut again unless shard 0 is [unchanged after it](../bugs/half-an-erasure-in-a-backup.md). Seals and lineages are made anew as the images are built, parents first.
 
 ## A restore
 

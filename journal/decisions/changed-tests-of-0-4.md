@@ -107,3 +107,58 @@ Many new tests of shards, crowds, streams and helping planners were **not seen t
 its refused first plan on starved cores was not traced. The second failed `ApiIT`: the API's description lacked the `drops` of a batch's 409.
 
 **Single trials that missed their time to recover** under loads of over 200, with no loss, and were not repeated: `planner-lost` with helpers forced on; a long trial with splits, after which two causes were mended; and a recorder's restore, which ended with two shards leaderless.
+
+## The tests that changed with the full run, what-ifs, mixed rules and look-ups
+
+An independent tester read these, and [another reader](#a-second-reading) the last three rows. No limit, timing, workload or seed of a fault test changed.
+
+| Test | Change |
+|---|---|
+| `AggregationTreeTest`, the zones of a pin | The gateway is gone, so a pin may cross once to each top relay. It asserts that exact number, and still none for a query |
+| `SizeSurveyTest` | The same sizes. A first large survey is now incomplete, and a new test asserts that it becomes complete |
+| `CountsOnceIT` | Its three batches now lie in shard 0, a child and a grandchild. The same assertions |
+| `HelpingPlannersTest` | The first helper takes the sites and the second the bound: the same two values, swapped |
+| The refusals in `PartialCoverTest`, `CapacityTest`, `ShorterTripsTest` and `RoadsOverFilesTest` | Mixes that are now answered left them. `MixedRulesTest` and `MixedRulesIT` verify each, and pin the list that is still refused |
+| `DiscsInSeveralPassesTest`, `SolidDiscPlansTest` | Less memory, since the old amounts now need only one pass |
+| `QuestionInputsTest`, `OutputFormatsTest`, `BackupOptionsTest` | Their bad rows, format and option are now good, so others stand in. `S3StoreTest` checks the credentials |
+| `LayersTest`, `EveryFieldForgedTest` | Looser: the verifier may read three more plain records, and a plan's `closed` is exempt, since only its base can show it |
+| `QuestionsIT`, `MapWhatIfIT` | A new question has exactly the first plan as its base; a label is more exact |
+| `LateRequestsIT`, `ShortenTripsCommandTest` | A look-up needs no revision, and is sent late like the rest; the refusal asserted is one that still stands |
+| `MapRulesIT` | The map now sends `basePlan`. The comparisons of questions leave it out, and two tests assert its value. A third failure was [the product's](what-ifs.md#the-default-base) |
+| The checker's Q6 | The tester found that it accepted any stated base. It now requires the named one, or the same rules and window |
+
+**Whole runs.** The first, beside a load of 140 to 190, was stopped before its end. It failed `LateRequestsIT`, `ArchiveFormatTest`, `MapCacheTest`, `NoDropsInLogsTest` and `ShortenTripsCommandTest`, all mended, and `SecuredClusterIT`, whose timeout in connecting was not traced.
+The second failed `MapRulesIT`, and a link to a page that was not yet committed. Apart from these, `PythonPackageIT` failed once beside browser tests on overloaded cores, which was not traced either.
+
+**Merged without a full reading:** of costs, mixed rules and look-ups, a second reader saw the parts in the cluster, the server and the verifier, and the proof of the bound on costs. The rest is below.
+
+## A second reading
+
+| Test | Verdict |
+|---|---|
+| `LateRequestsIT` | Stricter. One more route is sent again late, and must change nothing |
+| `ShortenTripsCommandTest` | **Looser, and mended.** Any complaint that named the option passed. It now names both sides of the refusal again |
+| `MapRulesIT` | **Looser, and mended.** The test of five sets of rules left `basePlan` out and asserted no value. It now wants the shown plan, or none with `from` |
+| The checker's Q6 | **Looser, and mended.** It let a default base have had a base itself if it had a name, which the product never does, and did not compare `shortenTrips` or the kind. Its forgery changed nothing if the first plan was the base. No record has been checked with this |
+| `LayersTest` | Tightened. The three records may now compute no distance and use no other package, as the rules may not. The verifier may not call the four methods by which the planner works out costs |
+| `EveryFieldForgedTest` | Tightened. It had also skipped all of a what-if's `movement`, though `fromPlan` is checked. A new test forges `closed` in the three ways that need no base to refute. A smaller clearance, or a place far from every site, still passes, and `depot verify` says so |
+
+**Code.** That reader read the engines of what-ifs and costs, the engine, bound and audit by road under a cover or a capacity, `SiteSwaps`, their checks in the verifier, look-ups and territories.
+No bound was false, the verifier accepted no false claim, and no cache outlived a purge or crossed a token. Of `solver.table` only the proof was read, and of `solver.median` not the heuristics; audits decide what those find. The commands and `RoadBorders` were not read.
+Random questions with scopes, windows, weights, islands and extreme costs then gave about 1,300 plans of costs and 1,800 what-ifs, each of which was verified.
+They and two testers found [plans that could not be read back](../bugs/plans-that-could-not-be-read.md), [a proof that took a minute](../bugs/a-sweep-in-tiny-steps.md), [what-ifs twice as long as fresh plans](../bugs/a-small-k-kept-its-base.md) and [a radius that was no number](../bugs/a-radius-that-was-no-number.md).
+
+## The changes after a failure in CI
+
+The same reader read these, and ran none of them but as stated. No assertion, limit, workload or seed of a test changed.
+
+| Change | Verdict |
+|---|---|
+| `TestCluster.depot` and `Shell` start commands in [sessions of their own](../bugs/starved-commands.md) | As strict. `setsid` would fork, and so hide the exit code, only in the leader of a process group, which a JVM's child never is. A job that the whole check kills no longer takes such a command with it |
+| The whole check runs three cases of a class at once, and counts more cores for it | As strict: the same cases run, and `FaultsIT` is still alone. They meet less accidental load, which none of them specifies |
+| It prints failures last | The same failures, count and exit code |
+| `BackgroundPlannerTest`, `LineListMachine` | A new test, and a hook that does nothing by default. The earlier tests' fakes answer as before |
+| The recorder's checker, of which most was read | Stricter: purges under faults, prices, roads, streams and second restores. **Looser in two places,** both by the promises: a site that the question gave may stand on no drop, and a place that was sent again during a purge is not looked for |
+
+**Starvation remains.** That reader ran four classes over processes at once, outside the whole check. On two shared cores `QuestionsIT`, `WhatIfsIT` and six cases of `MapWhatIfIT` failed, the first two by a first plan that was 10 s late.
+On five cores all passed, `MapRulesIT` too, but for `QuestionsIT`, whose first plan was late again. That plan has no base, and uses none of the code that was mended.

@@ -45,3 +45,20 @@ unknown entries and files in `CatalogStateTest`, `PartitionHostTest` and `Unknow
 | 4 | Fuller records. In the table of fences, the command `StartAs` and a field of `SetFence`, which record the [starts of processes](../bugs/two-processes-one-name.md). In the chain of plans, a declared loss marks the last listings, and the entry `BeforeLosses` finds them; `CloseAsNoted` closes a request only if its note is the one that was seen. A partition takes no command until the catalog has recorded its founding. Without TLS, nodes [prove that they know the secret](../bugs/secret-to-a-stranger.md), and no longer send it |
 | 5 | Release 0.2.0. The catalog's table of road maps. In the chain of plans: `OnRecords`, and a field of `Publish`, which record each partition's version and digest and the partitions that a restore has yet to finish; `TakeSiteIds`, `SkipIds` and `EarlierInSeries`, for the counter of site ids and the keyed names of series; `WithBodies` and `ForgetQuestions`. For partitions: `Skip`; and `Recorded`, `SealPlaces` and `ForgetPlaces`, which keep removed places until a purge, in format 5 of the manifest. Weights, in format 2 of a batch and of a segment. Dates, in format 2 of a batch and 3 of a segment; `Expire`, a load's period and parts, and the queries and questions with a window. The `background` priority of a query, and the files in `summaries/`. The query for counted cells, and `shortenTrips` in a question. In the table of fences: `Vote`, `Mark`, `Seal`, `GiveUp` and a record's `witness`. Each group's switch to [three disks](../../design/recovery.md#three-disks): a marker file, and a field of appends and of a replica's state. The query for uncovered arrivals, the final audit's priorities, and the calls that save a plan's body in two parts. Added partitions: `PlanPartitions`, `OpenPartitions` and a field of the map. For backups by the cluster: `StageImage` and `InstallImage`, the `staged_` files of a checkpoint, `RestorePlan` and `RestoreLatest`, and the calls `backup.*`. Restores and purges need this level. For covers: the queries of boxes and bands, `cover` and `leaveOut` in questions, and certificates of boxes. For capacities: the queries of pivot cells and trips, `capacity` in questions, and priced boxes and an assignment in a plan's body |
 | 6 | Release 0.3.0. For partitions: `AtRevision`, around a load's opening or closing, or on its way to the leader around an erasure; a load's count of reopenings, and its `fingerprints`; an `Erase` with its scope, which partition 0's receipt keeps, and `ReadErasureScope`; `Disown`; and `Recorded` around `Expire`. In the table of road maps, `seenChanges`. `RecordBackupStore`, and the map's `backupStore`. `RecordErasure`, and the growth's `erasures`. In the backup store's index, `defects`, `finishedJobs` and `restoredPlanId`; in a backup, `endedNights` and `emptyRemovals`. Road maps of version 2, which have shores, and their manifests' `shorePages`. The calls `purge.revision`, `backup.read-index` and `backup.has-parted`, an upload's `logIndex`, a job's `revision`, a start's `unsynced`, and a clock's `agreedMillis`. `Ordered` around a removal, and its second receipt; `Exempt`, which also notes what an abandoned restore lacks; `DiscardRestore`; and in an expiry's receipt, whether its places were recorded. `RefuseName` in the chain of plans. The calls `backup.uncompared`, `backup.retracted-loads`, `purge.unrecorded-expiry`, `plans.warn-of-heap` and `node.stored-loads`. At any level, and passed over by 0.2.0: the calls `node.call-back`, `node.called-back`, `tree.withdraw` and `Spans`; a query owner's `request`; the store's `index/*.copy`; a checkpoint's file `spans`; the records' `anyLoss`; and a refusal's `inDoubt` |
+
+## What level 7 adds
+
+- `WeightedQuery`, and a plan's `weighted`.
+- `PackedQuery`, for the last queries of a plan under a capacity.
+- `HelpCalls`, by which idle planners search for another's question. `BackgroundTurns`; below this level planners do their background work at once.
+- A question's `basePlan` and `close`; a plan's `basePlan` and `closed`; `family` in a plan's header and in the search for an earlier plan. A plan from below this level is a base only if it is named.
+- `Outrank`, which begins a generation of the map's epochs. At any level, an offer of a map has its `digest`.
+- `perCandidate`, in questions and plans under a capacity. Below this level, a planner of 0.3.0 may still open a candidate several times.
+- In a load's manifest, `late`; in its opening, `onlyIfFirst`. Below this level no unnamed load is begun, and `--late` with `--period` is refused.
+- `ResumeIds` in the chain of plans, and its flag in the checkpoint. A plan's `cluster`. A stored backup's `partitionCounts`, and the map's change `RestorePartitionCounts`. For partitions, `ClearRestore`.
+- `Salted` gives a batch's or a removal's receipt a random number, which is its share of the digest. A stream's batch keeps ten bits of its `lastOffset` there. The hashes of small batches are stored under secrets in the partition's manifest (format 6). `EndPurge` replaces `ForgetPlaces`, and deletes such secrets and the polygons of erasures.
+- Marks, cuts and queries name a shard by its code, which for shard 0 is the partition's number. In the chain of plans, `shardVersions`, `shardFloors` and `ForgetShards`; for partitions, `AdoptLineage`. A plan's `shards`.
+- In the backup store, the index has `damagedFiles`, a partition `removalsDigest`, `lineage` and `split`, and a run `changes`. Below this level one node reads the files back. A restore has `CheckImage` and `EndRestore`, and a shard's manifest may have its `lastRemoval`.
+- Splits: the map's `splits` and its change `SplitShards`; a shard's `Seal` and `Routed` entries, its state in replies and in its manifest (format 7), and lookups. A group's number is 100,000 times its shard's, plus its partition's.
+- `ApplyToLoads` and `FinishWalks`; a load's stage and own share; shard 0's unfinished removals, and a removal's `takenEarly`, in the manifest. Below this level an expiry by hand is refused, and the clients refuse an erasure of over 1,000 drops of a partition.
+- At any level, partition 0 notes that an abandoned restore's lost erasures have been noted in the others (`LostErasureIds`).

@@ -530,3 +530,56 @@ Everything here is **extrapolated**, from the run on 1,000 machines, to the 56 b
 
 On 100 machines, partitions of 30 million drops were measured, which is half of the mean at 56 billion. In four dimensions none of this holds: a counting audit there takes
 [1.5 s for 30 million drops on one core](billions-in-four-dimensions.md).
+
+## The manual's figures on separate machines before the full run
+
+### Five planners
+
+[These steps](../../lab/fleet/README.md) on 30 data machines and five planners, in zones 40 to 60 ms apart, with TLS and 120 million dated courier-dense drops. All plans were verified from the seed.
+[The journal](rehearsing-the-full-run.md) also has runs with 667 million.
+
+| Plans | Factor | Wait, s |
+|---|---|---|
+| Ten seconds, four times, once all planners have rehearsed | 1.064 to 1.067 | 9.4 to 10.4 |
+| A machine is killed; the planner is killed | 1.067; 1.065 | 9.6 |
+| The last twelve months; 99% under `2x`, unrehearsed | 1.145; 1.68 | 8.5; 12.2 |
+| No seconds | 1.94 | 1.05 |
+| Two beside 10,000 drops a second, the second as a zone is cut off | 1.076, 1.077 | 15.2, 14.3 |
+| After a power cut with two machines away, and a first plan 77 s after the start: the next of ten seconds | 1.50 | 11.1 |
+
+Small batches took 124 ms at the median, and 0.35 s at the 99th percentile. At 10,000 drops a second, with the zone away for half the time, all were saved, with a p99 of 24 s.
+
+### Three zones
+
+Release 0.3.0 on 99 machines, three of which plan, in zones 40 to 60 ms apart, with TLS and the AOT cache. They were ready in 71 s, and took 166 s to ingest 667 million courier-dense drops.
+The first 24 of 53 plans were verified from the seed; the rest could not be, since an overloaded sender left batches of unknown fate. The first planner, which made 39, had only half of its processor time.
+[An earlier run](measurements.md#the-manuals-figures-before-release-030) with no such machine proved 1.057 to 1.064.
+
+| Plans | Factor | Wait, s |
+|---|---|---|
+| Ten seconds: the cluster's first | 1.116 | 10.5 |
+| The next nine | 1.074 to 1.086 | 9.4 to 11.7 |
+| Five while a zone is cut off; three after its return | 1.078 to 1.085; 1.071 to 1.088 | 9.6 to 11.2 |
+| Nine while a machine loses power, and then a zone is cut off | 1.062 to 1.071 | 9.5 to 11.2 |
+| The planner is killed after about five seconds | 1.113 | 12.5 |
+| Four on the second planner | 1.063 to 1.077 | 9.3 to 10.4 |
+| Two seconds; one; none | 1.15 to 1.54; 1.20 to 1.59; 1.93 to 1.96 | 2.4 to 4.0; 1.8 to 2.7; 1.7 to 2.2 |
+| `--cover 99.9%` or `--capacity 2x`, ten seconds | All four refused | 19.8 |
+| After a power cut with five machines away, and a first plan 90 s after the start: the next of ten seconds; two more | 1.53; 1.08 | 17 for the first |
+
+The median of the 32 plans of ten seconds before the power cut is 1.077. Small batches took about 120 ms at the median, and 0.6 to 1.0 s at the 99th percentile. The longest write beside a fault took 5.8 s, and 79 s after the power cut.
+One Java sender saved 2,000 drops a second with a p99 of 2.6 s, and almost nothing when it offered 10,000.
+
+### Twelve billion drops†
+
+1,000 machines in one zone, with 1,000 partitions and no TLS, before the search had solid discs and hulls. The 56 billion that are expected in three years have never run.
+
+| | |
+|---|---|
+| Until every machine was ready | 31 s |
+| Backfill | 67 s, or 180 million drops a second |
+| The very first plan; the next two | 1.18 s; 0.69 and 0.68 s |
+| Factor at ten seconds, four runs; with a machine lost | 1.116 to 1.123; 1.147, after 11.6 s |
+| Small batches meanwhile | 20 ms at the median, and a p99 of 69 ms |
+
+Neither a node's connections, nor the catalog's traffic at rest, nor the planner's memory grew from 10 machines to 1,000.

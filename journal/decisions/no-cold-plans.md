@@ -55,4 +55,4 @@ The changes in the next section followed from that run, and have not been measur
 - Nothing is prepared during a backfill, so a plan that follows one at once is as cold as before.
 - A restarted planner must compile its code and fetch the summaries again, though the data nodes have them ready.
 - Dates that expire are a removal from every partition, and cost all summaries once a day.
-- Data nodes keep no summaries for a polygon or a window. Only the planners do, for the scheduled question's.
+- Data nodes keep no summaries for a polygon or a window. Only the planners do, for the scheduled question's and [the last window](fetching-in-order.md).

@@ -75,6 +75,6 @@ In run 3, partitions of 38 to 86 million drops took 143 to 419 s, and at most 1.
 | A fresh plan of ten seconds, k = 2,000 | The limit | What sets it |
 |---|---|---|
 | The radius | 36.70 km | 36.645 on eight threads, and four spare sites. Twice the time gains 0.03 |
-| The bound | 34.75 km, estimated | About 8.3 s on seven threads: ten, less the first pin, two queries, delivery and publication. Twice the time gains 0.13 or less |
+| The bound | 34.76 km | About 8 s on eight threads, with [the rim](rim-drops.md): ten, less the first pin, two queries, delivery and publication. Three times the work gains 0.05 |
 | The factor | 1.056 | Those two. Each second of pins and queries before the search costs 0.0007 |
 | The wait | 10 s | Only publication, about three trips between zones, follows the last search |

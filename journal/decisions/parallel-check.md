@@ -18,7 +18,7 @@ then tested over processes. The proof of the covering lemma, 990 processor secon
 | Error Prone in shards, outside Maven | Its options would stand in two places. In a copy of the tree it takes 226 s on a crowded machine, which the tests hide. Not built |
 
 - A quick build takes 34 s. A module's unit tests begin as soon as it is packaged, and tests over processes once the AOT cache is trained, which their nodes then use.
-- One job runs for every two cores. A *heavy* class, which runs several clusters at once or a trial of the lab, counts as three, and only one runs for every ten cores. `tools/test-seconds.txt` gives the order, and groups short classes; `./check --record` rewrites it.
+- A unit test counts as two cores, and a test over processes as three. A *heavy* class, which runs three clusters at once or a trial of the lab, counts as eight, and only one runs for every ten cores. [Tighter shares](../bugs/starved-commands.md) failed. `tools/test-seconds.txt` gives the order, and groups short classes; `./check --record` rewrites it.
 - `FaultsIT` runs alone at the end, as before. It is the largest part that is left, and its planted bug is about half of it.
 - Three times as many clusters would take one another's ports while a node is stopped: by a rough count, in one run of three. So each job gets its own network namespace, where the user may make one.
 
@@ -34,8 +34,9 @@ No test, limit or seed changed.
 | The same with nothing beside it | | | Stopped | The load still reached 226, and a trial's first recovery took 44 s of its 60 |
 | Heavy classes count as two, and the trials come late | Over 520 s | | Stopped | A load of 240. A plan of `StoredSamplesIT` was refused for want of time |
 | **At most three heavy classes, with nothing beside it** | 795 s | 599 s | **1,397 s** | 4,369 passed. The load still reached 160 |
+| With 850 more tests, [and wider shares](../bugs/starved-commands.md); other work beside its first minutes | 1,239 s | 686 s | 1,925 s | 5,214 passed. The processors were 95% busy, at a load of 60 to 110 |
 
-The aim was half of the chain's time, and this is three quarters. The first part is now bound by the processors, much of it in starting JVMs. `FaultsIT`'s planted bug took 337 s here and 213 s in the first run, mostly waiting for
+The aim was half of the chain's time, and this was three quarters; the later tests have used that up. The first part is now bound by the processors, much of it in starting JVMs. `FaultsIT`'s planted bug took 337 s here and 213 s in the first run, mostly waiting for
 a recovery that cannot come; ending that trial at its first violation, or running it beside the others, is the next gain.
 
 **Wrong guesses.** After the first run we thought that crowding exposed nothing, and blamed the next failures on the other work. But the longest classes are those that run six clusters at once, so "longest first" starts them all together.

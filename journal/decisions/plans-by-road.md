@@ -36,3 +36,14 @@ It has not run on 32 cores, where the aim is 1.06 in 10 s. All 40 pmed graphs re
 - **Lowering the cover's radius by a fixed 0.05%** after each success. It spent the whole of 2 s coming down from the quick plan: 1.021 on Prince Edward Island. A step that grows, and a new start at each stage, gave 1.017.
 - **A fixed number of quick passes.** With k = 3,000 they ended with too many sites, so the answer was farthest-first's: 1.69. Easing until 5% of the sites are spare, and giving those to the worst clients, gave 1.36, on a machine too slow to do more.
 - **Completing a cover for `--radius` only when late.** The search was stopped first, with 647 sites. Completing it every second closing pass gave 465, against a bound of 370.
+
+## Later figures
+
+| Map and drops | k | Cores | Seconds | Factor |
+|---|--:|--:|--:|--:|
+| Malta, 33,000 vertices, real buildings | 5 to 100 | 3, busy | 2 | 1.000 to 1.005 |
+| Prince Edward Island, 46,000 vertices, real buildings | 5 to 100 | 3, busy | 2 | 1.000 to 1.038 |
+| An invented United States, 24 million vertices, 300 million drops snapped beforehand; one process with a heap of 16 GB | 2,000 | 32 | 10; 60 | 1.28 to 1.38; 1.046 |
+
+Preparing that last map took 90 s on the same cores. The largest map that has been tried on a cluster has 3.1 million vertices.
+`lab/run pmed DIRECTORY` solves OR-Library's 40 pmed graphs, and `lab/run roads` plans on an invented map of the United States.

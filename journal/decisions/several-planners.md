@@ -10,10 +10,10 @@
 - **One cut.** The planner that was asked pins, and sends its helpers the question, the id of the earlier plan and that cut. Helpers pin nothing, and publish nothing. So a helper's certificate is about the same drops, scope and window as the planner's own,
   and meets the same test: the final cut must descend from the searched one. A purge ends a helper's search and forgets its results.
 - **The planner pulls.** One long poll for each helper brings new sites, and a certificate only if it beats the best so far. A dead or slow helper is not waited for, and once any has finished, the planner's own search gets no overtime.
-- **Whole machines.** Helpers take the bound and the sites in turn. The planner divides its threads as before, and so does a helper that is the only one.
+- **Whole machines.** Helpers take the sites and the bound in turn, [each with all its threads](rim-drops.md). The planner divides its threads as before, and so does a helper that is the only one.
 - **The bound goes on during the last step.** A certificate needs no audit. So sites are due when the final audit begins, and certificates only just before publication.
 - **A helper outlives the planner.** The successor is the first helper. It begins no search, but polls the same ones, its own among them.
-- **A helper gives way** to any other question, takes no slot, and stops if its heap runs out. It declines if it has no summaries. Planners on one host do not help each other, and questions of up to five seconds get no help.
+- **A helper gives way** to any other question, takes no slot, and stops if its heap runs out. It declines if it has no summaries, [unless it is the first in its zone](fetching-in-order.md). Planners on one host do not help each other, and questions of up to five seconds get no help.
 
 ## Measured
 
@@ -44,7 +44,7 @@ Going on during the last step gives it about one, and skipping the audit of gree
 
 **No helper has yet finished a useful search on real machines:** in two runs [they were still cold](../bugs/background-work-at-once.md).
 
-**So 1.055 is out of reach with spare sites on eight cores:** the limit is about 1.056. Ten minutes prove 1.047. [The solver's settings no longer matter](finding-discs.md), and what is left of the bound needs summaries four times as large.
+**So with spare sites on eight cores the limit is about 1.056** on these drops, [also with the rim](rim-drops.md). Ten minutes prove 1.047. [The solver's settings no longer matter](finding-discs.md), and what is left of the bound needs summaries four times as large.
 
 ## Against choosing the quickest planner
 

@@ -10,7 +10,7 @@
 - *Ids by first offset.* Safe only if the caller resumes exactly where a batch ended, and batches go one at a time. A wrong offset counts rows twice, silently.
 - *Chains within fixed ranges,* which we chose. Ranges of 500 offsets go side by side. Within one, batch i is sent only once batch i − 1 is saved, and its id holds i.
   A later sender's batch i is refused with the number of rows that the id has. It sends just those, so that the partition compares the hashes, and goes on.
-  Whoever saves batch i first decides its size, so two senders at once are safe too. The only change on the nodes is `drops` in the 409, which the receipt held already.
+  Whoever saves batch i first decides its size, so two senders at once are safe too. The nodes add `drops` to the 409, which the receipt held already.
 
 **Costs.** A sender that resumes reads up to 499 rows again, and makes up to two requests for each earlier batch of that range, while later ranges go on.
 The size of a range is no setting: a change between two runs would give the same rows other ids.
@@ -18,8 +18,8 @@ The size of a range is no setting: a change between two runs would give the same
 **Where it met shards.** The first design had a hole, found by listing what it meets. A backup pins each shard at its own moment, so it could hold batch 1 of a chain without batch 0.
 After a restore, a new batch 0 could then take in the rows of batch 1. So an id ends in the least number that gives its hash the same first 13 bits as that of the chain's first batch.
 The chain then follows one path down the tree, and a cut holds a prefix of it. That takes 8,192 hashes on average, and only for a range's later batches.
-No test restores a backup in the middle of a stream; one checks the path. An accepted loss of a sealed shard's last batches can still leave a gap in a chain.
+No test restores a backup in the middle of a stream; one checks the path. A loss beyond the fault model can still [leave a gap in a chain](../bugs/stream-past-a-lost-batch.md).
 
-**Where it met purges.** A purge may forget a small batch's hash, and the 410 then gives only its size. The sender takes that many rows as saved.
+**Where it met purges.** A purge may forget a small batch's hash, and the 410 then gives only its size. The sender takes that many rows as saved, if they [end at the same offset](../bugs/stream-after-a-purge.md).
 
 **Tests.** `StreamsIT` abandons 19 senders in mid-flight on real nodes, kills a node, lets the partition split, reads everything again, and compares the export row by row.

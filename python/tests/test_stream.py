@@ -6,6 +6,7 @@ import os
 import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import unquote
 
 import numpy as np
 import pandas
@@ -60,6 +61,16 @@ class StreamTest(unittest.TestCase):
         with self.assertRaisesRegex(depot.DepotError, "other rows for its offsets 0 to 499"):
             second.flush()
 
+    def test_a_batch_names_its_last_offset(self) -> None:
+        """That is all by which a row that has gone from the source shows after a purge."""
+        first = self.cluster.stream(1, "compacted")
+        first.add([0, 1], [[1, 2], [1, 2]])
+        first.flush()
+        second = self.cluster.stream(1, "compacted")
+        second.add([1, 2], [[1, 2], [1, 2]])
+        with self.assertRaisesRegex(depot.DepotError, "other rows for its offsets 0 to 499"):
+            second.flush()
+
     def test_the_ids_are_those_of_java(self):
         self.assertEqual(_stream.batch_id("orders", 500, 1), "stream:orders:500:1:2609")
 
@@ -67,6 +78,7 @@ class StreamTest(unittest.TestCase):
 class StubTest(unittest.TestCase):
     def cluster(self, status=200, hang_up=False):
         self.peers = peers = set()
+        self.paths = paths = []
         self.arrived = arrived = threading.Semaphore(0)
         self.answering = answering = threading.Event()
         answering.set()
@@ -78,6 +90,7 @@ class StubTest(unittest.TestCase):
                 sent = self.rfile.read(int(self.headers["Content-Length"] or 0))
                 if sent:
                     peers.add(self.client_address)
+                    paths.append(unquote(self.path))
                     arrived.release()
                     answering.wait()
                 drops = int.from_bytes(sent[6:10], "little")
@@ -113,6 +126,13 @@ class StubTest(unittest.TestCase):
     def test_batches_share_a_connection(self):
         self.send_singly(self.cluster())
         self.assertEqual(len(self.peers), 1)
+
+    def test_a_batch_names_the_one_that_it_follows(self) -> None:
+        self.send_singly(self.cluster())
+        self.assertEqual(
+            [path.partition("&follows=")[2] for path in self.paths],
+            ["", *(_stream.batch_id("a", 0, index) for index in range(4))],
+        )
 
     def test_a_connection_that_the_node_has_closed_is_no_failure(self):
         self.send_singly(self.cluster(hang_up=True))

@@ -34,6 +34,7 @@ class _Range:
     columns: list[np.ndarray]
     full: threading.Event = dataclasses.field(default_factory=threading.Event)
     saved_batches: int = 0
+    last_saved_id: str | None = None
     # Those that an earlier sender saved as the next batch; 0 if none is known.
     earlier_rows: int = 0
     sending: bool = False
@@ -172,11 +173,14 @@ class StreamSender:
             with self._changed:
                 count = rows.earlier_rows or len(rows.offsets)
                 body = _points.encode(*(column[:count] for column in rows.columns[1:]))
-            under_its_id = self._save(rows, body, count)
+                last_offset = int(rows.offsets[count - 1])
+            batch = batch_id(self._name, rows.first_offset, rows.saved_batches)
+            under_its_id = self._save(rows, batch, body, count, last_offset)
             with self._changed:
                 if under_its_id == count:
                     rows.columns = [column[count:] for column in rows.columns]
                     rows.saved_batches += 1
+                    rows.last_saved_id = batch
                     rows.earlier_rows = 0
                 else:
                     rows.earlier_rows = under_its_id
@@ -189,13 +193,13 @@ class StreamSender:
                 self._advance(rows)
                 self._changed.notify_all()
 
-    def _save(self, rows: _Range, body: bytes, count: int) -> int:
+    def _save(self, rows: _Range, batch: str, body: bytes, count: int, last_offset: int) -> int:
         """Returns how many rows the batch's id has now. If as many as were sent, they are those."""
-        batch = quote(batch_id(self._name, rows.first_offset, rows.saved_batches), safe="")
+        follows = f"&follows={quote(rows.last_saved_id, safe='')}" if rows.last_saved_id else ""
         try:
             self._connection.json(
                 "PUT",
-                f"/v1/partitions/{self._partition}/batches/{batch}",
+                f"/v1/partitions/{self._partition}/batches/{quote(batch, safe='')}?lastOffset={last_offset}{follows}",
                 body,
                 {"Content-Type": _points.MEDIA_TYPE},
                 expect={"partition": self._partition, "version": int, "drops": count},
@@ -206,7 +210,7 @@ class StreamSender:
                 raise
             if saved > OFFSETS_PER_RANGE or (saved == count and error.status == 409):
                 raise self._other_rows(rows) from None
-            # With 410, a purge has left only their number to compare.
+            # With 410, a purge has left only their number and their last offset to compare.
             return saved
         return count
 

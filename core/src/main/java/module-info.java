@@ -8,6 +8,7 @@ module depot.core {
   requires static org.jspecify;
 
   exports depot;
+  exports depot.assign;
   exports depot.geometry;
   exports depot.plan;
 }

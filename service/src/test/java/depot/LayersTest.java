@@ -32,6 +32,7 @@ import depot.geometry.Polygon;
 import depot.geometry.RoadGraph;
 import depot.geometry.Space;
 import depot.geometry.Weights;
+import depot.plan.BasePlan;
 import depot.plan.ByRoad;
 import depot.plan.Capacity;
 import depot.plan.Certificate;
@@ -40,6 +41,7 @@ import depot.plan.DateWindow;
 import depot.plan.DiscKernel;
 import depot.plan.Distances;
 import depot.plan.Goal;
+import depot.plan.Objective;
 import depot.plan.PartialCover;
 import depot.plan.Plan;
 import depot.plan.PricedBoxes;
@@ -49,7 +51,9 @@ import depot.plan.RowBoxes;
 import depot.plan.Scope;
 import depot.plan.ServiceRule;
 import depot.plan.ServiceRules;
+import depot.plan.Settings;
 import depot.plan.ShardId;
+import depot.plan.SiteIds;
 import depot.plan.Siting;
 import depot.plan.SolidDiscs;
 import depot.plan.SuspectSite;
@@ -79,6 +83,7 @@ class LayersTest {
           "cli",
           "server",
           "web",
+          "territory",
           "cluster",
           "legacy",
           "raft",
@@ -89,6 +94,7 @@ class LayersTest {
           "client",
           "formats",
           "verify",
+          "assign",
           "planner",
           "cut",
           "query",
@@ -154,7 +160,9 @@ class LayersTest {
         "solver",
         "capacity",
         "partial",
+        "median",
         "trips",
+        "table",
         "hull",
         "repair",
         "anneal",
@@ -170,6 +178,7 @@ class LayersTest {
   void theMathematicsDoesNoInputOrOutput() {
     forbid(
         List.of(
+            "assign",
             "planner",
             "cut",
             "query",
@@ -393,6 +402,9 @@ class LayersTest {
                 RoadMap.class,
                 ServiceRules.class,
                 Goal.class,
+                BasePlan.class,
+                Settings.class,
+                SiteIds.class,
                 Space.class)
             .or(RULES);
     noClasses()
@@ -410,11 +422,28 @@ class LayersTest {
         .check(SHIPPED);
   }
 
-  /// The verifier may share any rule, so none may bring the planner's geometry with it.
+  /// With these a record would make the planner's mistakes for the verifier too.
+  @Test
+  void theVerifierWorksOutCostsItself() {
+    noClasses()
+        .that()
+        .resideInAPackage("depot.verify..")
+        .should()
+        .callMethod(Goal.MinCost.class, "ofCandidate", int.class)
+        .orShould()
+        .callMethod(Goal.MinCost.class, "cheapestAt", Points.class, Points.class)
+        .orShould()
+        .callMethod(Goal.MinCost.class, "perUnitOfLength", Space.class)
+        .orShould()
+        .callMethod(Objective.class, "weightsThatCount", List.class)
+        .check(SHIPPED);
+  }
+
+  /// The verifier shares the rules and these records, so none may bring the planner's geometry.
   @Test
   void aServiceRuleComputesNoDistance() {
     noClasses()
-        .that(RULES)
+        .that(belongToAnyOf(BasePlan.class, Settings.class, SiteIds.class).or(RULES))
         .should()
         .dependOnClassesThat(
             resideInAPackage("depot..")

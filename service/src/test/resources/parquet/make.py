@@ -34,6 +34,7 @@ duckdb.sql("""COPY (SELECT format('POINT ({} {})', Longitude, Latitude)::GEOMETR
 duckdb.sql("""COPY (SELECT (i % 1000)::INTEGER x, (i // 1000)::FLOAT y FROM range(300000) t(i))
               TO 'grid.parquet' (COMPRESSION zstd)""")
 duckdb.sql("COPY (SELECT true lat, 1.5 lon) TO 'boolean.parquet'")
+pq.write_table(drops, "arrow-lz4.parquet", compression="lz4", store_schema=False)
 pq.write_table(drops, "arrow-groups.parquet", row_group_size=16, data_page_version="2.0",
                compression="none", write_page_checksum=True, store_schema=False)
 pq.write_table(drops, "arrow-indexed.parquet", data_page_version="2.0", write_page_index=True,

@@ -3,12 +3,15 @@
 pip install geopandas pyarrow; python make.py
 """
 
+import json
 import os
+import struct
 
 import geopandas
 import pandas
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pyproj
 import shapely
 
 os.chdir(os.path.dirname(os.path.abspath(__file__)))
@@ -39,6 +42,12 @@ def write_typed(name: str, code: int, edges: str) -> None:
 write_typed("geometry-utm.parquet", 32632, "")
 write_typed("geography-etrs89.parquet", 4258, ', "edges": "spherical"')
 write_typed("geography-grads.parquet", 4807, ', "edges": "spherical"')
+compound = pyproj.CRS.from_epsg(5555)
+pq.write_table(
+    pa.table({"geometry": [struct.pack("<BIdd", 1, 1, *pyproj.Transformer.from_crs(4326, 25832).transform(60, lon)) for lon in (10, 11)]})
+    .replace_schema_metadata({"geo": json.dumps({"version": "1.1.0", "primary_column": "geometry", "columns": {
+        "geometry": {"encoding": "WKB", "geometry_types": ["Point"], "crs": compound.to_json_dict()}}})}),
+    "compound.parquet")
 pair.to_crs(4230).to_parquet("ed50.parquet")
 pair.to_crs(25832).assign(lat=[60, 60], lon=[10, 11]).to_parquet("agreeing.parquet", geometry_encoding="geoarrow")
 pair.to_crs("+proj=laea +lat_0=60 +lon_0=10 +units=ft").to_parquet("custom-feet.parquet")

@@ -16,6 +16,7 @@ public final class FoundingClient {
 
   private final ClusterConnection connection;
   private String revision = "0";
+  private String waitingFor = "";
 
   public FoundingClient(ClusterConnection connection) {
     this.connection = connection;
@@ -34,7 +35,7 @@ public final class FoundingClient {
         if (identity.isPresent()) {
           return identity.get();
         }
-        reason = "the seeds are founding the cluster";
+        reason = waitingFor;
       } catch (IOException failure) {
         if (failure instanceof InterruptedIOException
             || (failure instanceof ClusterException refusal && !refusal.isTransient())) {
@@ -63,11 +64,22 @@ public final class FoundingClient {
       case 200 -> {
         return Optional.of(ClusterConnection.json(reply, "identity").get("identity").asString());
       }
-      case 202 -> {}
-      case 412 -> revision = ClusterConnection.json(reply, "revision").get("revision").asString();
+      case 202 -> waitingFor = ClusterConnection.json(reply, "reason").get("reason").asString();
+      case 412 -> {
+        waitingFor =
+            revision.equals("0")
+                ? "the seeds are empty, and will now be told to found a cluster"
+                : "the first seed has dropped the order, after a restart or a seed's silence; sending it again";
+        revision = ClusterConnection.json(reply, "revision").get("revision").asString();
+      }
       default -> throw ClusterException.of(reply);
     }
     return Optional.empty();
+  }
+
+  /// Why the last [#step] gave no identity.
+  public String waitingFor() {
+    return waitingFor;
   }
 
   private static void pause() throws InterruptedIOException {

@@ -149,11 +149,24 @@ public final class PartitionClient {
   ///
   /// @throws ClusterException also with status 409 if the cluster is too old for them
   public BatchAcknowledgment save(int partition, String id, Drops drops) throws IOException {
-    return put(
-        partition,
-        "/v1/partitions/" + partition + "/batches/" + pathSegment(id),
-        id.getBytes(UTF_8),
-        drops);
+    return put(partition, batchPath(partition, id), id.getBytes(UTF_8), drops);
+  }
+
+  /// The same for the rows of a stream up to an offset.
+  ///
+  /// @param follows the id of the batch before it in its chain
+  void save(int partition, String id, Drops drops, long lastOffset, Optional<String> follows)
+      throws IOException {
+    String path =
+        batchPath(partition, id)
+            + "?lastOffset="
+            + lastOffset
+            + follows.map(earlier -> "&follows=" + pathSegment(earlier)).orElse("");
+    var _ = put(partition, path, id.getBytes(UTF_8), drops);
+  }
+
+  private static String batchPath(int partition, String id) {
+    return "/v1/partitions/" + partition + "/batches/" + pathSegment(id);
   }
 
   /// @param receiptId the bytes whose hash chooses the batch's shard

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,7 @@ public final class StreamSender {
     final CountDownLatch full = new CountDownLatch(1);
     int savedRows;
     int savedBatches;
+    Optional<String> lastSavedId = Optional.empty();
 
     /// Those that an earlier sender saved as the next batch; 0 if none is known.
     int earlierRows;
@@ -197,16 +199,22 @@ public final class StreamSender {
       var _ = range.full.await(LINGER_MILLIS, MILLISECONDS);
       Drops batch;
       int index;
+      long lastOffset;
+      Optional<String> follows;
       synchronized (this) {
         int count = range.earlierRows > 0 ? range.earlierRows : range.unsavedRows();
         batch = range.rows.build().slice(range.savedRows, range.savedRows + count);
         index = range.savedBatches;
+        lastOffset = range.offsets[range.savedRows + count - 1];
+        follows = range.lastSavedId;
       }
-      int underItsId = save(range, index, batch);
+      String id = idOf(name, range.firstOffset, index);
+      int underItsId = save(range, id, batch, lastOffset, follows);
       synchronized (this) {
         if (underItsId == batch.size()) {
           range.savedRows += underItsId;
           range.savedBatches++;
+          range.lastSavedId = Optional.of(id);
           range.earlierRows = 0;
         } else {
           range.earlierRows = underItsId;
@@ -224,9 +232,10 @@ public final class StreamSender {
   }
 
   /// Returns how many rows the batch's id has now. If as many as were sent, they are those.
-  private int save(Range range, int index, Drops batch) throws IOException {
+  private int save(Range range, String id, Drops batch, long lastOffset, Optional<String> follows)
+      throws IOException {
     try {
-      client.save(partition, idOf(name, range.firstOffset, index), batch);
+      client.save(partition, id, batch, lastOffset, follows);
       return batch.size();
     } catch (ClusterException refusal) {
       long saved = PartitionClient.wholeNumber(refusal.problem(), "drops");
@@ -235,7 +244,7 @@ public final class StreamSender {
       } else if (saved > OFFSETS_PER_RANGE || (saved == batch.size() && refusal.status() == 409)) {
         throw otherRows(range);
       }
-      // With 410, a purge has left only their number to compare.
+      // With 410, a purge has left only their number and their last offset to compare.
       return (int) saved;
     }
   }

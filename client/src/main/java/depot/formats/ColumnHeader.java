@@ -304,7 +304,7 @@ public record ColumnHeader(
     if (space == Space.GEO
         && Double.isNaN(value)
         && SPELLED_ANGLE.matcher(text.strip()).matches()) {
-      return "%s %s has a hemisphere's letter or a sign for degrees; write plain decimal degrees, with a minus for south and west"
+      return "%s %s has minutes, a sign for degrees, or a hemisphere's letter that cannot be read here; write plain decimal degrees, with a minus for south and west"
           .formatted(name, quote(text));
     }
     return space

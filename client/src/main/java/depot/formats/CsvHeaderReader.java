@@ -234,7 +234,7 @@ final class CsvHeaderReader {
   }
 
   private BadInputException brokenQuotes(int line, String text) {
-    return new BadInputException(source, line, "the quotes are broken in " + quote(text));
+    return new BadInputException(source, line, CsvRowParser.brokenQuotes(text));
   }
 
   private String textFrom(int offset) {

@@ -139,11 +139,18 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
         case BadInputException bad -> bad;
         case NumberFormatException bad -> rows.errorAtLine(String.valueOf(bad.getMessage()));
         case Error error -> throw error;
-        case null, default ->
-            rows.errorAtLine("the quotes are broken in " + quote(block.line(rows.line)));
+        case null, default -> rows.errorAtLine(brokenQuotes(block.line(rows.line)));
       };
     }
     return rows.parsed;
+  }
+
+  static String brokenQuotes(String text) {
+    return "the quotes are broken in "
+        + quote(text)
+        + (text.contains("\\\"")
+            ? "; a backslash does not escape a quote, so write it twice, as Spark does with option(\"escape\", \"\\\"\"), or write Parquet"
+            : "");
   }
 
   @Override
@@ -383,16 +390,29 @@ public final class CsvRowParser extends CsvCallbackHandler<CsvRowParser> {
       withHyphen[0] = '-';
       return parseSlot(slot, withHyphen, 0, length);
     }
+    String written = new String(text, offset, length);
+    if (rules.current() && hasLetterAtAnEnd(written.strip())) {
+      String signed = Hemispheres.signed(written, header.space(), slot);
+      return signed.equals(written)
+          ? value
+          : parseSlot(slot, signed.toCharArray(), 0, signed.length());
+    }
     if (!header.allowsDecimalComma(slot)) {
       return value;
     }
-    String written = new String(text, offset, length);
     value = parseDecimal(written.replace(',', '.').toCharArray(), 0, length);
     if (!sawComma && !Double.isNaN(value)) {
       sawComma = true;
       ambiguity.noteComma(new AmbiguityCheck.Sample(line, written));
     }
     return value;
+  }
+
+  /// Spares each number with a decimal comma a regular expression.
+  private static boolean hasLetterAtAnEnd(String text) {
+    return !text.isEmpty()
+        && (Character.isLetter(text.charAt(0))
+            || Character.isLetter(text.charAt(text.length() - 1)));
   }
 
   /// False for digits with at most the file's decimal point, which need no closer look.

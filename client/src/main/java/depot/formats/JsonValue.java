@@ -162,7 +162,9 @@ public record JsonValue(
   /// A number as text. Java would write the id 10234567, if it is a double, as `1.0234567E7`.
   public static String withoutExponent(Number number) {
     String text = number.toString();
-    return text.matches(".*E[-+]?1?\\d") ? new BigDecimal(text).toPlainString() : text;
+    return text.indexOf('E') >= 0 && text.matches(".*E[-+]?1?\\d")
+        ? new BigDecimal(text).toPlainString()
+        : text;
   }
 
   String path() {

@@ -8,7 +8,7 @@ import java.util.Set;
 
 /// The fields of a table's rows in one array. A block of rows as objects would be ten times the
 /// size, and the collector would copy them all while the block waits for its turn.
-final class PackedRowTexts extends AbstractList<RowText> {
+public final class PackedRowTexts extends AbstractList<RowText> {
   private final List<String> names;
   private final Set<String> coordinates;
   private final CsvLayout layout;
@@ -44,6 +44,21 @@ final class PackedRowTexts extends AbstractList<RowText> {
   /// The row must have a field for each name.
   void keepRow() {
     rows++;
+  }
+
+  /// Of the columns.
+  public List<String> names() {
+    return names;
+  }
+
+  /// All the fields, row after row. The array is shared.
+  public char[] chars() {
+    return text;
+  }
+
+  /// Where a field starts among those, and so where the one before it ends.
+  public int start(int field) {
+    return starts[field];
   }
 
   @Override

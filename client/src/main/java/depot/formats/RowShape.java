@@ -67,7 +67,10 @@ record RowShape(ColumnHeader header, boolean lenient) {
     int quotes =
         end - start > 1 && text.charAt(start) == '"' && text.charAt(end - 1) == '"' ? 1 : 0;
     String value = text.substring(start + quotes, end - quotes);
-    value = lenient ? value.replace(CsvRowParser.MINUS_SIGN, '-') : value;
+    value =
+        lenient
+            ? Hemispheres.signed(value.replace(CsvRowParser.MINUS_SIGN, '-'), header.space(), slot)
+            : value;
     if (lenient && slot == header.countSlot() && GroupedCount.parse(value, header.layout()) >= 0) {
       return true;
     }

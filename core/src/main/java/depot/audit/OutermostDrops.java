@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /// Finds, in each of some cells at the border of the data, the drop nearest to a *target* that lies
-/// outward of the cell. A net erodes the faces of a volume by up to a cell; these drops restore
-/// them. For Euclidean spaces.
+/// outward of the cell. A net erodes the border by up to a cell; these drops restore them. On the
+/// sphere it measures in degrees, which is enough for a hint.
 ///
 /// A finding's distance is a constant minus that to the target. So [AuditResult#merge], which keeps
 /// the greatest, keeps the nearest.

@@ -32,6 +32,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /// The drops at pinned versions. Every answer that comes out of here covers all of them, once.
@@ -183,6 +184,15 @@ public record Cut(
     return at(coverage.restrictedToShards(shards));
   }
 
+  /// Only the shards that have changed. Of thousands that is few, and fewer stragglers to wait for.
+  Cut changedSince(Coverage earlier) {
+    return restrictedTo(
+        coverage.entries().stream()
+            .filter(entry -> !earlier.entryOf(entry.shard()).equals(Optional.of(entry)))
+            .map(Coverage.Entry::shard)
+            .collect(Collectors.toSet()));
+  }
+
   /// The coverage, counting only the drops that pass the question's filters.
   public Coverage inArea() {
     boolean filtered = drops instanceof ScopedDrops scoped && !scoped.filters().isEmpty();
@@ -194,10 +204,23 @@ public record Cut(
     return counted;
   }
 
+  /// Makes [#inArea] known, from an earlier cut's and the shards that differ from that.
+  public void countAfter(Cut earlier) {
+    Coverage before = earlier.countedInArea.get();
+    if (before != null && countedInArea.get() == null) {
+      Cut changed = changedSince(earlier.coverage);
+      SortedSet<ShardId> same = coverage.shards();
+      same.removeAll(changed.coverage.shards());
+      countedInArea.set(before.restrictedToShards(same).disjointUnion(changed.inArea()));
+    }
+  }
+
   /// For a cut with a window: how many drops pass its other filters and have no date.
-  public long undatedDrops() {
-    var undated = new Cut(((ScopedDrops) drops).onlyUndated(), coverage, clock, timeoutSeconds);
-    return inArea().drops() == coverage.drops() ? 0 : undated.inArea().drops();
+  ///
+  /// @param dated versions that are known to have none
+  public long undatedDrops(Coverage dated) {
+    DropSource undated = ((ScopedDrops) drops).onlyUndated();
+    return new Cut(undated, changedSince(dated).coverage, clock, timeoutSeconds).inArea().drops();
   }
 
   /// Audits new sites together with some fixed depots.
@@ -232,7 +255,9 @@ public record Cut(
     }
     int level = NestedGrid.levelFor(space, error);
     var newer = new NetQuery(space, level, MAX_ARRIVED_CELLS, earlier, ZOrderRange.all(space));
-    return ask(sites.isEmpty() ? newer : new UncoveredArrivalsQuery(sites, radius, newer)).points();
+    return changedSince(earlier)
+        .ask(sites.isEmpty() ? newer : new UncoveredArrivalsQuery(sites, radius, newer))
+        .points();
   }
 
   public AuditResult tally(Points sites) {

@@ -138,6 +138,11 @@ public final class HoleFetcher implements HoleSource {
         .flatMap(map -> map);
   }
 
+  /// The level at which [#fetch] would ask.
+  public int levelFor(Points guide, double diagonal) {
+    return extentFor(guide, diagonal).level();
+  }
+
   /// Brings the remembered pages up to the cut, unless none of a level is left.
   void updateAll() {
     for (int level : cache.levels()) {

@@ -40,8 +40,8 @@ public final class HullCache {
 
   private static final double MAX_USABLE_SIDE_RADII = 0.75;
 
-  /// Nor may the drops have grown by more than this since.
-  private static final double MAX_USABLE_GROWTH = 1.01;
+  /// Nor may the drops have grown by more than this since, as at the end of a backfill.
+  private static final double MAX_USABLE_GROWTH = 1.25;
 
   /// With fewer drops for each depot, few cells can be full.
   private static final int MIN_DROPS_PER_DEPOT = 1_000;
@@ -79,6 +79,15 @@ public final class HullCache {
     return new Source(cut, maxCells, guide);
   }
 
+  /// That of a new grid, for a search that is not brief.
+  public static int exponentFor(Space space, double radius) {
+    return (int) Math.floor(log2(MAX_SIDE_RADII * inUnits(space, radius)));
+  }
+
+  private static double inUnits(Space space, double length) {
+    return space == Space.GEO ? length / Sphere.METRES_PER_DEGREE : length;
+  }
+
   private final class Source implements HullSource {
     private final Cut cut;
     private final int maxCells;
@@ -93,7 +102,7 @@ public final class HullCache {
     @Override
     public Optional<HullSummary> fetch(
         double radius, int depots, double minFullShare, boolean coarse) {
-      double units = inUnits(radius);
+      double units = inUnits(cut.drops().space(), radius);
       double minExponent = log2(MAX_SIDE_RADII * units) - 1;
       double maxExponent = log2((coarse ? MAX_COARSE_SIDE_RADII : MAX_SIDE_RADII) * units);
       if (cut.coverage().drops() < (long) MIN_DROPS_PER_DEPOT * depots
@@ -117,7 +126,7 @@ public final class HullCache {
 
     @Override
     public Optional<HullSummary> remembered(double radius, double minFullShare) {
-      double units = inUnits(radius);
+      double units = inUnits(cut.drops().space(), radius);
       return grids().entrySet().stream()
           .filter(grid ->
               grid.getKey() >= log2(MIN_USABLE_SIDE_RADII * units)
@@ -153,10 +162,6 @@ public final class HullCache {
                           .hulls()
                           .hasCell(index.applyAsInt(drop, 1), index.applyAsInt(drop, 0)))
                   .toArray()));
-    }
-
-    private double inUnits(double length) {
-      return cut.drops().space() == Space.GEO ? length / Sphere.METRES_PER_DEGREE : length;
     }
 
     @Override
@@ -239,7 +244,7 @@ public final class HullCache {
   }
 
   private static CellHulls updated(Cut cut, int exponent, Remembered known) {
-    Cut changed = cut.restrictedTo(cut.coverage().differingFrom(known.coverage()).shards());
+    Cut changed = cut.changedSince(known.coverage());
     if (changed.coverage().entries().isEmpty()) {
       return known.hulls();
     }

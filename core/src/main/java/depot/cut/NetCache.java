@@ -67,9 +67,16 @@ public final class NetCache {
   /// At most one: that of the scheduled question.
   private final Map<Scope, NetCache> ofScopes = new ConcurrentHashMap<>();
 
+  private record Window(Scope scope, NetCache summaries) {}
+
+  /// The window of dates that was asked about last. Only its own questions bring it up to date.
+  private SoftReference<@Nullable Window> lastWindow = new SoftReference<>(null);
+
   /// A net is *stale* once the drops have grown by [#MAX_GROWTH]. These are the cell counts of the
   /// last such net, for each level that had [#MIN_DROPS_PER_CELL].
   private int[] staleCellsByLevel = {};
+
+  private boolean countsAreOfMoreDrops;
 
   /// The outermost drops of a level's border cells, at exactly these versions.
   record Outermost(int level, Points drops, Coverage coverage) {}
@@ -112,9 +119,19 @@ public final class NetCache {
     }
   }
 
-  /// The cache for only some of the drops. It is a new one unless that scope is [kept][#keepAlso].
-  public NetCache within(Scope scope) {
-    return ofScopes.getOrDefault(scope, new NetCache(heapBytes));
+  /// The cache for only some of the drops. It is a new one unless that scope is [kept][#keepAlso],
+  /// or has no area and is the last such to have had a window.
+  public synchronized NetCache within(Scope scope) {
+    if (ofScopes.containsKey(scope) || scope.hasArea() || !scope.window().filters()) {
+      return ofScopes.getOrDefault(scope, new NetCache(heapBytes));
+    }
+    Window last = lastWindow.get();
+    if (last == null || !last.scope().equals(scope)) {
+      last = new Window(scope, new NetCache(heapBytes));
+      last.summaries().rememberCellCountsOfMore(this);
+      lastWindow = new SoftReference<>(last);
+    }
+    return last.summaries();
   }
 
   /// A new cache, with only the summaries of the cuts that pass a test.
@@ -125,6 +142,11 @@ public final class NetCache {
     occupancy.copyTo(copy.occupancy, wanted);
     fineCells.copyTo(copy.fineCells, wanted);
     ofScopes.forEach((scope, cache) -> copy.ofScopes.put(scope, cache.retaining(wanted)));
+    Window last = lastWindow.get();
+    if (last != null) {
+      copy.lastWindow =
+          new SoftReference<>(new Window(last.scope(), last.summaries().retaining(wanted)));
+    }
     copy.partitionsAlike = partitionsAlike;
     copy.rememberTally(talliedSites, tallySeconds);
     return copy;
@@ -276,6 +298,12 @@ public final class NetCache {
     partitionsAlike = other.partitionsAlike;
   }
 
+  /// The same from a cache of more drops, which occupy every cell that these do.
+  private synchronized void rememberCellCountsOfMore(NetCache other) {
+    rememberCellCountsOf(other);
+    countsAreOfMoreDrops = true;
+  }
+
   void rememberSampling(boolean succeeded) {
     partitionsAlike = succeeded;
   }
@@ -300,9 +328,9 @@ public final class NetCache {
     if (partitionsAlike) {
       return OptionalInt.empty();
     }
+    int most = countsAreOfMoreDrops ? budget : budget - budget / 3;
     return IntStream.range(0, staleCellsByLevel.length)
-        .filter(level ->
-            staleCellsByLevel[level] > 1 && staleCellsByLevel[level] <= budget - budget / 3)
+        .filter(level -> staleCellsByLevel[level] > 1 && staleCellsByLevel[level] <= most)
         .max();
   }
 

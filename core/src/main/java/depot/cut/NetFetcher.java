@@ -182,6 +182,9 @@ public final class NetFetcher implements NetSource {
 
   private Points fetchOutermost(Points net, int level) {
     var query = OutermostDropsQuery.ofBorder(net, level);
+    if (query.formatLevel() > cut.drops().formatLevel()) {
+      return Points.of(space);
+    }
     Points found = query.sites().isEmpty() ? query.sites() : cut.ask(query).drops(space);
     cache.put(new NetCache.Outermost(level, found, cut.coverage()));
     return found;
@@ -207,7 +210,9 @@ public final class NetFetcher implements NetSource {
   }
 
   private Net withGrowthSince(Coverage known, Net net) {
-    var growth = new SlicedNetFetcher(cut, SLICE_CELLS, net.level(), NetQuery.MAX_CELLS, known);
+    var growth =
+        new SlicedNetFetcher(
+            cut.changedSince(known), SLICE_CELLS, net.level(), NetQuery.MAX_CELLS, known);
     return net.merge(growth.fetch(net.points(), net.size()), NetQuery.MAX_CELLS);
   }
 

@@ -3,6 +3,7 @@ package depot.cut;
 import depot.coreset.Net;
 import depot.plan.Coverage;
 import depot.plan.ShardId;
+import depot.query.NetQuery;
 import depot.spatial.CellHulls;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -24,6 +25,7 @@ final class PartitionSampling {
   /// The share of a coarser net's cells that the sample must occupy.
   private static final double MIN_OCCUPIED_SHARE = 0.95;
 
+  private static final int MAX_TRIAL_CELLS = 4_096;
   private static final double MAX_SAMPLED_SHARE = 0.5;
 
   /// This many drops in a cell come near all its corners, in all but one cell of 600.
@@ -45,7 +47,12 @@ final class PartitionSampling {
     if (!isSolid(guide) || sample.drops() > MAX_SAMPLED_SHARE * cut.coverage().drops()) {
       return Optional.empty();
     }
-    Net net = fetch.apply(cut.restrictedTo(sample.shards()));
+    Cut few = cut.restrictedTo(sample.shards());
+    // One query rules out regional partitions, where a fine net would take many.
+    if (expectedCells > NetFetcher.COARSE_CELLS && !spansAll(few, guide)) {
+      return Optional.empty();
+    }
+    Net net = fetch.apply(few);
     var found = new NetCache.CachedNet(net, sample, 0);
     boolean representative =
         found.cellsByLevel()[guide.net().level()] >= MIN_OCCUPIED_SHARE * guide.net().size();
@@ -74,6 +81,15 @@ final class PartitionSampling {
         return Optional.of(few);
       }
     }
+  }
+
+  private static boolean spansAll(Cut few, NetCache.CachedNet guide) {
+    int level = guide.net().level();
+    while (guide.cellsByLevel()[level] > MAX_TRIAL_CELLS) {
+      level--;
+    }
+    return few.ask(new NetQuery(few.drops().space(), level, 2 * MAX_TRIAL_CELLS)).size()
+        >= MIN_OCCUPIED_SHARE * guide.cellsByLevel()[level];
   }
 
   private static boolean isSolid(NetCache.CachedNet cached) {

@@ -18,11 +18,6 @@ public record NearestSite() implements ServiceRule {
     return true;
   }
 
-  @Override
-  public boolean combinesWith(ServiceRule other) {
-    return !other.definesRadius();
-  }
-
   /// It has been built for every question.
   @Override
   public void requireBuiltFor(Question question) {}

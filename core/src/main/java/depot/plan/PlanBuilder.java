@@ -33,6 +33,7 @@ public final class PlanBuilder {
   private @Nullable List<SiteLabel> labels;
   private long nextSiteId;
   private Plan.@Nullable Movement movement;
+  private @Nullable BasePlan base;
   private List<Plan> smallerPlans = List.of();
 
   PlanBuilder(Question question, Points sites, double radius) {
@@ -60,6 +61,7 @@ public final class PlanBuilder {
         .labels(plan.labels())
         .nextSiteId(plan.nextSiteId())
         .movement(plan.movement())
+        .base(plan.base())
         .smallerPlans(plan.smallerPlans());
   }
 
@@ -72,7 +74,7 @@ public final class PlanBuilder {
         new Plan.SiteLayout(sites, radius, details),
         new Plan.Proof(certificate, leastSites),
         new Plan.SiteHistory(
-            labels == null ? SiteLabel.numbered(sites.size()) : labels, nextSiteId, movement),
+            labels == null ? SiteLabel.numbered(sites.size()) : labels, nextSiteId, movement, base),
         smallerPlans);
   }
 
@@ -178,6 +180,11 @@ public final class PlanBuilder {
 
   public PlanBuilder movement(Plan.@Nullable Movement value) {
     movement = value;
+    return this;
+  }
+
+  public PlanBuilder base(@Nullable BasePlan value) {
+    base = value;
     return this;
   }
 

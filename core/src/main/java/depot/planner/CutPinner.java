@@ -20,7 +20,8 @@ final class CutPinner {
   /// A pin ends a little short of its timeout.
   private static final double WAITED_IN_FULL_SECONDS = 0.9 * PARTIAL_PLAN_WAIT_SECONDS;
 
-  /// The final cut's pin counts towards its age, which leaves less time for its audit.
+  /// The final cut's pin counts towards its age, which leaves less time for its audit. After this
+  /// long, a partial plan does better to try again without the partitions that are silent.
   private static final double FINAL_PIN_TIMEOUT_SECONDS = 2;
 
   /// For a partition that has already been waited for in vain.
@@ -91,8 +92,11 @@ final class CutPinner {
   }
 
   /// A cut of the partitions that answer promptly.
-  Cut pin() {
-    return pin(FINAL_PIN_TIMEOUT_SECONDS);
+  ///
+  /// @param usefulSeconds a complete plan waits this long for the last of them, since its next try
+  ///   would have to pin them all again
+  Cut pinFinal(double usefulSeconds) {
+    return pin(Math.max(FINAL_PIN_TIMEOUT_SECONDS, allowPartial ? 0 : usefulSeconds));
   }
 
   /// Whether a cut lacks only partitions that a partial plan has already waited for in vain.

@@ -36,7 +36,6 @@ final class DraftSource {
 
   private @Nullable DraftPlan draft;
   private boolean hurried;
-  private boolean takesCachedNets;
 
   /// The search's best certificate among those that no new drop can weaken.
   private Certificate forAnyCentre;
@@ -78,11 +77,8 @@ final class DraftSource {
     return limit;
   }
 
-  /// A greedy draft will be made quickly.
-  ///
-  /// @param onCachedNets whatever they lack
-  void hurry(boolean onCachedNets) {
-    takesCachedNets = onCachedNets;
+  /// A greedy draft will be made quickly, on the cached nets, whatever they lack.
+  void hurry() {
     hurried = true;
   }
 
@@ -169,7 +165,7 @@ final class DraftSource {
     NetSource nets =
         unsearched
             ? context.coarselyUpdatedNets(cut)
-            : takesCachedNets ? context.cachedNets(cut) : context.nets(cut);
+            : hurried ? context.cachedNets(cut) : context.nets(cut);
     NetSource.Coreset net = nets.fetch(0, NetSizes.coarse(problem.k()));
     context.timer().charge("summarise");
     DraftPlan first =

@@ -24,23 +24,30 @@ final class GreedyRadiusCover {
   private final Cut cut;
   private final Points fixed;
 
+  private final double goal;
+
   GreedyRadiusCover(Question question, Cut cut) {
+    this(question, question.radius(), cut);
+  }
+
+  GreedyRadiusCover(Question question, double radius, Cut cut) {
+    this.goal = radius;
     this.question = question;
     this.cut = cut;
     this.fixed = question.fixedIn(cut.drops().space());
   }
 
   boolean isMetBy(double radius) {
-    return radius <= question.radius();
+    return radius <= goal;
   }
 
   /// A bound of at least this rules the question's radius out.
   double radiusWithMargin() {
-    return question.radius() * (1 + Slack.CHECKABLE);
+    return goal * (1 + Slack.CHECKABLE);
   }
 
   Points net(NetSource nets) {
-    return nets.fetch(question.radius() / 4, NetSizes.FOR_GREEDY_COVER).points();
+    return nets.fetch(goal / 4, NetSizes.FOR_GREEDY_COVER).points();
   }
 
   /// Sites that, with the fixed depots, reach most of some drops. No audit has seen them.
@@ -69,7 +76,7 @@ final class GreedyRadiusCover {
       if (sites.size() > Question.MAX_SITES) {
         throw new UnanswerableException(
             "no %s sites were found to reach a radius of %s"
-                .formatted(Question.MAX_SITES, format(question.radius())));
+                .formatted(Question.MAX_SITES, format(goal)));
       }
       Points violators = cut.audit(fixed.concat(sites), coverRadius()).violators();
       Points unreached = unreachedBy(fixed.concat(sites), violators.select(ZOrder.of(violators)));
@@ -107,7 +114,7 @@ final class GreedyRadiusCover {
   }
 
   private double coverRadius() {
-    return question.radius() * (1 - Slack.CHECKABLE);
+    return goal * (1 - Slack.CHECKABLE);
   }
 
   /// A site for each of some drops, which reaches it.
@@ -124,14 +131,13 @@ final class GreedyRadiusCover {
       if (!isMetBy(gap)) {
         throw new UnanswerableException(
             "no choice of sites reaches a radius of %s: the drop at %s is %s from the nearest"
-                .formatted(
-                    format(question.radius()), Arrays.toString(drops.at(drop)), format(gap)));
+                .formatted(format(goal), Arrays.toString(drops.at(drop)), format(gap)));
       }
     }
     return GreedySolution.candidatesFor(drops, among);
   }
 
-  private String format(double length) {
+  String format(double length) {
     String digits = new BigDecimal(length, new MathContext(7)).stripTrailingZeros().toPlainString();
     return fixed.space() == Space.GEO ? digits + " m" : digits;
   }

@@ -20,7 +20,7 @@ import java.util.function.BooleanSupplier;
 final class HelperResults implements HelpingPlanners.Listener {
   /// A helper ends this long before its results are needed. A certificate of some megabytes takes
   /// several round trips between zones.
-  static final double DELIVERY_SECONDS = 0.4;
+  static final Times DELIVERY = new Times(0.2, 0.4);
 
   /// How soon a wait notices that the question was withdrawn.
   private static final long POLL_MILLIS = 10;
@@ -49,7 +49,7 @@ final class HelperResults implements HelpingPlanners.Listener {
   static HelperResults ask(
       HelpingPlanners helpers, SearchTask task, Times times, SearchContext context) {
     var results = new HelperResults(task, context, times);
-    helpers.ask(task, times.plus(-DELIVERY_SECONDS), results::knownBound, results);
+    helpers.ask(task, times.minus(DELIVERY), results::knownBound, results);
     return results;
   }
 

@@ -37,8 +37,12 @@ public interface HelpingPlanners {
   /// The seconds from now after which the searches should end. A certificate holds on the final cut
   /// without an audit, so the search for one goes on while the sites have theirs.
   record Times(double sitesSeconds, double boundSeconds) {
-    Times plus(double seconds) {
-      return new Times(sitesSeconds + seconds, boundSeconds + seconds);
+    Times plus(Times other) {
+      return new Times(sitesSeconds + other.sitesSeconds, boundSeconds + other.boundSeconds);
+    }
+
+    Times minus(Times other) {
+      return new Times(sitesSeconds - other.sitesSeconds, boundSeconds - other.boundSeconds);
     }
   }
 

@@ -94,8 +94,10 @@ public final class LastStepTimes {
     if (commits.isEmpty()) {
       return 0;
     }
+    // Thousands of shards take about a second. A pin that took much longer has met a failure.
+    double pin = pinSeconds <= MAX_FINAL_CUT_SECONDS ? pinSeconds : MAX_TYPICAL_SECONDS;
     return Math.max(
-        Math.min(pinSeconds, MAX_TYPICAL_SECONDS) + COMMITS_BESIDE_PIN * commitSeconds(),
+        pin + COMMITS_BESIDE_PIN * commitSeconds(),
         finalCuts.isEmpty() ? 0 : Math.min(lowerMedian(finalCuts), MAX_FINAL_CUT_SECONDS));
   }
 

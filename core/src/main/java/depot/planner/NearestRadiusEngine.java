@@ -174,12 +174,12 @@ final class NearestRadiusEngine implements Engine {
     boolean skipsAudit = mayDoWithoutFirstAudit(cut);
     boolean hurried = skipsAudit && isShort();
     if (skipsAudit) {
-      drafts.hurry(hurried);
+      drafts.hurry();
     }
     DraftPlan start = drafts.on(cut);
     if (skipsAudit && !start.searched()) {
       NetFetcher cached = hurried ? context.cachedNets(cut).noFinerThanCached() : context.nets(cut);
-      AuditFindings estimate = estimatedAudit(start, cached);
+      AuditFindings estimate = estimatedAudit(start, context.cachedNets(cut));
       var greedy = new Solution(start.sites(), estimate.radius());
       if (RadiusSearch.canStartAtOnce(
           problem,
@@ -214,12 +214,16 @@ final class NearestRadiusEngine implements Engine {
     }
     boolean brief = start.searched() && deadline.secondsLeft() < MIN_SECONDS_TO_UPDATE_NETS;
     NetFetcher nets = brief ? context.coarselyUpdatedNets(cut) : context.nets(cut);
+    DraftPlan first = withFirstSites(lateDrops.withRoomForNewPlaces(start, cut, nets), nets);
+    // A helper has no final audit to time, and its summaries would wait for this one.
+    boolean estimates =
+        isHelping && !first.searched() && problem.siting() instanceof Siting.Anywhere;
     return prepare(
-        withFirstSites(lateDrops.withRoomForNewPlaces(start, cut, nets), nets),
+        first,
         cut,
         nets,
         pinSeconds,
-        Optional.empty());
+        estimates ? Optional.of(estimatedAudit(first, nets)) : Optional.empty());
   }
 
   private boolean isShort() {
@@ -234,7 +238,12 @@ final class NearestRadiusEngine implements Engine {
         && question.factor() <= 1
         && !trips.wasAskedFor()
         && problem.siting() instanceof Siting.Anywhere
-        && context.planner().cache().tallySeconds(problem.k() + problem.fixed().size()).isPresent()
+        && (isHelping
+            || context
+                .planner()
+                .cache()
+                .tallySeconds(problem.k() + problem.fixed().size())
+                .isPresent())
         && context.cachedNets(cut).hulls().isCached(0);
   }
 
@@ -276,8 +285,8 @@ final class NearestRadiusEngine implements Engine {
     // A trial of the final audit tells how much time to leave for it, unless one has been timed.
     OptionalDouble timed = context.planner().cache().tallySeconds(start.allSites().size());
     AuditFindings audit =
-        estimate.orElseGet(
-            () -> timed.isPresent() ? quickAudit(start, cut, nets) : trialTally(start, cut));
+        estimate.orElseGet(() ->
+            timed.isPresent() || isHelping ? quickAudit(start, cut, nets) : trialTally(start, cut));
     double auditSeconds = timer.charge("audit");
     double tallySeconds =
         Math.max(auditSeconds, timed.orElse(estimate.isPresent() ? pinSeconds : 0));

@@ -30,6 +30,11 @@ record SearchContext(
     return model.space();
   }
 
+  SearchContext withOrigin(Origin other) {
+    return new SearchContext(
+        planner, question, model, other, best, reports, deadline, timer, valuesOfK);
+  }
+
   Points fixed() {
     return model.fixed();
   }

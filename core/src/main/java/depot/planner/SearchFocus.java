@@ -4,7 +4,7 @@ package depot.planner;
 public enum SearchFocus {
   /// As suits a planner that has no helper.
   BOTH,
-  /// Nearly all go to the bound. It still needs some sites, whose audits find the outermost drops.
+  /// All go to the bound. Its sites are the ones that it started from.
   BOUND,
   /// All go to the sites.
   SITES

@@ -10,8 +10,11 @@ interface SearchListener {
   /// The search expects to return after this time, with results for these drops.
   default void endsIn(double seconds, Coverage searched) {}
 
-  /// How long from now a helper's certificate could come and still be published in time.
-  default double secondsForCertificate() {
+  /// How long from now a helper's certificate could come and still be published in time, and on a
+  /// fresh cut.
+  ///
+  /// @param sitesSeconds when the sites are due
+  default double secondsForCertificate(double sitesSeconds) {
     return 0;
   }
 

@@ -27,6 +27,7 @@ final class SearchLoop implements PlanSearch {
   private final SearchContext context;
   private final BestSoFar best;
   private final Engine engine;
+  private final Optional<SiteSwaps> swaps;
 
   private final Optional<HelpingPlanners> helpers;
   private Optional<HelperResults> help = Optional.empty();
@@ -38,6 +39,10 @@ final class SearchLoop implements PlanSearch {
     this.context = context;
     this.best = context.best();
     this.engine = Engines.of(context);
+    this.swaps =
+        engine instanceof Swappable open
+            ? Optional.of(new SiteSwaps(context, open))
+            : Optional.empty();
   }
 
   @Override
@@ -55,8 +60,10 @@ final class SearchLoop implements PlanSearch {
       listener.endsIn(Math.max(seconds, helpedSeconds), start.cut().coverage());
     }
     boolean searches = !terms.equals(SearchTerms.NO_SEARCH);
+    Deadline end = context.deadline().fromNow(seconds);
     if (searches) {
-      run(start.cut(), terms, seconds > 0 ? seconds - engine.polishSeconds(seconds) : 0);
+      double own = seconds * (1 - swaps.map(it -> it.timeShare(start.cut())).orElse(0.0));
+      run(start.cut(), terms, seconds > 0 ? own - engine.polishSeconds(seconds) : 0);
     }
     boolean adopted = help.isPresent() && adopt(help.get().await(), start.cut());
     if (isPunctual && (searches || adopted)) {
@@ -64,6 +71,7 @@ final class SearchLoop implements PlanSearch {
     }
     if (searches) {
       engine.polish();
+      swaps.ifPresent(it -> it.run(start.cut(), end));
     }
   }
 
@@ -107,7 +115,7 @@ final class SearchLoop implements PlanSearch {
       return Optional.empty();
     }
     double seconds = context.deadline().secondsLeft() - reserve.getAsDouble();
-    var times = new Times(seconds, Math.max(seconds, listener.secondsForCertificate()));
+    var times = new Times(seconds, Math.max(seconds, listener.secondsForCertificate(seconds)));
     return Optional.of(ask(helpers.get(), start.cut(), times));
   }
 
@@ -140,7 +148,7 @@ final class SearchLoop implements PlanSearch {
     if (others == null || own == null) {
       return false;
     }
-    Times times = own.left().plus(HelperResults.DELIVERY_SECONDS);
+    Times times = own.left().plus(HelperResults.DELIVERY);
     Cut cut = newest.at(own.cut());
     HelperResults results = ask(others, cut, times);
     if (!SearchDraft.canResume(own.cut(), newest)) {
@@ -178,7 +186,15 @@ final class SearchLoop implements PlanSearch {
       improveOnFinalCut(
           engine.start(start(cut, SearchStart.Reason.LATE_DROPS, searched, 0)), mayRepair(inHaste));
     }
-    return engine.audit(cut, inHaste);
+    SiteEvaluation audited = engine.audit(cut, inHaste);
+    if (swaps.isPresent()) {
+      if (swaps.get().repairs(audited, cut)) {
+        var _ = engine.absorb(cut, inHaste);
+        audited = engine.audit(cut, inHaste);
+      }
+      swaps.get().requireKept(audited, cut);
+    }
+    return audited;
   }
 
   /// The first attempt goes on where a lost planner stopped, and on its cut, so that the drops
@@ -198,6 +214,11 @@ final class SearchLoop implements PlanSearch {
   /// @param radius that of the best sites, before any late drops lengthened it
   private SearchStart start(Cut cut, SearchStart.Reason reason, double radius, double pinSeconds) {
     Origin origin = context.origin();
+    if (!best.hasSites() && context.model().goal() instanceof Goal.MinSites) {
+      // The search for the fewest is a free one. SiteSwaps weighs it against the sites of the
+      // origin.
+      return new SearchStart(cut, reason, () -> Points.of(context.space()), 0, false, pinSeconds);
+    }
     if (!best.hasSites()) {
       return new SearchStart(
           cut, reason, () -> origin.sitesOn(cut), origin.radius(), false, pinSeconds);

@@ -4,6 +4,7 @@ import depot.audit.AuditResult;
 import depot.audit.OutermostDrops;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.plan.FormatLevel;
 import depot.spatial.NestedGrid;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -20,10 +21,7 @@ public record OutermostDropsQuery(Points sites, int level, byte[] directions)
   private static final int MAX_CELLS = 100_000;
 
   public OutermostDropsQuery {
-    if (sites.space() == Space.GEO
-        || level < 0
-        || level > NestedGrid.FINEST
-        || directions.length != sites.coordinates().length) {
+    if (level < 0 || level > NestedGrid.FINEST || directions.length != sites.coordinates().length) {
       throw new IllegalArgumentException(
           "%s directions for %s cells of %s at level %s"
               .formatted(directions.length, sites.size(), sites.space(), level));
@@ -86,6 +84,11 @@ public record OutermostDropsQuery(Points sites, int level, byte[] directions)
   @Override
   public QueryType type() {
     return QueryType.OUTERMOST_DROPS;
+  }
+
+  @Override
+  public int formatLevel() {
+    return sites.space() == Space.GEO ? FormatLevel.RELEASE_0_4 : type().formatLevel();
   }
 
   /// `level:4 points direction:1*`

@@ -27,8 +27,8 @@ public interface NetSource {
     return HullSource.NONE;
   }
 
-  /// More drops for a net of a Euclidean space: the outermost ones of the cells at its border. They
-  /// are only a hint, and cost about as much as an audit.
+  /// More drops for a net: the outermost ones of the cells at its border. They are only a hint, and
+  /// cost about as much as an audit.
   default Points outermost(Coreset net) {
     return Points.of(net.points().space());
   }

@@ -66,6 +66,10 @@ record HullMethod(
   /// An audit seldom finds a radius above this multiple of that over the hulls.
   private static final double UNAUDITED_RADIUS_RATIO = 1.01;
 
+  /// The same in a search that is not short, whose hulls are finer and newer. Other planners' sites
+  /// compete with that estimate.
+  private static final double LONG_UNAUDITED_RADIUS_RATIO = 1.002;
+
   @Override
   public String name() {
     return "sites by hull annealing";
@@ -88,7 +92,7 @@ record HullMethod(
       int rounds = schedule.rounds(stage);
       annealer.cool(stage.share(SHORT_COOLING_SHARE), schedule.coolingLimit(stage), rounds);
       Optional<Cover> cover = polish(annealer, stage, rounds, POLISHING_BAND, schedule);
-      cover.ifPresent(this::offerUnaudited);
+      cover.ifPresent(it -> offerUnaudited(it, schedule));
       return cover.isPresent();
     }
     int earlyStages = schedule.earlyStages();
@@ -111,7 +115,9 @@ record HullMethod(
         // A shorter stage has spent the moves less well, and they are seldom taken back.
         annealer = warm ? fromOrigin(loop) : fromLattice(schedule.rounds(span), loop);
       }
-      Scheduler stage = schedule.stage(following);
+      boolean endsUnaudited =
+          following == 0 && audit != null && incumbent.takesUnaudited() && schedule.hasSlowAudits();
+      Scheduler stage = endsUnaudited ? schedule.unauditedStage() : schedule.stage(following);
       int rounds = schedule.rounds(stage);
       annealer.cool(stage.share(COOLING_SHARE), schedule.coolingLimit(stage), rounds);
       if (audit != null && audit.isDone()) {
@@ -123,6 +129,10 @@ record HullMethod(
         return false;
       }
       schedule.endOvertime();
+      if (endsUnaudited) {
+        offerUnaudited(cover.get(), schedule);
+        return true;
+      }
       // A later stage with fewer moves could not replace sites with a slightly shorter radius.
       boolean rejected =
           limited
@@ -137,7 +147,7 @@ record HullMethod(
       audit = cover.map(it -> startAudit(it, schedule)).orElse(null);
     }
     if (audit != null && !audit.isDone()) {
-      cover.ifPresent(this::offerUnaudited);
+      cover.ifPresent(it -> offerUnaudited(it, schedule));
     }
     return true;
   }
@@ -152,8 +162,9 @@ record HullMethod(
     return annealer.polish(stage.share(1), schedule.polishingLimit(), rounds, band);
   }
 
-  private void offerUnaudited(Cover cover) {
-    incumbent.offerUnaudited(new Solution(cover.sites(), UNAUDITED_RADIUS_RATIO * cover.radius()));
+  private void offerUnaudited(Cover cover, HullSchedule schedule) {
+    double ratio = schedule.wasShort() ? UNAUDITED_RADIUS_RATIO : LONG_UNAUDITED_RADIUS_RATIO;
+    incumbent.offerUnaudited(new Solution(cover.sites(), ratio * cover.radius()));
   }
 
   private static Optional<Cover> repaired(HullAnnealer annealer, HullSchedule schedule) {

@@ -61,8 +61,8 @@ final class BoxCertificateCheck {
   }
 
   void accept(RuleCheck.DropsInScope drops) {
-    demands.add(drops.places(), drops.weights());
-    pricedDemands.add(drops.places(), drops.weights());
+    demands.add(drops.ordered());
+    pricedDemands.add(drops.ordered());
   }
 
   void writeShare(DataOutput out) throws IOException {

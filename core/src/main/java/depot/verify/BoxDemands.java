@@ -4,10 +4,7 @@ import depot.geometry.Points;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// Adds up the weight of the drops in each of some closed boxes of two axes. A drop counts for one
@@ -21,7 +18,39 @@ final class BoxDemands {
       double high1,
       int box,
       @Nullable Node left,
-      @Nullable Node right) {}
+      @Nullable Node right) {
+    static Node parentOf(Node left, Node right) {
+      return new Node(
+          Math.min(left.low0, right.low0),
+          Math.min(left.low1, right.low1),
+          Math.max(left.high0, right.high0),
+          Math.max(left.high1, right.high1),
+          -1,
+          left,
+          right);
+    }
+
+    boolean meets(Block block) {
+      return !(block.high(0) < low0
+          || block.low(0) > high0
+          || block.high(1) < low1
+          || block.low(1) > high1);
+    }
+
+    boolean contains(Block block) {
+      return block.low(0) >= low0
+          && block.high(0) <= high0
+          && block.low(1) >= low1
+          && block.high(1) <= high1;
+    }
+
+    boolean isWithin(Block block) {
+      return block.low(0) <= low0
+          && block.high(0) >= high0
+          && block.low(1) <= low1
+          && block.high(1) >= high1;
+    }
+  }
 
   private final Points lows;
   private final Points highs;
@@ -32,8 +61,8 @@ final class BoxDemands {
     this.lows = lows;
     this.highs = highs;
     seen = new AtomicLongArray(lows.size());
-    Integer[] order = IntStream.range(0, lows.size()).boxed().toArray(Integer[]::new);
-    root = lows.isEmpty() ? null : build(order, 0, order.length, 0);
+    MortonOrder order = MortonOrder.of(lows);
+    root = lows.isEmpty() ? null : build(order, 0, lows.size());
   }
 
   /// The same boxes, with nothing added.
@@ -46,25 +75,62 @@ final class BoxDemands {
 
   /// The box that a place counts for, or −1.
   int boxOf(Points places, int place) {
-    return otherBoxOf(places, place, -1);
-  }
-
-  /// Another box that has the place, or −1.
-  int otherBoxOf(Points places, int place, int box) {
-    return find(root, places.coordinate(place, 0), places.coordinate(place, 1), box);
+    return find(root, places.coordinate(place, 0), places.coordinate(place, 1), -1);
   }
 
   void add(int box, long weight) {
     seen.addAndGet(box, weight);
   }
 
-  void add(Points places, long[] weights) {
-    for (int place = 0; place < places.size(); place++) {
-      int box = boxOf(places, place);
-      if (box >= 0) {
-        add(box, weights[place]);
+  void add(OrderedDrops drops) {
+    forEachRun(drops, (box, from, to, _) -> add(box, drops.weight(from, to)));
+  }
+
+  /// Gets the rows `[from, to)`, which count for one box.
+  interface RunVisitor {
+    /// @param inAnother whether they are in another box too
+    void visit(int box, int from, int to, boolean inAnother);
+  }
+
+  /// Visits each row that is in some box once.
+  void forEachRun(OrderedDrops drops, RunVisitor visitor) {
+    visit(root, drops.places, drops.root, visitor);
+  }
+
+  private static void visit(@Nullable Node start, Points places, Block block, RunVisitor visitor) {
+    Node node = pruned(start, block);
+    if (node == null) {
+      return;
+    }
+    if (node.left == null && node.contains(block)) {
+      visitor.visit(node.box, block.from, block.to, false);
+    } else if (block.isLeaf()) {
+      for (int place = block.from; place < block.to; place++) {
+        double first = places.coordinate(place, 0);
+        double second = places.coordinate(place, 1);
+        int box = find(node, first, second, -1);
+        if (box >= 0) {
+          visitor.visit(box, place, place + 1, find(node, first, second, box) >= 0);
+        }
+      }
+    } else {
+      for (Block half : block.halves()) {
+        visit(node, places, half, visitor);
       }
     }
+  }
+
+  /// A tree of those boxes of another that meet a block, in the same order; null if none does.
+  private static @Nullable Node pruned(@Nullable Node node, Block block) {
+    if (node == null || !node.meets(block)) {
+      return null;
+    }
+    if (node.left == null || node.isWithin(block)) {
+      return node;
+    }
+    Node left = pruned(node.left, block);
+    Node right = pruned(node.right, block);
+    return left == null ? right : right == null ? left : Node.parentOf(left, right);
   }
 
   void writeShare(DataOutput out) throws IOException {
@@ -101,9 +167,9 @@ final class BoxDemands {
     return box >= 0 ? box : find(node.right, first, second, except);
   }
 
-  private Node build(Integer[] order, int from, int to, int axis) {
+  private Node build(MortonOrder order, int from, int to) {
     if (to - from == 1) {
-      int box = order[from];
+      int box = order.points()[from];
       return new Node(
           lows.coordinate(box, 0),
           lows.coordinate(box, 1),
@@ -113,16 +179,7 @@ final class BoxDemands {
           null,
           null);
     }
-    Arrays.sort(order, from, to, Comparator.comparingDouble(box -> lows.coordinate(box, axis)));
-    Node left = build(order, from, (from + to) >>> 1, 1 - axis);
-    Node right = build(order, (from + to) >>> 1, to, 1 - axis);
-    return new Node(
-        Math.min(left.low0, right.low0),
-        Math.min(left.low1, right.low1),
-        Math.max(left.high0, right.high0),
-        Math.max(left.high1, right.high1),
-        -1,
-        left,
-        right);
+    int middle = MortonOrder.middle(order.keys(), from, to);
+    return Node.parentOf(build(order, from, middle), build(order, middle, to));
   }
 }

@@ -20,7 +20,8 @@ final class CandidateGrid {
   private static final int MAX_CANDIDATES = 32;
 
   /// @param candidates none if they are too many
-  private record Cell(double[] middle, int[] candidates) {}
+  /// @param reach every point that is no candidate is farther from the middle
+  private record Cell(double[] middle, int[] candidates, double reach) {}
 
   private final double[] vectors;
   private final double tieTolerance;
@@ -79,14 +80,14 @@ final class CandidateGrid {
 
     /// The nearest point and all that tie with it. The array must not be changed.
     int[] nearest(int query) {
-      int[] candidates = candidatesFor(query);
-      if (candidates == null) {
+      Cell cell = cellOf(queries, query);
+      if (cell == null) {
         return inTree.nearest(query, -1);
       }
       int nearest = -1;
       double least = Double.POSITIVE_INFINITY;
       double second = Double.POSITIVE_INFINITY;
-      for (int point : candidates) {
+      for (int point : cell.candidates) {
         double square = ReferenceGeometry.squaredChord(queries, query, vectors, point);
         if (square < least) {
           second = least;
@@ -99,31 +100,57 @@ final class CandidateGrid {
       double tie = beyondTies(Math.sqrt(least));
       return second > tie * tie ? alone[nearest] : inTree.nearest(query, -1);
     }
+  }
 
-    private int @Nullable [] candidatesFor(int query) {
-      if (side < ReferenceGeometry.MIN_LENGTH) {
-        return null;
-      }
-      int at = query * ReferenceGeometry.STRIDE;
-      double perSide = 1 / side;
-      long hash = 0;
-      for (int component = 0; component < ReferenceGeometry.STRIDE; component++) {
-        hash = (hash + (long) Math.rint(queries[at + component] * perSide)) * 0x9E3779B97F4A7C15L;
-      }
-      int slot = (int) (hash >>> 40) & (cells.length - 1);
-      Cell cell = cells[slot];
-      if (cell == null) {
-        var middle = new double[ReferenceGeometry.STRIDE];
-        Arrays.setAll(middle, component -> Math.rint(queries[at + component] * perSide) * side);
-        cell = cellAt(middle);
-        cells[slot] = cell;
-      }
-      return cell.candidates.length > 0
-              && ReferenceGeometry.squaredChord(queries, query, cell.middle, 0)
-                  <= cellRadius * cellRadius
-          ? cell.candidates
-          : null;
+  /// The one point that is nearest, with no tie, to every vector of a block; null if in doubt. The
+  /// array must not be changed.
+  int @Nullable [] soleNearest(Block block) {
+    Cell cell = block.radius < cellRadius ? cellOf(block.centre, 0) : null;
+    if (cell == null) {
+      return null;
     }
+    int nearest = -1;
+    double least = Double.POSITIVE_INFINITY;
+    double second = Double.POSITIVE_INFINITY;
+    for (int point : cell.candidates) {
+      double chord = chord(block.centre, 0, point);
+      second = Math.min(second, Math.max(least, chord));
+      if (chord < least) {
+        least = chord;
+        nearest = point;
+      }
+    }
+    double unlisted =
+        cell.reach - Math.sqrt(ReferenceGeometry.squaredChord(block.centre, 0, cell.middle, 0));
+    return Math.min(second, unlisted) > beyondTies(least + 2 * block.radius)
+        ? alone[nearest]
+        : null;
+  }
+
+  /// Null unless a list of candidates serves the query.
+  private @Nullable Cell cellOf(double[] queries, int query) {
+    if (side < ReferenceGeometry.MIN_LENGTH) {
+      return null;
+    }
+    int at = query * ReferenceGeometry.STRIDE;
+    double perSide = 1 / side;
+    long hash = 0;
+    for (int component = 0; component < ReferenceGeometry.STRIDE; component++) {
+      hash = (hash + (long) Math.rint(queries[at + component] * perSide)) * 0x9E3779B97F4A7C15L;
+    }
+    int slot = (int) (hash >>> 40) & (cells.length - 1);
+    Cell cell = cells[slot];
+    if (cell == null) {
+      var middle = new double[ReferenceGeometry.STRIDE];
+      Arrays.setAll(middle, component -> Math.rint(queries[at + component] * perSide) * side);
+      cell = cellAt(middle);
+      cells[slot] = cell;
+    }
+    return cell.candidates.length > 0
+            && ReferenceGeometry.squaredChord(queries, query, cell.middle, 0)
+                <= cellRadius * cellRadius
+        ? cell
+        : null;
   }
 
   /// With d from the middle to its nearest point, and h to a query, the query's nearest point is
@@ -131,8 +158,9 @@ final class CandidateGrid {
   private Cell cellAt(double[] middle) {
     VantagePointTree.Search search = tree.new Search(middle);
     double least = chord(middle, 0, search.nearest(0, -1)[0]);
-    int[] candidates = search.within(0, beyondTies(least + 2 * cellRadius));
-    return new Cell(middle, candidates.length > MAX_CANDIDATES ? new int[0] : candidates);
+    double reach = beyondTies(least + 2 * cellRadius);
+    int[] candidates = search.within(0, reach);
+    return new Cell(middle, candidates.length > MAX_CANDIDATES ? new int[0] : candidates, reach);
   }
 
   /// Exceeds, by far more than any rounding, each chord that the tree holds equal to this one.

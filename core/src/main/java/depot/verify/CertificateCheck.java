@@ -1,5 +1,6 @@
 package depot.verify;
 
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Certificate;
@@ -81,7 +82,7 @@ public final class CertificateCheck {
   /// Takes some of the drops in the plan's coverage and scope.
   public void accept(Points drops) {
     acceptAsCentres(drops);
-    acceptForDiscs(new ReferenceGeometry(drops.space()).vectors(drops));
+    acceptForDiscs(OrderedDrops.of(Drops.of(drops)));
   }
 
   /// Why the certificate does not prove its bound; empty if it does.
@@ -118,9 +119,9 @@ public final class CertificateCheck {
     return solidity != null && solidity.beginAnotherPass();
   }
 
-  void acceptForDiscs(double[] vectors) {
+  void acceptForDiscs(OrderedDrops drops) {
     if (solidity != null) {
-      solidity.accept(vectors);
+      solidity.accept(drops);
     }
   }
 

@@ -72,23 +72,6 @@ final class DiscSolidityCheck {
   /// hole. Any number is exact; a greater one takes longer and leaves fewer border drops.
   private static final double EDGE_REGIONS_PER_HOLE = 32;
 
-  /// Spares the large regions a test of each drop.
-  private record BoundingBall(double[] centre, double radius) {
-    static final BoundingBall EVERYWHERE =
-        new BoundingBall(new double[ReferenceGeometry.STRIDE], Double.POSITIVE_INFINITY);
-
-    static BoundingBall of(double[] vectors, int[] drops) {
-      int first = drops[0] * ReferenceGeometry.STRIDE;
-      double[] centre = Arrays.copyOfRange(vectors, first, first + ReferenceGeometry.STRIDE);
-      double square = 0;
-      for (int drop : drops) {
-        double own = ReferenceGeometry.squaredChord(centre, 0, vectors, drop);
-        square = own > square ? own : square;
-      }
-      return new BoundingBall(centre, Math.sqrt(square));
-    }
-  }
-
   private record BorderDrop(double x, double y, double z) {}
 
   /// The regions about one origin, to which the vectors of its discs and drops are relative.
@@ -179,23 +162,32 @@ final class DiscSolidityCheck {
 
   /// Takes the vectors of some drops.
   void accept(double[] vectors) {
-    checksum.addAndGet(checksumOf(vectors));
-    int count = vectors.length / ReferenceGeometry.STRIDE;
-    int step = Math.clamp(maxBytes / BYTES_PER_UNCHECKED_DROP, DROPS_PER_MEMORY_CHECK, 1 << 20);
-    for (Tree tree : trees) {
-      double[] relative = relativeTo(tree.origin, vectors);
-      for (int from = 0; from < count; from += step) {
-        int[] some = indices(from, Math.min(count, from + step));
-        deferral.readLock().lock();
-        try {
-          tree.root.add(relative, some, BoundingBall.of(relative, some));
-        } finally {
-          deferral.readLock().unlock();
-        }
-        if (bytes.get() > maxBytes) {
-          deferLastRegions();
-        }
+    accept(OrderedDrops.ofVectors(vectors));
+  }
+
+  void accept(OrderedDrops drops) {
+    checksum.addAndGet(drops.checksum);
+    for (Tree tree : drops.size() == 0 ? List.<Tree>of() : trees) {
+      add(tree, relativeTo(tree.origin, drops.vectors), drops.root);
+    }
+  }
+
+  private void add(Tree tree, double[] relative, Block block) {
+    if (block.size()
+        > Math.clamp(maxBytes / BYTES_PER_UNCHECKED_DROP, DROPS_PER_MEMORY_CHECK, 1 << 20)) {
+      for (Block half : block.halves()) {
+        add(tree, relative, half);
       }
+      return;
+    }
+    deferral.readLock().lock();
+    try {
+      tree.root.add(relative, block, tree.origin);
+    } finally {
+      deferral.readLock().unlock();
+    }
+    if (bytes.get() > maxBytes) {
+      deferLastRegions();
     }
   }
 
@@ -327,19 +319,6 @@ final class DiscSolidityCheck {
     return indices;
   }
 
-  private static long checksumOf(double[] vectors) {
-    long sum = 0;
-    for (int at = 0; at < vectors.length; at += ReferenceGeometry.STRIDE) {
-      long hash = 1;
-      for (int component = 0; component < ReferenceGeometry.STRIDE; component++) {
-        hash = (hash + Double.doubleToLongBits(vectors[at + component])) * 0x9E3779B97F4A7C15L;
-        hash ^= hash >>> 32;
-      }
-      sum += hash;
-    }
-    return sum;
-  }
-
   private static double[] relativeTo(double[] origin, double[] vectors) {
     if (origin[0] == 0 && origin[1] == 0) {
       return vectors;
@@ -420,6 +399,11 @@ final class DiscSolidityCheck {
           region.half(upper), discs, filled == null ? null : filled.half(upper), upper);
     }
 
+    /// No drop that is farther from the middle fills any of the region.
+    double reach() {
+      return maxHole + boundingRadius;
+    }
+
     /// Whether halving the region would gain nothing, or could not be done exactly.
     boolean isIndivisible() {
       double largest = Math.max(Math.abs(middle[0]), Math.abs(middle[1]));
@@ -468,7 +452,7 @@ final class DiscSolidityCheck {
     /// The parts of the region that these drops fill, down to the size of a hole. It marks the
     /// border drops of the rest.
     @Nullable FilledRegions findFilled(double[] vectors, int[] drops, boolean[] isBorder) {
-      int[] near = within(maxHole + boundingRadius, vectors, drops);
+      int[] near = within(reach(), vectors, drops);
       if (near.length == 0 || discs.length == 0) {
         return discs.length == 0 ? FilledRegions.whole() : null;
       }
@@ -514,8 +498,7 @@ final class DiscSolidityCheck {
         isBorder[nearestDrop] = true;
         return;
       }
-      int[] near =
-          within(Math.min(nearest + 2 * boundingRadius, maxHole + boundingRadius), vectors, drops);
+      int[] near = within(Math.min(nearest + 2 * boundingRadius, reach()), vectors, drops);
       if (near.length <= 1 || boundingRadius * EDGE_REGIONS_PER_HOLE < maxHole || isIndivisible()) {
         for (int drop : near) {
           isBorder[drop] = true;
@@ -593,11 +576,14 @@ final class DiscSolidityCheck {
     /// quarters of the limit. Each stands for its own node and one parent.
     void keepWhileThereIsRoom() {
       List<RegionNode> halves = children;
-      if (isClosed() || deferred || passedOn) {
+      if (takesNoDrops()) {
         return;
       }
       if (bytes.get() > maxBytes / 4 * 3) {
         defer();
+      } else if (halves == null && claims.findGap(held, allHeld()) == null) {
+        // Drops in spatial order leave leaves behind that are filled, but never get full.
+        clear(List.of());
       } else if (halves == null) {
         bytes.addAndGet(2 * NODE_BYTES + (long) Double.BYTES * held.length);
       } else {
@@ -670,29 +656,54 @@ final class DiscSolidityCheck {
       capacity = LEAF_CAPACITY;
     }
 
-    /// @param ball holds all the drops
-    void add(double[] vectors, int[] drops, BoundingBall ball) {
-      if (isClosed() || deferred || passedOn) {
+    /// Descends both trees, the wider node first.
+    void add(double[] vectors, Block block, double[] origin) {
+      if (takesNoDrops()
+          || claims.chordToMiddle(relativeTo(origin, block.centre), 0)
+              > (claims.reach() + block.radius) * (1 + 8 * ReferenceGeometry.RELATIVE_ERROR)) {
         return;
       }
-      double reach = claims.maxHole + claims.boundingRadius;
-      double apart = claims.chordToMiddle(ball.centre, 0);
-      if (apart > (reach + ball.radius) * (1 + 8 * ReferenceGeometry.RELATIVE_ERROR)) {
+      List<RegionNode> halves = children;
+      if (halves != null && block.radius <= claims.boundingRadius) {
+        for (RegionNode half : halves) {
+          half.add(vectors, block, origin);
+        }
+        closeIfAllAre(halves);
+      } else if (block.isLeaf()) {
+        add(vectors, indices(block.from, block.to));
+      } else {
+        for (Block half : block.halves()) {
+          add(vectors, half, origin);
+        }
+      }
+    }
+
+    private boolean takesNoDrops() {
+      return isClosed() || deferred || passedOn;
+    }
+
+    private void closeIfAllAre(List<RegionNode> halves) {
+      for (RegionNode half : halves) {
+        if (!half.isClosed()) {
+          return;
+        }
+      }
+      children = List.of();
+    }
+
+    private void add(double[] vectors, int[] drops) {
+      if (takesNoDrops()) {
         return;
       }
-      int[] near = apart + ball.radius <= reach ? drops : claims.within(reach, vectors, drops);
+      int[] near = claims.within(claims.reach(), vectors, drops);
       int taken = near.length > 0 && children == null ? addToLeaf(vectors, near) : 0;
       List<RegionNode> halves = children;
       if (taken < near.length && halves != null) {
         int[] rest = taken == 0 ? near : Arrays.copyOfRange(near, taken, near.length);
-        boolean allClosed = true;
         for (RegionNode half : halves) {
-          half.add(vectors, rest, ball);
-          allClosed &= half.isClosed();
+          half.add(vectors, rest);
         }
-        if (allClosed) {
-          children = List.of();
-        }
+        closeIfAllAre(halves);
       }
     }
 
@@ -749,7 +760,7 @@ final class DiscSolidityCheck {
           RegionClaims half = claims.half(upper);
           if (half.findGap(held, all) != null) {
             halves.add(new RegionNode(half));
-            halves.getLast().add(held, all, BoundingBall.EVERYWHERE);
+            halves.getLast().add(held, all);
           }
         }
       }
@@ -795,7 +806,7 @@ final class DiscSolidityCheck {
       double[] all = held;
       held = new double[all.length];
       int[] order =
-          IntStream.of(claims.within(claims.maxHole + claims.boundingRadius, all, allHeld()))
+          IntStream.of(claims.within(claims.reach(), all, allHeld()))
               .boxed()
               .sorted(
                   Comparator.<Integer>comparingDouble(it -> claims.squaredChordToMiddle(all, it))

@@ -19,6 +19,9 @@ final class DistancesCheck {
   /// A true sample is farther from its mean size with a chance of under one in 10¹³.
   private static final int MAX_SAMPLE_DEVIATIONS = 8;
 
+  /// So many places in spatial order are mostly on one side of each end.
+  private static final int RUN_PLACES = 64;
+
   private final @Nullable Distances stated;
   private final double tolerance;
   private final double[] ends;
@@ -45,10 +48,27 @@ final class DistancesCheck {
   void add(double[] distances, long[] counts) {
     double total = 0;
     var nearer = new long[ends.length];
-    for (int place = 0; place < distances.length; place++) {
-      total += distances[place] * (double) counts[place];
+    for (int from = 0; from < distances.length; from += RUN_PLACES) {
+      int to = Math.min(distances.length, from + RUN_PLACES);
+      // Distances are not negative, so their bits are in their order.
+      long least = Long.MAX_VALUE;
+      long greatest = 0;
+      long count = 0;
+      for (int place = from; place < to; place++) {
+        long bits = Double.doubleToRawLongBits(distances[place]) & Long.MAX_VALUE;
+        least = Math.min(least, bits);
+        greatest = Math.max(greatest, bits);
+        count += counts[place];
+        total += distances[place] * (double) counts[place];
+      }
       for (int end = 0; end < ends.length; end++) {
-        nearer[end] += distances[place] < ends[end] ? counts[place] : 0;
+        if (Double.longBitsToDouble(greatest) < ends[end]) {
+          nearer[end] += count;
+        } else if (Double.longBitsToDouble(least) < ends[end]) {
+          for (int place = from; place < to; place++) {
+            nearer[end] += distances[place] < ends[end] ? counts[place] : 0;
+          }
+        }
       }
     }
     add(total, nearer);

@@ -21,14 +21,15 @@ final class NearestSiteCheck implements RuleCheck {
   /// within the errors of both programs: on the Earth, a tenth of a micrometre.
   private static final int TIE_TOLERANCE_CHORD_ERRORS = 5;
 
-  /// Between these chords, the arc that follows from one is right to [#ESTIMATE_ERROR] of itself.
+  /// Between these lengths, the arc that follows from a chord is right to [#ESTIMATE_ERROR] of
+  /// itself.
   private static final double MIN_ESTIMATED_METRES = 100;
 
   private static final double MAX_ESTIMATED_METRES = 5e6;
   private static final double ESTIMATE_ERROR = 1e-9;
 
-  /// No tolerance about the radius reaches down to this share of it.
-  private static final double MAX_ESTIMATED_RADII = 1 - 1e-4;
+  /// No tolerance about the radius is this share of it.
+  private static final double RADIUS_MARGIN = 1e-4;
 
   private final Plan plan;
   private final ReferenceGeometry geometry;
@@ -61,36 +62,110 @@ final class NearestSiteCheck implements RuleCheck {
     accept(drops, (_, _, _) -> {});
   }
 
-  /// Gets each place's nearest sites, of which there are several in a tie, and its distance from
-  /// them.
+  /// Gets a place's nearest sites, of which there are several in a tie, and its distance from them.
+  /// It may be spared the places that are well within the radius.
   interface Listener {
     void measured(int place, int[] sites, double distance);
   }
 
   void accept(DropsInScope drops, Listener listener) {
-    Points places = drops.places();
-    long[] counts = drops.counts();
-    NearestSiteCounts counter = takeCounter();
-    CandidateGrid.Search search = sites.new Search(drops.vectors());
-    var toSite = new double[places.size()];
-    for (int place = 0; place < places.size(); place++) {
-      int[] nearest = search.nearest(place);
-      double estimate = estimate(drops.vectors(), place, nearest, counter);
-      toSite[place] = estimate >= 0 ? estimate : minDistance(places, place, nearest);
-      listener.measured(place, nearest, toSite[place]);
-      if (nearest.length > 1) {
-        nearest =
-            drops.weights()[place] == counts[place] * Weights.UNIT
-                ? thoseThatClaim(nearest, toSite[place])
-                : firstOf(nearest, places, place, Comparator.naturalOrder());
-      }
-      counter.add(nearest, toSite[place], counts[place], drops.weights()[place]);
-    }
-    distances.add(toSite, counts);
-    idleCounters.add(counter);
+    var pass = new Pass(drops.ordered(), listener);
+    pass.measure(drops.ordered().root);
+    distances.add(pass.toSite, drops.counts());
+    idleCounters.add(pass.counter);
     Plan.SiteStatistics statistics = plan.statistics();
     if (statistics != null && statistics.farthestPartition() == drops.partition()) {
-      farthestDrop.markSeen(places);
+      farthestDrop.markSeen(drops.ordered());
+    }
+  }
+
+  /// Measures some drops. A distance from a chord costs a fiftieth of the exact one, and is enough
+  /// for a drop that is not close to the radius, and neither its site's nearest nor its farthest.
+  private final class Pass {
+    final NearestSiteCounts counter = takeCounter();
+    final double[] toSite;
+
+    private final OrderedDrops drops;
+    private final Listener listener;
+    private final CandidateGrid.Search search;
+
+    Pass(OrderedDrops drops, Listener listener) {
+      this.drops = drops;
+      this.listener = listener;
+      search = sites.new Search(drops.vectors);
+      toSite = new double[drops.size()];
+    }
+
+    void measure(Block block) {
+      int[] sole = sites.soleNearest(block);
+      if (sole != null) {
+        measure(block.from, block.to, sole);
+      } else if (block.isLeaf()) {
+        for (int place = block.from; place < block.to; place++) {
+          measure(place, place + 1, search.nearest(place));
+        }
+      } else {
+        for (Block half : block.halves()) {
+          measure(half);
+        }
+      }
+    }
+
+    /// For places that have the same nearest sites.
+    private void measure(int from, int to, int[] nearest) {
+      for (int place = from; place < to; place++) {
+        if (nearest.length == 1) {
+          place = estimateWhileWithin(place, to, nearest[0]);
+        }
+        if (place < to) {
+          add(place, nearest);
+        }
+      }
+    }
+
+    /// Adds places until one needs a closer look, or the listener, and returns that one.
+    private int estimateWhileWithin(int from, int to, int site) {
+      double low = minEstimate(site);
+      double high = Math.min(maxEstimate(site), plan.radius() * (1 - RADIUS_MARGIN));
+      int place = from;
+      for (; place < to; place++) {
+        double estimate = geometry.quickArc(sites.chord(drops.vectors, place, site));
+        toSite[place] = estimate;
+        if (!(estimate > low && estimate < high)) {
+          break;
+        }
+      }
+      counter.addBetween(site, drops.count(from, place), drops.weight(from, place));
+      return place;
+    }
+
+    private void add(int place, int[] nearest) {
+      double estimate = toSite[place];
+      boolean isEnough =
+          nearest.length == 1
+              && estimate > Math.max(minEstimate(nearest[0]), plan.radius() * (1 + RADIUS_MARGIN))
+              && estimate < maxEstimate(nearest[0]);
+      double distance = isEnough ? estimate : minDistance(drops.places, place, nearest);
+      toSite[place] = distance;
+      listener.measured(place, nearest, distance);
+      int[] serving = nearest;
+      if (nearest.length > 1) {
+        serving =
+            drops.weights[place] == drops.counts[place] * Weights.UNIT
+                ? thoseThatClaim(nearest, distance)
+                : firstOf(nearest, drops.places, place, Comparator.naturalOrder());
+      }
+      counter.add(serving, distance, drops.counts[place], drops.weights[place]);
+    }
+
+    private double minEstimate(int site) {
+      double low = counter.nearest(site) * (1 + ESTIMATE_ERROR);
+      return plan.space() == Space.GEO && low < MIN_ESTIMATED_METRES ? MIN_ESTIMATED_METRES : low;
+    }
+
+    private double maxEstimate(int site) {
+      double high = counter.radius(site) * (1 - ESTIMATE_ERROR);
+      return plan.space() == Space.GEO && high > MAX_ESTIMATED_METRES ? MAX_ESTIMATED_METRES : high;
     }
   }
 
@@ -172,23 +247,6 @@ final class NearestSiteCheck implements RuleCheck {
     var groups = new HashMap<List<Integer>, NearestSiteCounts.Group>();
     idleCounters.forEach(counter -> counter.addTo(groups));
     return groups;
-  }
-
-  /// A distance on the sphere from its chord, at a fifth of the cost. Negative unless that is
-  /// enough: the drop is well within the radius, and neither its site's nearest nor its farthest.
-  private double estimate(double[] vectors, int place, int[] nearest, NearestSiteCounts seen) {
-    if (plan.space() != Space.GEO || nearest.length != 1) {
-      return -1;
-    }
-    double chord = sites.chord(vectors, place, nearest[0]);
-    if (chord < MIN_ESTIMATED_METRES || chord > MAX_ESTIMATED_METRES) {
-      return -1;
-    }
-    double arc = geometry.arc(chord);
-    return arc < MAX_ESTIMATED_RADII * plan.radius()
-            && seen.spans(nearest[0], arc * (1 - ESTIMATE_ERROR), arc * (1 + ESTIMATE_ERROR))
-        ? arc
-        : -1;
   }
 
   private double minDistance(Points places, int place, int[] candidates) {

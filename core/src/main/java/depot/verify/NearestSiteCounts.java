@@ -52,9 +52,20 @@ final class NearestSiteCounts {
     }
   }
 
-  /// Whether a site has a drop of its own that is nearer than `low`, and one beyond `high`.
-  boolean spans(int site, double low, double high) {
-    return nearest[site] < low && high < radii[site];
+  /// Adds drops that are neither a site's nearest nor its farthest.
+  void addBetween(int site, long count, long weight) {
+    drops[site] += count;
+    weights[site] += weight;
+  }
+
+  /// The distance of the nearest drop that has this site alone.
+  double nearest(int site) {
+    return nearest[site];
+  }
+
+  /// That of the farthest.
+  double radius(int site) {
+    return radii[site];
   }
 
   Map<List<Integer>, Group> groups() {

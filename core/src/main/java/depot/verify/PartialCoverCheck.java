@@ -53,7 +53,7 @@ final class PartialCoverCheck implements RuleCheck {
 
   @Override
   public void accept(DropsInScope drops) {
-    total.add(Arrays.stream(drops.weights()).sum());
+    total.add(drops.ordered().weight());
     certificate.accept(drops);
     nearest.accept(
         drops,

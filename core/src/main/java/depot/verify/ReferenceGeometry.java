@@ -89,10 +89,36 @@ record ReferenceGeometry(Space space) {
         : chord;
   }
 
+  /// Within 1e-13 of [#arc], relatively, and by its series far quicker up to 380 km.
+  double quickArc(double chord) {
+    double sine = chord * (1 / (2 * EARTH_RADIUS_METRES));
+    double square = sine * sine;
+    return space == Space.GEO && sine < 0.03
+        ? chord * (1 + square * (1.0 / 6 + square * (3.0 / 40 + square * (5.0 / 112))))
+        : arc(chord);
+  }
+
+  /// Whether an error in this chord is less than doubled in its arc.
+  boolean isWellConditioned(double chord) {
+    return space != Space.GEO || chord < EARTH_RADIUS_METRES;
+  }
+
   /// The derivative of [#arc].
   double arcSlope(double chord) {
     double sine = space == Space.GEO ? chord / (2 * EARTH_RADIUS_METRES) : 0;
     return 1 / Math.sqrt(1 - sine * sine);
+  }
+
+  /// From one of some vectors to the farthest corner of a box with two axes.
+  double chordToFarthestCorner(double[] low, double[] high, double[] vectors, int from) {
+    double[] corners =
+        vectors(
+            Points.of(space(), low[0], low[1], low[0], high[1], high[0], low[1], high[0], high[1]));
+    double square = 0;
+    for (int corner = 0; corner < 4; corner++) {
+      square = Math.max(square, squaredChord(corners, corner, vectors, from));
+    }
+    return Math.sqrt(square);
   }
 
   static double squaredChord(double[] these, int a, double[] those, int b) {

@@ -1,7 +1,6 @@
 package depot.verify;
 
 import depot.geometry.Days;
-import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
@@ -22,6 +21,12 @@ final class ReferenceScope {
   private final ReferencePointInPolygon exclude;
   private final Scope scope;
   private final DateWindow window;
+  private final long firstDay;
+  private final long lastDay;
+
+  /// Whether the window has every date.
+  private final boolean isAlways;
+
   private final LongAdder undecided = new LongAdder();
 
   ReferenceScope(Scope scope) {
@@ -29,19 +34,27 @@ final class ReferenceScope {
     within = new ReferencePointInPolygon(scope.within());
     exclude = new ReferencePointInPolygon(scope.exclude());
     window = scope.window();
+    LocalDate since = window.since();
+    LocalDate until = window.until();
+    firstDay = since == null ? Long.MIN_VALUE : since.toEpochDay();
+    lastDay = until == null ? Long.MAX_VALUE : until.toEpochDay();
+    isAlways = since == null && until == null && window.months().isEmpty();
   }
 
-  /// The indexes of the rows that are in the scope.
-  int[] select(Drops rows) {
+  /// The rows that are in the scope.
+  OrderedDrops select(OrderedDrops rows) {
     boolean everywhere = within.isEmpty() && exclude.isEmpty();
+    if (everywhere && isAlways && window.undated() != DateWindow.Undated.EXCLUDE) {
+      return rows;
+    }
     var selected = new int[rows.size()];
     int count = 0;
     for (int row = 0; row < selected.length; row++) {
-      if ((everywhere || isInArea(rows.places(), row)) && isInWindow(rows.day(row))) {
+      if ((everywhere || isInArea(rows.places, row)) && isInWindow(rows.days[row])) {
         selected[count++] = row;
       }
     }
-    return count == selected.length ? selected : Arrays.copyOf(selected, count);
+    return rows.select(Arrays.copyOf(selected, count));
   }
 
   void writeShare(DataOutput out) throws IOException {
@@ -60,18 +73,16 @@ final class ReferenceScope {
   }
 
   private boolean isInWindow(int day) {
-    LocalDate since = window.since();
-    LocalDate until = window.until();
-    if (since == null && until == null && window.months().isEmpty()) {
+    if (isAlways) {
       return day != Days.NONE || window.undated() != DateWindow.Undated.EXCLUDE;
     } else if (day == Days.NONE) {
       undecided.add(window.undated() == DateWindow.Undated.UNSTATED ? 1 : 0);
       return window.undated() == DateWindow.Undated.INCLUDE;
     }
-    LocalDate date = LocalDate.ofEpochDay(day);
-    return (since == null || !date.isBefore(since))
-        && (until == null || !date.isAfter(until))
-        && (window.months().isEmpty() || window.months().contains(date.getMonthValue()));
+    return day >= firstDay
+        && day <= lastDay
+        && (window.months().isEmpty()
+            || window.months().contains(LocalDate.ofEpochDay(day).getMonthValue()));
   }
 
   private boolean isInArea(Points places, int place) {

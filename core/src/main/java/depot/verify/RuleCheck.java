@@ -7,6 +7,7 @@ import depot.plan.NearestSite;
 import depot.plan.PartialCover;
 import depot.plan.Plan;
 import depot.plan.ServiceRule;
+import depot.plan.ServiceRules;
 import depot.plan.ShorterTrips;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -19,12 +20,26 @@ interface RuleCheck {
       "a plan under these rules cannot be verified in shares; give one verifier all the drops";
 
   /// Some of the drops in a plan's scope, all of one partition.
-  ///
-  /// @param vectors of the places, as [ReferenceGeometry#vectors] gives them
-  /// @param counts how many drops are at each place
-  /// @param weights what they weigh there, in thousandths
-  record DropsInScope(
-      int partition, Points places, double[] vectors, long[] counts, long[] weights) {}
+  record DropsInScope(int partition, OrderedDrops ordered) {
+    Points places() {
+      return ordered.places;
+    }
+
+    /// Of the places, as [ReferenceGeometry#vectors] gives them.
+    double[] vectors() {
+      return ordered.vectors;
+    }
+
+    /// How many drops are at each place.
+    long[] counts() {
+      return ordered.counts;
+    }
+
+    /// What they weigh there, in thousandths.
+    long[] weights() {
+      return ordered.weights;
+    }
+  }
 
   /// For a rule that only steers the search, and adds no statement to a plan.
   record NoClaim() implements RuleCheck {
@@ -42,21 +57,26 @@ interface RuleCheck {
   }
 
   static RuleCheck of(ServiceRule rule, Plan plan) {
+    ServiceRules rules = plan.question().rules();
+    // The check of the first rule includes the others that define the radius.
+    if (!rule.equals(rules.all().getFirst()) && rule.definesRadius()) {
+      return new NoClaim();
+    }
+    ByRoad roads = rules.find(ByRoad.class).orElse(null);
     return switch (rule) {
-      case ByRoad roads -> new RoadCheck(roads, plan);
+      case ByRoad alone -> new RoadCheck(alone, plan);
+      case Capacity capacity when roads != null -> new RoadCapacityCheck(capacity, roads, plan);
       case Capacity capacity -> new CapacityCheck(capacity, plan);
       case NearestSite _ -> new NearestSiteCheck(plan);
-      // The check of a capacity includes the cover.
-      case PartialCover _ when plan.question().rules().find(Capacity.class).isPresent() ->
-          new NoClaim();
+      case PartialCover _ when roads != null -> new RoadCheck(roads, plan);
       case PartialCover cover -> new PartialCoverCheck(cover, plan);
       case ShorterTrips _ -> new NoClaim();
     };
   }
 
-  /// Whether the rule leaves out the drops at a place in scope. It is asked once for each place.
-  default boolean leavesOut(Points places, int place, long drops) {
-    return false;
+  /// Those of some drops in scope that the rule does not leave out. It is given each drop once.
+  default OrderedDrops withoutLeftOut(OrderedDrops drops) {
+    return drops;
   }
 
   /// Gets every drop once, in any order and from several threads at once.

@@ -3,6 +3,7 @@ package depot.verify;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.plan.Certificate;
+import depot.plan.Goal;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Siting;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -30,7 +32,6 @@ public final class Verifier {
   private static final double OPEN_BALL_FACTOR = 1 + 1e-9;
 
   private final Plan plan;
-  private final ReferenceGeometry geometry;
   private final ReferenceScope scope;
   private final ClaimedDrops certificateRows;
   private final ClaimedDrops sitesAtDrops;
@@ -39,6 +40,9 @@ public final class Verifier {
 
   /// One for each of the question's rules, in their order.
   private final List<RuleCheck> rules;
+
+  /// Empty unless the question asks for the least mean or cost.
+  private final Optional<ObjectiveCheck> objective;
 
   /// One for each of the plan's smaller values of k.
   private final List<Verifier> smaller;
@@ -71,11 +75,14 @@ public final class Verifier {
         plan.smallerPlans().stream()
             .map(one -> new Verifier(one, allDiscBytes, plansWithDiscs))
             .toList();
-    geometry = new ReferenceGeometry(plan.space());
     coverage = new CoverageCheck(plan);
 
     scope = new ReferenceScope(plan.question().scope());
     rules = plan.question().rules().all().stream().map(rule -> RuleCheck.of(rule, plan)).toList();
+    objective =
+        plan.question().goal() instanceof Goal.LeastTotal goal
+            ? Optional.of(new ObjectiveCheck(goal, plan))
+            : Optional.empty();
     Points none = Points.of(plan.space());
     boolean checkedByRule = rules.stream().anyMatch(RuleCheck::ownsCertificate);
     certificate =
@@ -95,39 +102,31 @@ public final class Verifier {
 
   /// Takes some drops of a partition.
   public void accept(int partition, Drops rows) {
+    accept(partition, OrderedDrops.of(rows));
+  }
+
+  /// Takes some drops of a partition, which other verifiers may be given too.
+  public void accept(int partition, OrderedDrops rows) {
     smaller.forEach(one -> one.accept(partition, rows));
-    Points places = rows.places();
-    if (!includes(partition, places)) {
+    if (!includes(partition, rows.places)) {
       return;
     }
     if (!inFirstPass) {
       if (discsNeedPass) {
-        certificate.acceptForDiscs(geometry.vectors(places.select(scope.select(rows))));
+        certificate.acceptForDiscs(scope.select(rows));
       }
       return;
     }
-    RuleCheck first = rules.getFirst();
-    int[] inScope = scope.select(rows);
-    int kept = 0;
-    for (int row : inScope) {
-      if (!first.leavesOut(places, row, rows.count(row))) {
-        inScope[kept++] = row;
-      }
-    }
-    var counts = new long[kept];
-    var weights = new long[kept];
-    long drops = 0;
-    for (int i = 0; i < kept; i++) {
-      counts[i] = rows.count(inScope[i]);
-      weights[i] = rows.weight(inScope[i]);
-      drops += counts[i];
-    }
-    coverage.addLeftOut(partition, rows.count() - drops);
-    coverage.addDrops(partition, drops);
-    Points selected = kept == places.size() ? places : places.select(Arrays.copyOf(inScope, kept));
-    acceptInScope(
-        new RuleCheck.DropsInScope(
-            partition, selected, geometry.vectors(selected), counts, weights));
+    OrderedDrops kept = rules.getFirst().withoutLeftOut(scope.select(rows));
+    coverage.addLeftOut(partition, rows.count() - kept.count());
+    coverage.addDrops(partition, kept.count());
+    certificate.acceptAsCentres(kept.places);
+    certificate.acceptForDiscs(kept);
+    var inScope = new RuleCheck.DropsInScope(partition, kept);
+    rules.forEach(rule -> rule.accept(inScope));
+    objective.ifPresent(check -> check.accept(inScope));
+    certificateRows.markSeen(kept);
+    sitesAtDrops.markSeen(kept);
   }
 
   /// After a pass over all the drops, says whether to give them all again before [#finish]. They
@@ -171,6 +170,9 @@ public final class Verifier {
       for (RuleCheck rule : one.rules) {
         rule.writeShare(out);
       }
+      if (one.objective.isPresent()) {
+        one.objective.get().writeShare(out);
+      }
     }
   }
 
@@ -184,6 +186,9 @@ public final class Verifier {
       one.certificate.readShare(in);
       for (RuleCheck rule : one.rules) {
         rule.readShare(in);
+      }
+      if (one.objective.isPresent()) {
+        one.objective.get().readShare(in);
       }
     }
   }
@@ -213,6 +218,7 @@ public final class Verifier {
     scope.report(errors);
     coverage.report(partitions, errors);
     rules.forEach(rule -> rule.report(errors));
+    objective.ifPresent(check -> check.report(errors, threads));
     sitesAtDrops
         .unmatched()
         .forEach(site ->
@@ -271,7 +277,7 @@ public final class Verifier {
     Question question = plan.question();
     Certificate stated = plan.certificate();
     return switch (question.kind()) {
-      case PLAN -> stated;
+      case PLAN, MEAN, COST -> stated;
       case FEWEST ->
           stated.withBound(plan.leastSites() > 0 ? question.radius() * OPEN_BALL_FACTOR : 0);
       case SCORE -> stated.withBound(0);
@@ -280,21 +286,15 @@ public final class Verifier {
 
   /// The number of new sites for which it must show that.
   static int sitesRuledOut(Plan plan) {
-    return plan.question().kind() == Question.Kind.FEWEST
-        ? plan.leastSites() - 1
-        : plan.question().k();
+    return switch (plan.question().kind()) {
+      case PLAN, SCORE -> plan.question().k();
+      case FEWEST -> plan.leastSites() - 1;
+      case MEAN, COST -> plan.newSites().size();
+    };
   }
 
   static String text(Points points, int point) {
     return Arrays.toString(points.at(point));
-  }
-
-  private void acceptInScope(RuleCheck.DropsInScope drops) {
-    certificate.acceptAsCentres(drops.places());
-    certificate.acceptForDiscs(drops.vectors());
-    rules.forEach(rule -> rule.accept(drops));
-    certificateRows.markSeen(drops.places());
-    sitesAtDrops.markSeen(drops.places());
   }
 
   /// Whether the plan covers the partition that these places are from.

@@ -7,6 +7,7 @@ import depot.coreset.NetExtractor;
 import depot.geometry.Points;
 import depot.geometry.Shapes;
 import depot.geometry.Space;
+import depot.geometry.Sphere;
 import depot.index.Segment;
 import depot.query.OutermostDropsQuery;
 import depot.query.PartitionQuery;
@@ -24,15 +25,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 class OutermostDropsTest {
   /// The drops fill a cube of four cells a side, so the border is all but its inner two a side.
   @ParameterizedTest
-  @CsvSource({"EUCLIDEAN_3, 56", "EUCLIDEAN_4, 240"})
+  @CsvSource({"EUCLIDEAN_2, 12", "GEO, 12", "EUCLIDEAN_3, 56", "EUCLIDEAN_4, 240"})
   void findsInEachBorderCellWhatAScanFinds(Space space, int borderCells) {
     var random = new SplittableRandom(1);
     int axes = space.axes();
     var drops = new Points(space, random.doubles(40_000L * axes, -2, 2).toArray());
     Net net = NetExtractor.of(Segment.of(drops), NestedGrid.FINEST, 1 << (2 * axes));
+    double unit = space == Space.GEO ? Sphere.METRES_PER_DEGREE : 1;
     var sent =
         OutermostDropsQuery.ofBorder(
-            net.points(), NestedGrid.levelFor(space, Math.sqrt(axes) + 0.01));
+            net.points(), NestedGrid.levelFor(space, unit * (Math.sqrt(axes) + 0.01)));
     var query = (OutermostDropsQuery) PartitionQuery.decode(ByteBuffer.wrap(sent.encode()));
 
     AuditResult result = query.emptyResult();

@@ -21,6 +21,7 @@ import java.util.SortedSet;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -31,6 +32,7 @@ public final class ChangingDrops implements DropSource {
   private static final int PARTITIONS = 4;
 
   public final WorkClock clock = new WorkClock();
+  public BiConsumer<PartitionQuery<?>, Coverage> onQuery = (_, _) -> {};
   final AtomicLong summaryBytes = new AtomicLong();
 
   private final List<List<PartitionSnapshot>> histories = new ArrayList<>();
@@ -117,6 +119,7 @@ public final class ChangingDrops implements DropSource {
   @Override
   public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline deadline) {
     clock.advance(1_000_000);
+    onQuery.accept(query, cut);
     CoveredResult<R> merged = query.emptyCoveredResult();
     for (Coverage.Entry entry : cut.entries()) {
       if (!purged || entry.version() >= latest(entry.partition()).lastRemoval()) {

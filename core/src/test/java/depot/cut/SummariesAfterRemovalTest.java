@@ -3,14 +3,17 @@ package depot.cut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.geometry.Points;
+import depot.plan.DateWindow;
 import depot.plan.Scope;
 import depot.query.DropLookupQuery;
 import depot.query.NetQuery;
 import depot.search.HoleMap;
 import depot.spatial.CellHulls;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -141,6 +144,34 @@ class SummariesAfterRemovalTest {
     NetCache purged = cache.retaining(cut -> cut.versionOf(0) > 1);
     assertThat(purged.kinds()).isZero();
     assertThat(purged.cells() + purged.within(scope).cells()).isZero();
+  }
+
+  @Test
+  void theLastWindowIsRememberedUntilAnotherOrAPurge() {
+    var _ = hulls(cache.within(since(2024)));
+    var _ = hulls(cache.within(since(2025)));
+
+    assertThat(cache.retaining(_ -> true).within(since(2025)).kinds()).isOne();
+    assertThat(cache.retaining(cut -> cut.versionOf(0) > 1).within(since(2025)).kinds()).isZero();
+    assertThat(cache.within(since(2024)).kinds()).isZero();
+    assertThat(cache.kinds()).isZero();
+  }
+
+  @Test
+  void aWindowsFirstNetTakesOneQuery() {
+    var _ = new NetFetcher(drops.cut(), cache, FINE_CELLS).fetch(0, 5_000);
+    var queries = new AtomicInteger();
+    drops.onQuery = (_, _) -> queries.incrementAndGet();
+
+    var _ = new NetFetcher(drops.cut(), cache.within(since(2025)), FINE_CELLS).fetch(0, 5_000);
+
+    assertThat(queries).hasValue(1);
+  }
+
+  private static Scope since(int year) {
+    return Scope.EVERYTHING.withWindow(
+        new DateWindow(
+            LocalDate.of(year, 1, 1), null, null, List.of(), DateWindow.Undated.INCLUDE));
   }
 
   private void fetchAll() {

@@ -70,6 +70,7 @@ class FailingDropsTest {
   private boolean doubled;
   private double seconds = AN_INSTANT;
   private int pins;
+  private double laterPinSeconds;
   private long nanos;
 
   @ParameterizedTest
@@ -351,6 +352,21 @@ class FailingDropsTest {
         };
     assertExact(issued(ask(false, null)), all());
     assertThat(batches).hasSize(4);
+  }
+
+  @Test
+  void aSlowFinalPinIsAwaitedWhileItsCutCouldBePublished() {
+    laterPinSeconds = 3;
+    assertExact(issued(ask(false, null)), all());
+    assertThat(pins).isEqualTo(2);
+  }
+
+  @Test
+  void aSearchedPlanThatIsOvertakenPinsOnlyOnceMore() {
+    beforePin = pin -> batches.add(Points.of(SPACE, 1e6 * pin, 0));
+    publisher = plan -> pins < 3 ? Optional.empty() : Optional.of(plan);
+    assertExact(issued(ask(false, null)), all());
+    assertThat(pins).isEqualTo(3);
   }
 
   @Test
@@ -645,6 +661,13 @@ class FailingDropsTest {
     @Override
     public Coverage pin(Deadline timeout) {
       beforePin.accept(++pins);
+      if (pins > 1 && laterPinSeconds > 0) {
+        double left = timeout.secondsLeft();
+        nanos += (long) (1e9 * Math.min(left, laterPinSeconds));
+        if (left < laterPinSeconds) {
+          return Coverage.NONE;
+        }
+      }
       nanos += unpinned.isEmpty() ? 0 : timeout.timeLeft().toNanos();
       return new Coverage(
           partitions().stream()

@@ -31,12 +31,15 @@ final class GrowingDrops implements DropSource {
   private final List<Layer> layers = new ArrayList<>();
   private final List<Points> batches = new ArrayList<>();
   private Points afterNextPin;
+  private Points onlySurvivors;
+  private int lastRemoval;
 
   GrowingDrops(Points first, Segment indexed, double latencySeconds) {
     this.space = first.space();
     this.latencySeconds = latencySeconds;
     this.latencyOfLaterCuts = latencySeconds;
     afterNextPin = Points.of(space);
+    onlySurvivors = Points.of(space);
     batches.add(first);
     layers.add(new Layer(indexed, 1));
   }
@@ -49,6 +52,11 @@ final class GrowingDrops implements DropSource {
   /// The next plan's search will not see these drops, and its final cut will.
   void saveDuringNextSearch(Points batch) {
     afterNextPin = batch;
+  }
+
+  /// A removal will leave only these drops to the next plan's final cut.
+  void keepOnlyDuringNextSearch(Points survivors) {
+    onlySurvivors = survivors;
   }
 
   /// From the second pin on, each query takes this long.
@@ -84,6 +92,11 @@ final class GrowingDrops implements DropSource {
       save(afterNextPin);
       afterNextPin = Points.of(space);
     }
+    if (!onlySurvivors.isEmpty()) {
+      save(onlySurvivors);
+      lastRemoval = layers.size();
+      onlySurvivors = Points.of(space);
+    }
     return cut;
   }
 
@@ -100,7 +113,10 @@ final class GrowingDrops implements DropSource {
   }
 
   private DropSource at(int version) {
-    var snapshot = new PartitionSnapshot(0, version, layers.subList(0, version));
+    int removal = version < lastRemoval ? 0 : lastRemoval;
+    var snapshot =
+        new PartitionSnapshot(
+            0, version, layers.subList(Math.max(0, removal - 1), version), _ -> 0, removal);
     return new LocalDropSource(space, List.of(snapshot), ForkJoinPool.commonPool());
   }
 }

@@ -8,6 +8,7 @@ import depot.index.Segment;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
+import depot.query.DropSource;
 import depot.search.Deadline;
 import depot.search.schedule.WorkClock;
 import depot.spatial.NearestNeighbourIndex;
@@ -19,6 +20,8 @@ import java.util.Optional;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /// A planner with next to no time, whose helpers have plenty. Every plan is verified.
 class HelpedSearchTest {
@@ -36,6 +39,7 @@ class HelpedSearchTest {
     Runnable afterSearching = () -> {};
     @Nullable Plan earlier;
     boolean giveUp;
+    DropSource searched = drops;
 
     /// Their last drafts come only when the test runs [#late].
     boolean areLate;
@@ -70,7 +74,7 @@ class HelpedSearchTest {
         Ending ending =
             giveUp
                 ? Ending.GIVEN_UP
-                : planner(seed)
+                : new Planner(searched, PlanPublisher.ALONE, InstantSource.system(), seed)
                     .help(
                         task,
                         SearchFocus.values()[seed - 2],
@@ -243,6 +247,28 @@ class HelpedSearchTest {
     assertThat(plan.coverage().drops()).isEqualTo(6_001);
     assertThat(plan.steps()).extracting(Plan.Step::name).contains("take over");
     assertThat((drops.clock.getAsLong() - before) / 1e9).isLessThan(2.5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 1, 1", "4, 0.2, 2", "6, 1, 2"})
+  void itPinsOnlyOnceIfTimeIsShortAndPinsAreSlow(double seconds, double pinSeconds, int pins) {
+    var slow = new GrowingDrops(drops.dropsOf(0), Segment.of(drops.dropsOf(0)), 0);
+    Deadline never = Deadline.after(1, () -> 0);
+    helpers.own = Optional.of(new HelpingPlanners.OwnSearch(slow.pin(never), NO_TIME));
+    helpers.searched = slow;
+    slow.pinSeconds = pinSeconds;
+    slow.saveDuringNextSearch(Points.of(ChangingDrops.PLANE, 0.1, 0.1));
+
+    PlanOutcome outcome =
+        new Planner(slow, PlanPublisher.ALONE, InstantSource.system(), 1)
+            .answer(
+                QUESTION.withSeconds(seconds),
+                Deadline.after(seconds, slow.clock),
+                null,
+                _ -> {},
+                helpers);
+
+    assertThat(Plans.issued(outcome).coverage().versionOf(0)).isEqualTo(pins);
   }
 
   @Test

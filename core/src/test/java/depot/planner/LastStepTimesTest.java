@@ -21,6 +21,7 @@ class LastStepTimesTest {
     assertThat(times.marginSeconds(5)).isCloseTo(0.1 + 0.2, within(1e-9));
     assertThat(times.marginSeconds(10)).isCloseTo(0.1 + 1, within(1e-9));
     assertThat(times.finalCutSeconds(0.1)).isCloseTo(0.175, within(1e-9));
+    assertThat(times.finalCutSeconds(1)).isCloseTo(1.075, within(1e-9));
     assertThat(times.finalCutSeconds(7)).isCloseTo(0.475, within(1e-9));
   }
 

@@ -131,7 +131,7 @@ class SolidDiscPlansTest {
 
   @Test
   void aVerifierWithLittleMemoryAgreesAfterMorePasses() {
-    var verifier = new Verifier(withDiscs(plan(QUESTION, null)), 200_000);
+    var verifier = new Verifier(withDiscs(plan(QUESTION, null)), 30_000);
     int passes = 0;
 
     do {

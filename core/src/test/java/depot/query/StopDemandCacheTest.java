@@ -96,7 +96,8 @@ class StopDemandCacheTest {
   private StopDemandQuery sent(int from, int to, Coverage since) {
     return (StopDemandQuery)
         PartitionQuery.decode(
-            ByteBuffer.wrap(new StopDemandQuery(map.hash(), null, 1, from, to, since).encode()));
+            ByteBuffer.wrap(
+                new StopDemandQuery(map.hash(), null, 1, from, to, since, false).encode()));
   }
 
   private void assertIsOf(StopDemand demand, Points drops) {

@@ -36,7 +36,7 @@ class DiscsInSeveralPassesTest {
 
   @Test
   void aSolidDiscIsAcceptedOnlyAfterTheLastPass() throws InvalidDiscException {
-    DiscSolidityCheck check = check(HOLE);
+    DiscSolidityCheck check = check(HOLE, MAX_BYTES / 4);
     check.accept(VECTORS);
     assertThat(check.objection().orElseThrow()).contains("another pass");
     assertThat(check.beginAnotherPass()).isTrue();
@@ -55,12 +55,13 @@ class DiscsInSeveralPassesTest {
                 .toArray());
     double[] vectors = new ReferenceGeometry(PLANE).vectors(rest);
 
-    assertThat(afterAllPasses(check(HOLE), vectors).orElseThrow()).contains("is not solid");
+    assertThat(afterAllPasses(check(HOLE, MAX_BYTES / 4), vectors).orElseThrow())
+        .contains("is not solid");
   }
 
   @Test
   void otherDropsInALaterPassProveNothing() throws InvalidDiscException {
-    DiscSolidityCheck check = check(HOLE);
+    DiscSolidityCheck check = check(HOLE, MAX_BYTES / 4);
     check.accept(VECTORS);
     assertThat(check.beginAnotherPass()).isTrue();
     double[] others = VECTORS.clone();

@@ -27,6 +27,10 @@ public record DropFile(Path path, Path content) {
       "\\.(?i:(?:[ct]sv|geojson[ls]?)(?:\\.gz)?|(?:geo)?parquet)";
   private static final Pattern SUPPORTED_NAME = Pattern.compile("(.*)" + EXTENSION);
   private static final Pattern NUMBERED_NAME = Pattern.compile("(\\d{1,9})" + EXTENSION);
+
+  /// As Redshift names them, and Athena with gzip.
+  private static final Pattern TEXT_PART = Pattern.compile("[^.]*_part_\\d+|[^.]+\\.gz");
+
   private static final Pattern ESCAPE = Pattern.compile("%([2-7]\\p{XDigit})");
 
   public static DropFile of(Path path) {
@@ -107,11 +111,27 @@ public record DropFile(Path path, Path content) {
     return new DropFile(path, copy);
   }
 
-  /// The name without its extension, if that is of a format that we read.
+  /// The name without its extension, if it is of a format that we read. Warehouses write parts with
+  /// no extension, or only `.gz`.
   Optional<String> stem() {
-    return Optional.of(SUPPORTED_NAME.matcher(String.valueOf(path.getFileName())))
-        .filter(Matcher::matches)
-        .map(name -> name.group(1));
+    String name = String.valueOf(path.getFileName());
+    Matcher supported = SUPPORTED_NAME.matcher(name);
+    if (supported.matches()) {
+      return Optional.of(supported.group(1));
+    }
+    boolean isPart =
+        Files.isRegularFile(content)
+            && (TEXT_PART.matcher(name).matches() || (!name.contains(".") && beginsAsParquet()));
+    return isPart ? Optional.of(name.replaceFirst("\\.gz$", "")) : Optional.empty();
+  }
+
+  private boolean beginsAsParquet() {
+    try (InputStream in = open()) {
+      return new String(in.readNBytes(4), ISO_8859_1).equals("PAR1");
+    } catch (IOException _) {
+      // Its directory is then refused for it.
+      return false;
+    }
   }
 
   /// The first line of its [#start].

@@ -46,6 +46,7 @@ public record DropFiles(
   /// @param texts a row for each drop, if text is kept; otherwise empty
   /// @param partitions the same for the drops' partitions
   /// @param plane the reference system of Euclidean drops, if the file declares one
+  /// @param letNextIn where chunks come in order, lets the next reach the sink before this returns
   public record Chunk(
       DropFile file,
       long number,
@@ -54,7 +55,8 @@ public record DropFiles(
       long bytes,
       List<RowText> texts,
       int[] partitions,
-      Optional<String> plane) {}
+      Optional<String> plane,
+      Runnable letNextIn) {}
 
   public DropFiles(SortedMap<Integer, DropFile> byPartition, ColumnMapping columns) {
     this(byPartition, columns, false);

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.locationtech.proj4j.CRSFactory;
 import org.locationtech.proj4j.CoordinateReferenceSystem;
 import org.locationtech.proj4j.CoordinateTransform;
@@ -172,9 +173,9 @@ final class EpsgCatalog implements Reprojection.Catalog {
     if (system.matches("EPSG:900913|(EPSG|ESRI):102100")) {
       return 3857;
     }
-    return system.matches("EPSG:\\d{4,5}")
-        ? Integer.parseInt(system.substring("EPSG:".length()))
-        : 0;
+    int code =
+        system.matches("EPSG:\\d{4,5}") ? Integer.parseInt(system.substring("EPSG:".length())) : 0;
+    return isVerified(code) ? code : Verified.HORIZONTAL_PARTS.getOrDefault(code, code);
   }
 
   private static List<String> lookUp(int code) {
@@ -212,6 +213,9 @@ final class EpsgCatalog implements Reprojection.Catalog {
     static final BitSet CODES = new BitSet();
     static final Map<Integer, GoodCells> IN_PART = new HashMap<>();
 
+    /// Of the systems that add a height to another.
+    static final Map<Integer, Integer> HORIZONTAL_PARTS = new HashMap<>();
+
     private static void add(String[] fields) {
       int code = Integer.parseInt(fields[0]);
       CODES.set(code, (fields.length == 2 ? Integer.parseInt(fields[1]) : code) + 1);
@@ -223,12 +227,19 @@ final class EpsgCatalog implements Reprojection.Catalog {
     }
 
     static {
-      try (InputStream in = EpsgCatalog.class.getResourceAsStream("epsg-codes.txt")) {
+      read("epsg-codes.txt", Verified::add);
+      read(
+          "epsg-compounds.txt",
+          codes -> HORIZONTAL_PARTS.put(Integer.parseInt(codes[0]), Integer.parseInt(codes[1])));
+    }
+
+    private static void read(String resource, Consumer<String[]> lines) {
+      try (InputStream in = EpsgCatalog.class.getResourceAsStream(resource)) {
         new String(Objects.requireNonNull(in).readAllBytes(), US_ASCII)
             .lines()
             .filter(line -> !line.startsWith("#"))
             .map(line -> line.split(" ", -1))
-            .forEach(Verified::add);
+            .forEach(lines);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -205,9 +205,27 @@ final class GeoJsonChunkReader implements ChunkReader {
       throw new BadInputException(
           source,
           0,
-          "its reference system %s is declared after its features; put 'crs' before them, or convert the file, as with 'ogr2ogr -t_srs EPSG:4326'"
+          "its reference system %s is declared after its features; put 'crs' before them, as GeoPandas' to_file does, or convert the file, as with 'ogr2ogr -t_srs EPSG:4326'"
               .formatted(quote(system)),
           BadInputException.Fault.DOUBT);
+    }
+  }
+
+  /// Before a position that is out of range ends the reading: a `crs` after the features is then
+  /// the true cause.
+  private void refuseIfSystemFollows(ParsedRows rows) {
+    if (options.rules().keepRejects() || axesAreProperties || !json.streamReadContext().inArray()) {
+      return;
+    }
+    try {
+      while (json.streamReadContext().inArray() && json.nextToken() != null) {
+        json.skipChildren();
+      }
+      while (json.nextToken() == JsonToken.PROPERTY_NAME) {
+        readMember(json.currentName(), rows);
+      }
+    } catch (JacksonException _) {
+      // The position is the first fault.
     }
   }
 
@@ -318,6 +336,9 @@ final class GeoJsonChunkReader implements ChunkReader {
     for (int column = 0; column < slots.length; column++) {
       int slot = header.slotByColumn()[column];
       if (!header.allows(slot, slots[slot])) {
+        if (slot < header.space().axes() && Double.isFinite(slots[slot]) && system.isEmpty()) {
+          refuseIfSystemFollows(rows);
+        }
         String written = written(valueOf(column, position, feature));
         rows.reject(line, header.describeError(slot, slots[slot], written), feature.toString());
         return;

@@ -98,9 +98,21 @@ record GeoParquet(String name, String system, boolean unknown, boolean angular) 
     if (type.equals("BoundCRS")) {
       return ofProjJson(name, crs.required("source_crs"));
     } else if (type.equals("CompoundCRS")) {
-      return ofProjJson(name, crs.required("components").required(0));
+      // The parts have no codes if the whole has one.
+      JsonNode horizontal = crs.required("components").required(0);
+      return idOf(horizontal).has("code") || !idOf(crs).has("code")
+          ? ofProjJson(name, horizontal)
+          : ofProjJson(name, horizontal, idOf(crs));
     }
-    JsonNode id = crs.has("ids") ? crs.path("ids").path(0) : crs.path("id");
+    return ofProjJson(name, crs, idOf(crs));
+  }
+
+  private static JsonNode idOf(JsonNode crs) {
+    return crs.has("ids") ? crs.path("ids").path(0) : crs.path("id");
+  }
+
+  private static GeoParquet ofProjJson(String name, JsonNode crs, JsonNode id) {
+    String type = crs.path("type").asString("");
     String system =
         id.has("code")
             ? SystemNames.canonical(

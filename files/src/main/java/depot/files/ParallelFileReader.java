@@ -194,7 +194,7 @@ final class ParallelFileReader {
           open.remove(file);
           return;
         }
-        parse(file, taken.get().chunk(), taken.get().previous());
+        parse(file, taken.get().chunk(), taken.get().previous(), done);
       } catch (IOException e) {
         throw BadInputException.unreadable(file.reader.header().source(), e);
       } catch (RuntimeException | Error e) {
@@ -206,7 +206,11 @@ final class ParallelFileReader {
     }
   }
 
-  private void parse(OpenFile file, ChunkReader.RawChunk chunk, CompletableFuture<?> previous) {
+  private void parse(
+      OpenFile file,
+      ChunkReader.RawChunk chunk,
+      CompletableFuture<?> previous,
+      CompletableFuture<Boolean> done) {
     ParsedRows rows;
     try {
       rows = chunk.parse().get();
@@ -238,7 +242,8 @@ final class ParallelFileReader {
               chunk.bytes(),
               rows.texts(),
               partitions,
-              rows.plane()));
+              rows.plane(),
+              () -> done.complete(true)));
     }
   }
 }

@@ -29,8 +29,10 @@ import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -148,6 +150,18 @@ final class ParquetChunkReader implements ChunkReader {
     return schema.header();
   }
 
+  /// Of the columns whose text is kept.
+  Map<String, TableFormat.Kind> kinds() {
+    var kinds = new HashMap<String, TableFormat.Kind>();
+    for (int column = 0; column < textNames.size(); column++) {
+      List<ParquetField> fields = schema.textFields();
+      kinds.put(
+          textNames.get(column),
+          column < fields.size() ? fields.get(column).kind() : TableFormat.Kind.WHOLE);
+    }
+    return kinds;
+  }
+
   @Override
   public synchronized Optional<RawChunk> next(byte[] unused) {
     if (finished) {
@@ -254,12 +268,12 @@ final class ParquetChunkReader implements ChunkReader {
     }
     parsed.add(slots);
     if (options.keepText()) {
-      List<String> values =
-          Stream.concat(
-                  schema.textFields().stream().map(field -> text(field, row)),
-                  index.map(it -> it.textAt(rowsRead - 1)).stream())
-              .toList();
-      parsed.addText(new RowText(textNames, values, coordinateNames));
+      var values = new @Nullable Object[textNames.size()];
+      for (int column = 0; column < schema.textFields().size(); column++) {
+        values[column] = value(schema.textFields().get(column), row);
+      }
+      index.ifPresent(it -> values[values.length - 1] = it.textAt(rowsRead - 1));
+      parsed.addText(new RowText(textNames, new RowValues(values), coordinateNames));
     }
   }
 
@@ -278,11 +292,12 @@ final class ParquetChunkReader implements ChunkReader {
   }
 
   /// A timestamp keeps the offset of its zone, and so its day.
-  private String text(ParquetField field, RowReader row) {
-    return zonesOfTexts.get(field) instanceof TimestampZone.Stated(ZoneId zone)
-            && field.valueIn(row) instanceof Instant time
+  private @Nullable Object value(ParquetField field, RowReader row) {
+    Object value = field.valueIn(row);
+    return value instanceof Instant time
+            && zonesOfTexts.get(field) instanceof TimestampZone.Stated(ZoneId zone)
         ? DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(time.atZone(zone))
-        : field.textIn(row);
+        : value;
   }
 
   private int day(@Nullable Object value) {

@@ -4,14 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.formats.CsvRowParser;
 import depot.formats.GeometryValue;
-import depot.formats.JsonValue;
 import depot.formats.Wkb;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.row.StructAccessor;
 import dev.hardwood.schema.ColumnSchema;
 import java.math.BigInteger;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -84,12 +82,19 @@ record ParquetField(String name, ColumnSchema column, int ordinate) {
         || column.logicalType() instanceof LogicalType.TimestampType;
   }
 
-  String textIn(StructAccessor row) {
-    return switch (valueIn(row)) {
-      case null -> "";
-      case byte[] bytes -> HexFormat.of().formatHex(bytes);
-      case Number number -> JsonValue.withoutExponent(number);
-      case Object other -> other.toString();
+  /// What holds its values without loss.
+  TableFormat.Kind kind() {
+    return switch (column.logicalType()) {
+      case LogicalType.DateType _ -> TableFormat.Kind.DATE;
+      case LogicalType.IntType _ -> TableFormat.Kind.WHOLE;
+      case null ->
+          switch (column.type()) {
+            case INT32, INT64 -> TableFormat.Kind.WHOLE;
+            case FLOAT, DOUBLE -> TableFormat.Kind.REAL;
+            case BOOLEAN -> TableFormat.Kind.FLAG;
+            default -> ordinate == WHOLE_COLUMN ? TableFormat.Kind.TEXT : TableFormat.Kind.REAL;
+          };
+      default -> ordinate == WHOLE_COLUMN ? TableFormat.Kind.TEXT : TableFormat.Kind.REAL;
     };
   }
 

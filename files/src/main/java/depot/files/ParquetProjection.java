@@ -42,7 +42,8 @@ record ParquetProjection(
           CompressionCodec.UNCOMPRESSED,
           CompressionCodec.SNAPPY,
           CompressionCodec.ZSTD,
-          CompressionCodec.GZIP);
+          CompressionCodec.GZIP,
+          CompressionCodec.LZ4_RAW);
 
   /// Columns that were asked for come first, then `lat,lon`, then a geometry, then `x,y[,z[,w]]`.
   static ParquetProjection of(

@@ -32,6 +32,8 @@ class OrdinaryCsvTest {
   @ValueSource(
       strings = {
         "lat,lon~60,10~60.5,11",
+        "lat,lon~60N,10 E~n60.5,11.0e~",
+        "lat;lon~N 60;10E~60,5 N;11E~",
         "lat,lon~60,10~   ~60.5,11~\t~",
         "lat,lon,n~,,~60,10,a~\"\",\"\",\"\"~60.5,11,b~,,~,,",
         "lat;lon~60;10~;~60,5;11~;;;~",
@@ -61,6 +63,16 @@ class OrdinaryCsvTest {
     assertThat(read(csv, ColumnMapping.DEFAULT)).isEqualTo(PAIR);
   }
 
+  @Test
+  void southAndWestAreNegative() throws IOException {
+    Path file = Files.writeString(directory.resolve("0.csv"), "lon,lat\n3.25° W,S12.5\n");
+    var read = new ArrayList<Points>();
+
+    DropFiles.of(List.of(file)).read(1, chunk -> read.add(chunk.drops().places()), _ -> {});
+
+    assertThat(read).first().isEqualTo(Points.of(Space.GEO, -12.5, -3.25));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '@',
@@ -74,6 +86,11 @@ class OrdinaryCsvTest {
           a,b~POINT (10 60),POINT (11 60)~                  @ 'a' and 'b' both hold geometries
           n,at~a,"(60.1, 10.2)"~                            @ does not say which is the latitude
           WKT~POINT (10 60)~"LINESTRING (0 0, 1 1)"~        @ :3: the geometry is a linestring
+          lat,lon~-60S,10E~                                 @ lat '-60S'
+          lat,lon~N60S,10E~                                 @ lat 'N60S'
+          lat,lon~91S,10E~                                  @ lat '91S'
+          x,y~600N,1000E~                                   @ x '600N'
+          n,lat,lon~"TV 55\\" box",60,10~                    @ a backslash does not escape a quote
           WKT~POINT (10 60)~POINT EMPTY~                    @ :3: the geometry is empty
           WKT~POINT (10 60)~POINT (11 6                     @ :3: the geometry is malformed
           WKT~POINT (555776 6651832)~                       @ --columns x=NAME.x,y=NAME.y

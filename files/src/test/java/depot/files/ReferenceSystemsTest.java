@@ -42,6 +42,8 @@ class ReferenceSystemsTest {
     "4277, -0.0983907, 51.4994883, -0.1, 51.5",
     "2154, 652301.56, 6861302.73, 2.35, 48.85",
     "28992, 121841.81, 490351.66, 4.9, 52.4",
+    "7415, 121841.81, 490351.66, 4.9, 52.4",
+    "9518, 4.9, 52.4, 4.9, 52.4",
     "3035, 4321000.00, 4099937.93, 10, 60",
     "2056, 2680120.18, 1250450.28, 8.5, 47.4",
     "31467, 3514768.52, 5406965.39, 9.2, 48.8",
@@ -88,6 +90,21 @@ class ReferenceSystemsTest {
         .isThrownBy(
             () -> read(late.formatted("\"type\": \"EPSG\", \"properties\": {\"code\": 3857}")))
         .withMessageContainingAll("EPSG:3857", "after its features");
+  }
+
+  @Test
+  void aLateSystemIsBlamedForPositionsThatAreNoDegrees() {
+    String points = POINT.formatted(637294, 5762926) + "," + POINT.formatted(634221, 5874176);
+    String start = "{\"type\": \"FeatureCollection\", \"features\": [" + points;
+
+    assertThatExceptionOfType(BadInputException.class)
+        .isThrownBy(() -> read(start + "], \"bbox\": [1, 2], \"crs\": \"EPSG:25831\"}"))
+        .withMessageContainingAll("EPSG:25831", "after its features");
+    for (String end : List.of("]}", ",{")) {
+      assertThatExceptionOfType(BadInputException.class)
+          .isThrownBy(() -> read(start + end))
+          .withMessageContaining("lon '637294'");
+    }
   }
 
   @Test

@@ -8,6 +8,8 @@ import depot.lab.benchmark.FailoverBenchmark;
 import depot.lab.benchmark.FirstPlanBenchmark;
 import depot.lab.benchmark.FleetCommand;
 import depot.lab.benchmark.IdleBenchmark;
+import depot.lab.benchmark.LargePartitionBenchmark;
+import depot.lab.benchmark.LookupBenchmark;
 import depot.lab.benchmark.MainBenchmark;
 import depot.lab.benchmark.OverloadBenchmark;
 import depot.lab.benchmark.PeakTrafficBenchmark;
@@ -66,6 +68,7 @@ import picocli.CommandLine.Command;
       MainBenchmark.class,
       DatesBenchmark.class,
       ShardsBenchmark.class,
+      LargePartitionBenchmark.class,
       FactorBenchmark.class,
       RegionsBenchmark.class,
       FailoverBenchmark.class,
@@ -76,6 +79,7 @@ import picocli.CommandLine.Command;
       FirstPlanBenchmark.class,
       PlannerMemoryBenchmark.class,
       IdleBenchmark.class,
+      LookupBenchmark.class,
       ConcurrentPlansBenchmark.class,
       FleetCommand.class,
       FaultsCommand.class,

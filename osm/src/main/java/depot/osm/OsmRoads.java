@@ -101,9 +101,11 @@ public final class OsmRoads {
 
   private static void load(GraphHopper hopper, Path file) {
     Optional<String> repeated;
+    boolean lacksNodes;
     try {
       repeated = RepeatedObjects.find(file);
-      if (repeated.isEmpty()) {
+      lacksNodes = LocationsOnWays.replaceNodes(file);
+      if (repeated.isEmpty() && !lacksNodes) {
         hopper.importOrLoad();
       }
     } catch (IOException | RuntimeException failure) {
@@ -115,9 +117,14 @@ public final class OsmRoads {
         throw error;
       }
       throw new IllegalArgumentException(
-          "%s: no roads can be read from it (%s). If it is damaged, download it again"
+          "%s: no roads can be read from it (%s). If it is damaged, download it again. An editor's file needs 'osmium renumber', one with history 'osmium time-filter', and one with LZ4 blocks 'osmium cat'"
               .formatted(file, cause.getMessage()),
           failure);
+    }
+    if (lacksNodes) {
+      throw new IllegalArgumentException(
+          file
+              + ": it has its locations on ways, and lacks their nodes. Use the extract that it was made from, or give 'osmium add-locations-to-ways' --keep-untagged-nodes");
     }
     if (repeated.isPresent()) {
       throw new IllegalArgumentException(

@@ -19,6 +19,12 @@ final class Extract {
   private final Osmformat.PrimitiveGroup.Builder nodes = Osmformat.PrimitiveGroup.newBuilder();
   private final Osmformat.PrimitiveGroup.Builder ways = Osmformat.PrimitiveGroup.newBuilder();
   private final Osmformat.PrimitiveGroup.Builder relations = Osmformat.PrimitiveGroup.newBuilder();
+  private final Osmformat.HeaderBlock.Builder header =
+      Osmformat.HeaderBlock.newBuilder().addRequiredFeatures("OsmSchema-V0.6");
+
+  void declare(String optionalFeature) {
+    header.addOptionalFeatures(optionalFeature);
+  }
 
   long node(double latitude, double longitude, String tags) {
     nodes.addNodes(
@@ -58,10 +64,7 @@ final class Extract {
 
   Path writeIn(Path directory) throws IOException {
     var file = new ByteArrayOutputStream();
-    write(
-        file,
-        "OSMHeader",
-        Osmformat.HeaderBlock.newBuilder().addRequiredFeatures("OsmSchema-V0.6").build());
+    write(file, "OSMHeader", header.build());
     write(
         file,
         "OSMData",

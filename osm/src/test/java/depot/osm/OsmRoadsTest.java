@@ -25,6 +25,21 @@ class OsmRoadsTest {
         .hasMessageContainingAll("way %s more than once".formatted(way), "osmium time-filter");
   }
 
+  @Test
+  void locationsOnWaysAreRefusedOnlyInPlaceOfNodes(@TempDir Path directory) throws IOException {
+    var extract = new Extract();
+    extract.declare("LocationsOnWays");
+    long signal = extract.node(50, 8, "highway=traffic_signals");
+    long crossing = extract.node(50.01, 8, "highway=crossing");
+    extract.way("highway=primary", signal, crossing);
+    OsmRoads.read(extract.writeIn(directory), new RoadMaps.Builder());
+
+    extract.way("highway=primary", signal, 99, crossing);
+
+    assertThatThrownBy(() -> OsmRoads.read(extract.writeIn(directory), new RoadMaps.Builder()))
+        .hasMessageContainingAll("locations on ways", "--keep-untagged-nodes");
+  }
+
   /// A plan names its map, so whoever verifies it must get the same one from the same extract.
   @Test
   void anExtractAlwaysGivesTheSameMap() throws IOException {

@@ -35,6 +35,11 @@ public final class Logging extends ContextAwareBase implements Configurator {
     // trace a fault. No journal entry covers them.
     root.setLevel(Level.toLevel(System.getenv("DEPOT_LIBRARY_LOG"), Level.ERROR));
     loggers.getLogger("depot").setLevel(Level.toLevel(System.getenv("DEPOT_LOG"), Level.INFO));
+    // DEPOT_TIMING_LOG=debug shows where each plan's time goes, on every node. Off, since that is
+    // hundreds of lines for each plan. Set it to measure: journal/decisions/the-full-run.md.
+    loggers
+        .getLogger("depot.cluster.tree.TimingLog")
+        .setLevel(Level.toLevel(System.getenv("DEPOT_TIMING_LOG"), Level.OFF));
     // The access log stays on, whatever the level of the other logs.
     loggers.getLogger("depot.server.http.AccessLog").setLevel(Level.INFO);
     // Ratis complains of every name that JMX refuses, and depot does not use JMX.

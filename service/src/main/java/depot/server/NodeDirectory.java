@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -100,7 +101,7 @@ final class NodeDirectory implements AutoCloseable {
       if (lock.tryLock() == null) {
         throw new IllegalArgumentException("another process is using " + directory);
       }
-      recorded = readOwner();
+      recorded = readOwner(directory);
       recorded.ifPresent(this::requireSameNames);
       map = MapCache.read(mapFile());
       parts.putAll(ReplicasOnDisk.clusters(groups()));
@@ -114,7 +115,7 @@ final class NodeDirectory implements AutoCloseable {
 
   /// A damaged identity file must not stop the node: the map and the replicas carry the identity
   /// too.
-  private Optional<Owner> readOwner() {
+  private static Optional<Owner> readOwner(Path directory) {
     Path file = directory.resolve(IDENTITY);
     try {
       return Optional.of(JsonCodec.decode(Files.readAllBytes(file), Owner.class));
@@ -124,6 +125,14 @@ final class NodeDirectory implements AutoCloseable {
       log.warn("{} is damaged, and will be written again: {}", file, e.toString());
       return Optional.empty();
     }
+  }
+
+  /// Whether the identity or the map in a directory is of that cluster. It takes no lock.
+  static boolean holdsCluster(Path directory, String cluster) {
+    return Stream.concat(
+            readOwner(directory).map(owner -> owner.cluster().toString()).stream(),
+            MapCache.read(directory.resolve(MAP)).map(CatalogMap::identity).stream())
+        .anyMatch(cluster::equals);
   }
 
   /// Other names are more likely a mistake in the command than a foreign disk, so the node stops.

@@ -61,4 +61,9 @@ public record NodeSettings(
               .formatted(path));
     }
   }
+
+  /// Whether a node's directory belongs to the cluster with this identity.
+  public static boolean holdsCluster(Path directory, String identity) {
+    return NodeDirectory.holdsCluster(directory, identity);
+  }
 }

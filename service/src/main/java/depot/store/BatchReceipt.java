@@ -59,7 +59,9 @@ record BatchReceipt(BatchKey batch, long version, int drops, boolean restored, b
 
   /// The answer to a batch with this receipt's id.
   SaveResult answer(BatchKey offered) {
-    if (batch.matches(offered)) {
+    if (offered.endsElsewhereThan(batch)) {
+      return new SaveResult.Conflict(version, drops);
+    } else if (batch.matches(offered)) {
       return new SaveResult.Saved(version, drops);
     }
     return batch.isForgotten()

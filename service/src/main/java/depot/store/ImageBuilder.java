@@ -83,6 +83,7 @@ public final class ImageBuilder implements AutoCloseable {
     store.restores().finishRestore(restore.id(), store.version());
     store.recordLineage(lineage);
     if (split.isPresent()) {
+      store.restores().noteRestoredSplit();
       store.seal(split.get().id());
     }
     return store.image();

@@ -125,15 +125,21 @@ final class Remover {
     return append(erasureKey(id, polygons), scope.encode(), erasure, Optional.empty(), rules);
   }
 
-  /// Whether an erasure goes on to the children: if the shard was sealed when it first came. A
-  /// restored receipt is of one that had ended everywhere.
+  /// Whether an erasure goes on to the children: if the shard was sealed when it first came.
+  ///
+  /// A receipt that was restored to shard 0 is of one that had ended everywhere. So one that meets
+  /// a restored receipt further down was new in shard 0: the backup had only a part of it. It goes
+  /// on to the children that were restored too.
   boolean passesOn(Digest id, List<Polygon> polygons) {
     BatchKey key = erasureKey(id, polygons);
     return contents.state.isSealed()
         && contents.find(exemptionId(ErasureScope.hashOf(key))).isEmpty()
         && contents
             .find(key.id())
-            .filter(it -> it.restored() || it.version() < contents.versionOfSeal().orElse(0L))
+            .filter(it ->
+                it.restored()
+                    ? !contents.hasRestoredSplit()
+                    : it.version() < contents.versionOfSeal().orElse(0L))
             .isEmpty();
   }
 

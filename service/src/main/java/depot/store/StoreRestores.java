@@ -70,6 +70,16 @@ public final class StoreRestores {
     }
   }
 
+  /// For an [ImageBuilder], before the seal; see [Remover#passesOn]. Below shard 0 this makes an
+  /// empty version.
+  void noteRestoredSplit() throws IOException {
+    synchronized (store) {
+      if (!shard.isRoot()) {
+        contents.noteRestoredSplit();
+      }
+    }
+  }
+
   /// Ends a restore. This makes no new version.
   ///
   /// @param version the one that was found complete

@@ -28,7 +28,9 @@ class Draft {
 
   /** @returns {object} the value of each field of the form */
   get fields() {
-    return {...BLANK_FIELDS, ...(this.plan && fieldsOfPlan(this.plan)), ...this.edits};
+    // A plan states the dates that its "last" came to. A new "last" replaces them.
+    const ofPlan = without(this.plan ? fieldsOfPlan(this.plan) : {}, this.edits.last?.trim() ? ['since', 'until'] : []);
+    return {...BLANK_FIELDS, ...ofPlan, ...this.edits};
   }
 
   /** @returns {object} the plan's rules that have no field, and that nothing in the form replaces */

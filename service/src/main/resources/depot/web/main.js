@@ -6,6 +6,8 @@ const HEALTH_TIMEOUT_MS = 8_000;
 /** A node gives the same density for ten seconds, so the one that comes with a plan may be older than that plan. */
 const DENSITY_AGAIN_MS = 11_000;
 const USUAL_SCHEDULE_NAME = 'nightly';
+const MAX_SITES_READ_FOR_RULES = 5_000;
+const PROGRESS_TICK_MS = 200;
 const WHOLE_WORLD = [[-50, -150], [65, 150]];
 
 const carried = JSON.parse($('carried').textContent);
@@ -42,11 +44,33 @@ function show(plan, other) {
   if (isFirst && densityLayer?.whole.squares.length === 0) chart.takeIn(givenAndNew, straightRadius(plan));
   chart?.frame(space, givenAndNew, straightRadius(plan), carried.basemap);
   chart?.show(plan);
+  showTerritories().catch((failure) => Object.assign($('trouble'), {hidden: false, textContent: failure.message}));
   compareWith(other);
   showSites();
   showDraft();
   $('no-drops').hidden = true;
   if (space === 'geo' && isFirst) loadTowns().then(() => address.search && showSites());
+}
+
+/** A node draws them. A file has no node, so its reader chooses what `depot territories` wrote. */
+async function showTerritories() {
+  const [plan, note, file] = [shown, $('territory-note'), $('territory-file').files[0]];
+  const isWanted = () => plan === shown && Boolean(address.territories);
+  $('territory-choice').hidden = !chart || !isFlat(plan);
+  if ($('territory-choice').hidden) return;
+  $('show-territories').checked = isWanted();
+  $('territory-file').hidden = isServed || !isWanted();
+  chart.drawTerritories([]);
+  note.textContent = !isWanted() ? '' : isServed || file ? 'Drawing…' : 'Choose the file that “depot territories” writes for this plan:';
+  if (!isWanted() || !(isServed || file)) return;
+  await chart.whileBusy(async () => {
+    try {
+      const features = await territoriesIn(file ?? await fetchTerritories(plan, isWanted), plan, chart.projection);
+      if (isWanted()) chart.drawTerritories(features);
+    } finally {
+      if (isWanted()) note.textContent = '';
+    }
+  });
 }
 
 function compareWith(other) {
@@ -129,13 +153,35 @@ async function shade(again = false) {
 async function listArchive(path = '/v1/plans?limit=10', newer = []) {
   const page = await getJson(path);
   const plans = [...newer, ...page.plans];
+  $('no-plan').textContent = plans.length ? 'There is no latest plan of all the drops. Open one from the archive, or ask for one.' : 'There is no plan yet. Ask for one below.';
+  const rules = new Map(plans.map((plan) => [plan.id, element('span', {}, plan.leftOut ? ' (some drops)' : '')]));
   fillTable('archive', ['Plan', 'New depots', 'Radius', 'Factor', ''], plans.map((plan) => [
-    link(`${plan.id} ${plan.name ?? ''}${plan.complete ? '' : ' PARTIAL'}${plan.allPartitions ? '' : ' (some partitions)'}${plan.leftOut ? ' (some drops)' : ''}`,
-      () => fetchPlan(plan.id).then((whole) => step(whole, draft.startingFrom(whole), []))),
+    element('span', {}, link(`${plan.id} ${plan.name ?? ''}${plan.complete ? '' : ' PARTIAL'}${plan.allPartitions ? '' : ' (some partitions)'}`,
+      () => fetchPlan(plan.id).then((whole) => step(whole, draft.startingFrom(whole), []))), rules.get(plan.id)),
     plan.kind === 'score' ? 'score' : count(plan.k), length(plan.byRoad ? 'time' : space, plan.radius), factorText(plan.factor),
     !shown ? '' : plan.id === shown.id ? 'shown' : link('compare', async () => compareWith(await fetchPlan(plan.id))),
   ]));
   Object.assign($('older'), {hidden: !page.next, onclick: attempt(() => listArchive(page.next, plans))});
+  nameRules(plans, rules);
+}
+
+/** By a plan's id. */
+const ruleWords = new Map();
+
+/** The list does not state a plan's rules, so each plan is read once, in the background. A row that cannot be read stays as it is. */
+async function nameRules(plans, elements) {
+  for (const {id, k} of plans) {
+    if (!ruleWords.has(id) && k <= MAX_SITES_READ_FOR_RULES) ruleWords.set(id, getJson(`/v1/plans/${id}`).then(ruleTags, () => void ruleWords.delete(id)));
+    const tags = await ruleWords.get(id);
+    if (tags?.length) elements.get(id).textContent = ` (${tags.join(', ')})`;
+  }
+}
+
+async function listRoadMaps() {
+  const {maps} = await getJson('/v1/roads');
+  for (const {hash, names} of maps) if (names.length) roadMapNames.set(hash, names[0]);
+  $('road-maps').replaceChildren(...maps.flatMap(({hash, names}) => (names.length ? names : [hash])).map((value) => element('option', {value})));
+  showDraft();
 }
 
 /** Any what-if becomes the latest plan, so the nightly one is preferred, even if something else schedules it. */
@@ -171,7 +217,7 @@ async function followAddress() {
     if (plan) {
       address.plan = plan.id;
       draft.plan = isServed && from !== undefined ? await fetchPlan(from).catch(withoutQuestion) ?? plan : plan;
-      show(plan, isServed && compare !== undefined ? await fetchPlan(compare).catch(withoutComparison) : undefined);
+      show(plan, isServed && compare !== undefined ? await fetchPlan(compare).catch(withoutComparison) : carried.other);
       choose(plan.sites.find((it) => it.id === site));
     } else {
       await shade();
@@ -220,6 +266,10 @@ async function awaitWhatIf(running, question) {
   $('progress-bar').max = seconds || 1;
   drawProgress(bounds, seconds, measure);
   busy(true);
+  const startMillis = running.request?.askedAtMillis ?? Date.now();
+  const tick = () => Object.assign($('progress-bar'), {value: (Date.now() - startMillis) / 1000});
+  const ticker = setInterval(tick, PROGRESS_TICK_MS);
+  tick();
   $('progress').scrollIntoView({block: 'nearest'});
   try {
     const answer = question ? ask(question, onAccepted, onProgress) : follow(running.request, onProgress);
@@ -232,9 +282,11 @@ async function awaitWhatIf(running, question) {
     await step(plan, next, plan.sites.slice(0, pins).map((site) => site.id));
   } catch (failure) {
     if (failure.body?.plan) await listArchive();
-    failure.message = failure.message.replace(/Say --undated.*/, 'Say under “Dates” whether drops without a date count.');
+    failure.message = failure.message.replace(/Say --undated.*/, 'Say under “Dates” whether drops without a date count.')
+      .replace(/, such as \[a position[^\]]*]/, ', such as one').replace('with --off-map skip', 'by the box under “By road”');
     if (!cancelled || failure.status !== 410) throw failure;
   } finally {
+    clearInterval(ticker);
     busy(false);
   }
 }
@@ -318,6 +370,8 @@ async function connect() {
   $('tools').hidden = !chart;
   checkHealth();
   await followAddress();
+  // The field takes any name without the list.
+  if (space === 'geo') listRoadMaps().catch(() => {});
 }
 
 /** A page that is opened during an outage fills itself once that is over. */
@@ -347,6 +401,11 @@ $('site-search').oninput = ({target}) => {
   remember({search: target.value});
   showSites();
 };
+$('show-territories').onchange = attempt(({target}) => {
+  remember({territories: target.checked || undefined});
+  return showTerritories();
+});
+$('territory-file').onchange = attempt(showTerritories);
 $('unpin').onclick = () => {
   draft.pins.clear();
   showDraft();
@@ -371,6 +430,12 @@ $('sign-out').onclick = () => {
   sessionStorage.clear();
   location.reload();
 };
+$('print').onclick = () => print();
+showReport(carried.report ?? []);
+addEventListener('beforeprint', () => {
+  showReport(carried.report ?? [], Infinity);
+  copyMapForPaper(chart);
+});
 $('own-url').textContent = location.origin;
 addEventListener('hashchange', attempt(() => {
   [address, draft] = readAddress();

@@ -28,17 +28,18 @@ function pairsByDistance(before, after, {distance, firstAxisUnit}, reach) {
   return near.sort((a, b) => a.apart - b.apart).filter(({from, to}) => !taken.has(from) && !taken.has(to) && taken.add(from).add(to));
 }
 
-/** The pairs of sites that moved by over a tenth of the radius, the farthest first, and the sites that stayed, opened and closed. */
+/** The pairs of sites that were dragged, or moved by over a tenth of the radius, the farthest first, and the sites that stayed, opened and closed. */
 function movesBetween(before, after, pins) {
   const metric = after.space === 'geo' ? sphere : EUCLIDEAN;
   const reach = Math.min(straightRadius(before), straightRadius(after));
   const pairs = draggedPairs(before, after, pins);
+  const pairedById = pairs.length;
   const unpaired = (sites) => {
     const paired = new Set(pairs.flatMap(({from, to}) => [from, to]));
     return sites.filter((site) => !paired.has(site));
   };
   for (const pair of pairsByDistance(unpaired(before.sites), unpaired(after.sites), metric, reach)) pairs.push(pair);
-  const moved = pairs.map((pair) => ({...pair, apart: metric.distance(pair.from.at, pair.to.at)}))
-    .filter(({apart}) => apart > reach / 10).sort((a, b) => b.apart - a.apart);
+  const moved = pairs.map((pair, index) => ({...pair, apart: metric.distance(pair.from.at, pair.to.at), byHand: index < pairedById && pins.has(pair.to.id)}))
+    .filter(({apart, byHand}) => apart > (byHand ? 0 : reach / 10)).sort((a, b) => b.apart - a.apart);
   return {moved, stayed: pairs.length - moved.length, threshold: reach / 10, opened: unpaired(after.sites), closed: unpaired(before.sites)};
 }

@@ -51,11 +51,15 @@ function describePlan(plan, downloads, goTo) {
   $('show-farthest').onclick = () => goTo(plan.farthestDrop.at);
   $('notes').replaceChildren(...notes(plan).map((note) => element('li', {}, note)));
   $('warnings').replaceChildren(...warnings(plan).map(([style, text]) => element('p', {className: `banner ${style}`}, text)));
+  $('density-scope').textContent = plan.leftOut || plan.only ? ', with those that the plan leaves out' : '';
   $('fixed-key').hidden = !isGiven(plan, plan.sites[0]);
+  for (const fill of ['full', 'empty']) $(`${fill}-key`).hidden = !plan.sites.some((site) => fillOf(plan, site) === fill);
   $('suspect-key').hidden = suspects.length === 0;
   $('area-key').hidden = ringsOf(plan).length === 0;
   $('show-farthest').hidden = !plan.farthestDrop;
   $('downloads').replaceChildren(...Object.entries(downloads).map(([name, blob]) => link(name, async () => save(name, await blob()))));
+  // The command wrote it beside this page.
+  if (carried.density !== undefined && plan.question?.capacity) $('downloads').append(element('a', {href: 'assignment.csv', download: ''}, 'assignment.csv'));
 }
 
 function listChanges(plan, moves, goTo, rows = ROWS_AT_ONCE) {
@@ -77,6 +81,8 @@ function describeComparison(plan, other, moves, goTo) {
   $('comparison').hidden = $('other-key').hidden = !other;
   if (!other) return;
   const row = (name, figure) => [name, figure(plan), figure(other)];
+  // A report has both plans' figures on the same drops.
+  $('comparison-table').hidden = !$('report').hidden;
   fillTable('comparison-table', ['', titleOf(plan), titleOf(other)], [
     row('Depots', (it) => count(it.sites.length)),
     row('Radius', (it) => length(measureOf(it), it.radius)),
@@ -88,7 +94,7 @@ function describeComparison(plan, other, moves, goTo) {
     ...(plan.weight || other.weight ? [row('Greatest weight', (it) => (it.demand ? count(weightsOf(it).at(-1)) : '–'))] : []),
     row('Drops', (it) => count(it.drops) + (it.complete ? '' : ' (partial)')),
   ]);
-  $('comparison-note').textContent = `From plan ${other.id}: ${counted(moves.moved.length, 'depot')} moved by over ${length(plan.space, moves.threshold)}, ` +
+  $('comparison-note').textContent = `From plan ${other.id}: ${counted(moves.moved.length, 'depot')} moved ${moves.moved.some(({apart}) => apart <= moves.threshold) ? 'by hand or ' : ''}by over ${length(plan.space, moves.threshold)}, ` +
     `${count(moves.stayed)} stayed, ${count(moves.opened.length)} opened and ${count(moves.closed.length)} closed.`;
   listChanges(plan, moves, goTo);
 }

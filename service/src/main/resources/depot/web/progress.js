@@ -3,7 +3,6 @@
 /** Draws the drafts so far. A search for the fewest depots has two counts in place of the two lengths. */
 function drawProgress(drafts, seconds, space) {
   const last = drafts.at(-1);
-  $('progress-bar').value = last?.seconds ?? 0;
   $('progress-words').textContent = last
     ? `So far: ${figures({...last, space}).map((figure) => figure.join(' ').toLowerCase()).join(', ')}`
     : 'Waiting for the first draft…';

@@ -2,17 +2,21 @@
 // oxlint-disable no-unused-vars -- the page joins its scripts into one module, and others call these.
 
 /** These say what was to be found, and how one search went about it. */
-const FIELDS_OF_ONE_SEARCH = ['k', 'radius', 'score', 'seconds', 'factor', 'threads', 'oneRound', 'fresh', 'name', 'fixedCapacities'];
+const FIELDS_OF_ONE_SEARCH = ['k', 'radius', 'score', 'seconds', 'factor', 'threads', 'oneRound', 'fresh', 'name', 'fixedCapacities', 'basePlan', 'close'];
 
 /** These limit new depots, of which a score has none. */
-const FIELDS_OF_NEW_DEPOTS = ['fixed', 'sites', 'candidateCapacities', 'perCandidate', 'from', 'maxMoved', 'shortenTrips', 'epsilon'];
+const FIELDS_OF_NEW_DEPOTS = ['fixed', 'sites', 'candidateCapacities', 'perCandidate', 'from', 'maxMoved', 'shortenTrips', 'epsilon', 'minimise', 'depotCost', 'kmCost', 'candidateCosts'];
 
 const FORM_RULES = ['cover', 'leaveOut', 'capacity', 'only', 'since', 'until', 'months', 'undated', 'roads', 'offMap', 'allowPartial'];
 
 const KEPT_WORDS = {
   fixed: 'given depots', sites: 'candidate sites', within: 'area', exclude: 'excluded area', from: 'starting sites', maxMoved: 'limit on moves',
   shortenTrips: 'shorter trips', direction: 'direction of the drives', perCandidate: 'depots for each candidate',
+  minimise: 'least mean trip', depotCost: 'cost of a depot', kmCost: 'cost of a trip', candidateCosts: 'costs of the candidates',
 };
+
+/** A name of each of the cluster's road maps, by its hash, which is all that a plan states. */
+const roadMapNames = new Map();
 
 /** The values that a question has if it does not name the field. */
 const USUAL_VALUES = {epsilon: [0.1], direction: ['from'], sites: ['anywhere', 'drops']};
@@ -32,6 +36,7 @@ function fieldsOfPlan(plan) {
   const question = {only: plan.only, ...plan.question};
   return {
     ...Object.fromEntries(FORM_RULES.map((name) => [name, [question[name] ?? []].flat().join(', ')])),
+    roads: roadMapNames.get(question.roads) ?? question.roads ?? '',
     cover: question.cover === undefined ? '' : `${Number((100 * question.cover).toPrecision(15))}%`,
     offMap: question.offMap === 'skip', allowPartial: Boolean(question.allowPartial),
     goal: plan.kind === 'fewest' ? 'radius' : 'k', k: String(plan.k || plan.sites.length), sites: question.sites === 'drops' ? 'drops' : 'anywhere',

@@ -1,6 +1,7 @@
 // Figures in plain words. As everywhere in depot, a radius rounds up and a bound down.
 
 const MISPLACED_SHOWN = 3;
+const MILLIMETRE = 0.001;
 
 const count = (number) => number.toLocaleString('en-US');
 const counted = (number, noun) => `${count(number)} ${noun}${number === 1 ? '' : 's'}`;
@@ -20,13 +21,24 @@ const straightRadius = (plan) => (plan.roads ? 10 : 1) * plan.radius;
 function length(space, value, round = Math.ceil) {
   if (space === 'time') return value >= 60 ? `${rounded(value / 60, round)} min` : `${rounded(value, round)} s`;
   if (space !== 'geo') return rounded(value, round);
+  if (value < MILLIMETRE) return `${round(value / MILLIMETRE) * MILLIMETRE} m`;
   return value >= 1000 ? `${rounded(value / 1000, round)} km` : `${rounded(value, round)} m`;
 }
 
 const factorText = (factor) => (factor ? (Math.ceil(factor * 1000) / 1000).toFixed(3) : '–');
 
-/** The two figures that stand beside the radius, as [name, value]. */
+/** A mean trip or a cost. @param {object} plan @param {number} value @param {function} round @returns {string} */
+function amount(plan, value, round) {
+  if (plan.kind === 'mean') return length(measureOf(plan), value, round);
+  return value < 1000 ? rounded(value, round) : count(round(value));
+}
+
+/** The figures that stand beside the radius, as [name, value]. */
 function proof(plan) {
+  if (plan.objective) {
+    const {kind, value, lowerBound, factor} = plan.objective;
+    return [[kind === 'mean' ? 'Mean trip' : 'Cost', amount(plan, value, Math.ceil)], ['At least', amount(plan, lowerBound, Math.floor)], ['Factor', factorText(factor)]];
+  }
   if (plan.leastSites !== undefined) return [['New depots', count(plan.k)], ['At least', count(plan.leastSites)]];
   if (plan.lowerBound === undefined) return [];
   return [['Lower bound', length(measureOf(plan), plan.lowerBound, Math.floor)], ['Factor', factorText(plan.factor)]];
@@ -39,7 +51,16 @@ const weightsOf = (plan) => plan.sites.map((site) => site.weight ?? site.drops).
 
 function capacityWords({question, capacity}) {
   if (!question?.capacity) return 'none';
-  return question.fixedCapacities || question.candidateCapacities ? 'each its own' : count(capacity);
+  if (!question.fixedCapacities && !question.candidateCapacities) return count(capacity);
+  return capacity ? `its own, or else ${count(capacity)}` : 'each its own';
+}
+
+/** What sets a plan apart from a plain one of all the drops. */
+function ruleTags({question: asked = {}, cover, roads}) {
+  return Object.entries({
+    area: asked.within || asked.exclude, dates: asked.since || asked.until || asked.months || asked.undated === 'exclude',
+    cover, capacity: asked.capacity, 'some off the map': roads?.offMap,
+  }).filter(([, applies]) => applies).map(([tag]) => tag);
 }
 
 /** How the drops are shared among the sites, and how far they are from them, as [name, value]. */
@@ -79,6 +100,10 @@ function headline(plan) {
     return `${reach} Reaching ${length(measureOf(plan), plan.question.radius)} takes at least ${counted(plan.leastSites, 'new depot')}` +
       `${rulesOf(plan) && ` in any plan${rulesOf(plan)}`}; this has ${count(plan.k)}.`;
   }
+  if (plan.objective) {
+    return `${reach} The ${plan.kind === 'mean' ? 'mean trip' : 'cost'} is ${amount(plan, plan.objective.value, Math.ceil)}, ` +
+      `and no plan${rulesOf(plan)}${plan.question?.radius ? ' that keeps to the longest trip asked for' : ''} has less than ${amount(plan, plan.objective.lowerBound, Math.floor)}.`;
+  }
   if (!plan.lowerBound) return reach;
   return `${reach} No plan${rulesOf(plan)} can do better than ${length(measureOf(plan), plan.lowerBound, Math.floor)}, ` +
     `so this is within ${(Math.ceil((plan.factor - 1) * 1000) / 10).toFixed(1)}% of the best${rulesOf(plan) && ' such plan'}.`;
@@ -87,7 +112,7 @@ function headline(plan) {
 function notes(plan) {
   const lines = [`Covers ${counted(plan.partitions.length, 'partition')}, as of ${new Date(plan.issuedAt).toLocaleString('en-US', {dateStyle: 'medium', timeStyle: 'long'})}.`];
   if (plan.cover?.beyond.drops && plan.weight) lines.push(`The drops ${plan.question?.capacity ? 'without a depot' : 'beyond the radius'} weigh ${count(plan.cover.beyond.weight)} of ${count(plan.weight)}.`);
-  if (plan.question?.capacity) lines.push(`No depot serves more than ${plan.question.fixedCapacities || plan.question.candidateCapacities ? 'its capacity' : `${plan.weight ? 'a weight of ' : ''}${count(plan.capacity)}`}, so a drop may not go to its nearest. See assignment.csv.`);
+  if (plan.question?.capacity) lines.push(`No depot serves more than ${plan.question.fixedCapacities || plan.question.candidateCapacities ? `its capacity${plan.capacity ? `, which is ${count(plan.capacity)} unless it has its own` : ''}` : `${plan.weight ? 'a weight of ' : ''}${count(plan.capacity)}`}, so a drop may not go to its nearest. See assignment.csv.`);
   if ((plan.cover || plan.question?.capacity) && plan.factor) lines.push('The factor is proved, but none was guaranteed beforehand.');
   if (plan.roads) lines.push(`Drive times ${plan.roads.direction} the depots are exact for the map: one way, without traffic or turn bans.`);
   if (plan.roads?.credit) lines.push(`Roads ${plan.roads.credit}.`);
@@ -146,6 +171,8 @@ function siteWords(plan, site) {
       `${site.nearestDrop === undefined ? 'up' : `from ${length(measureOf(plan), site.nearestDrop)}`} to ${length(measureOf(plan), site.radius)} away.`);
   }
   if (site.weight) lines.push(`They weigh ${count(site.weight)}.`);
+  const capacity = capacityOf(plan, site);
+  if (capacity) lines.push(`That is ${Math.floor(100 * demandOf(site) / capacity)}% of its capacity of ${count(capacity)}.`);
   const beyond = plan.cover?.beyond.sites.find((near) => plan.sites[near.site].id === site.id);
   if (beyond) lines.push(`${count(beyond.drops)} of them ${beyond.drops === 1 ? 'is' : 'are'} beyond the radius of ${length(measureOf(plan), plan.radius)}, which is its circle.`);
   return lines;

@@ -2,11 +2,13 @@ package depot.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.cli.local.NodeProcesses;
 import depot.cluster.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 
 /// Runs scripts as a user would, with the repository in `$ROOT`.
@@ -21,7 +23,9 @@ public record Shell(Path directory, Map<String, String> variables) {
   /// The same for a script that runs a command with a long timeout of its own.
   public String run(String script, Duration timeout) throws IOException, InterruptedException {
     Path output = Files.createTempFile(directory, "output", ".txt");
-    var builder = new ProcessBuilder("bash", "-e", "-o", "pipefail", "-c", script);
+    var builder =
+        new ProcessBuilder(
+            NodeProcesses.inOwnSession(List.of("bash", "-e", "-o", "pipefail", "-c", script)));
     builder.environment().putAll(variables);
     builder.environment().put("ROOT", ROOT.toString());
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));

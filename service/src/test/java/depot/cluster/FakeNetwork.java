@@ -30,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
@@ -94,9 +95,14 @@ public final class FakeNetwork implements ClusterMap {
   }
 
   public FakeNetwork(int nodes, int partitions, int zones, int planners) {
+    this(nodes, partitions, zones, planners, _ -> "nowhere");
+  }
+
+  public FakeNetwork(
+      int nodes, int partitions, int zones, int planners, IntFunction<String> hosts) {
     this.members =
         IntStream.range(0, nodes)
-            .mapToObj(i -> numbered(i, i < planners).inZone("z" + i % zones))
+            .mapToObj(i -> numbered(i, i < planners, hosts.apply(i)).inZone("z" + i % zones))
             .toList();
     this.partitions = partitions;
   }
@@ -218,10 +224,10 @@ public final class FakeNetwork implements ClusterMap {
     }
   }
 
-  private static Member numbered(int number, boolean planner) {
+  private static Member numbered(int number, boolean planner, String host) {
     List<NodeRole> roles =
         planner ? List.of(NodeRole.DATA, NodeRole.PLANNER) : List.of(NodeRole.DATA);
-    return new Member("n" + number, "nowhere", 1, 2, "m" + number, roles, List.of());
+    return new Member("n" + number, host, 1, 2, "m" + number, roles, List.of());
   }
 
   @Override

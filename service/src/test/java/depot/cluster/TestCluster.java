@@ -77,12 +77,13 @@ public final class TestCluster implements AutoCloseable {
         .toList();
   }
 
-  /// Runs any `depot` command to its end.
+  /// Runs any `depot` command to its end. In the test's session, all its commands together would
+  /// get the share of the processor that one node has. See journal/bugs/starved-commands.md.
   public static Run depot(String... arguments) throws IOException {
     Path out = Files.createTempFile("depot", ".out");
     Path err = Files.createTempFile("depot", ".err");
     Process process =
-        new ProcessBuilder(command(arguments))
+        new ProcessBuilder(NodeProcesses.inOwnSession(command(arguments)))
             .redirectOutput(out.toFile())
             .redirectError(err.toFile())
             .start();

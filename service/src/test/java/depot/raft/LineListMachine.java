@@ -42,6 +42,9 @@ public final class LineListMachine implements StateMachine {
   /// Is called when a checkpoint that was copied from a peer is compared with the own version.
   volatile Runnable whileACopyIsRead = () -> {};
 
+  /// Is called outside the lock, and may block.
+  volatile Runnable beforeApply = () -> {};
+
   /// Whether each line makes a version, as a batch does. The catalog has no versions.
   volatile boolean versioned = true;
 
@@ -84,7 +87,12 @@ public final class LineListMachine implements StateMachine {
 
   /// Keeps the text up to the first space, and replies with the number of lines.
   @Override
-  public synchronized byte[] apply(byte[] command) throws IOException {
+  public byte[] apply(byte[] command) throws IOException {
+    beforeApply.run();
+    return applyNow(command);
+  }
+
+  private synchronized byte[] applyNow(byte[] command) throws IOException {
     if (failing) {
       throw new IOException("No space left on device");
     }

@@ -22,8 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /// A one-way TCP relay that can be cut, for the calls of one node to another.
 public final class TcpRelay implements AutoCloseable {
-  private final ServerSocket serverSocket =
-      new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  private final ServerSocket serverSocket;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final AtomicReference<@Nullable String> toDamage = new AtomicReference<>();
   private volatile boolean cut;
@@ -32,6 +31,11 @@ public final class TcpRelay implements AutoCloseable {
   volatile Duration latency = Duration.ZERO;
 
   public TcpRelay(Supplier<InetSocketAddress> destination) throws IOException {
+    this(0, destination);
+  }
+
+  public TcpRelay(int port, Supplier<InetSocketAddress> destination) throws IOException {
+    serverSocket = new ServerSocket(port, 50, InetAddress.getLoopbackAddress());
     Thread.startVirtualThread(() -> {
       while (!serverSocket.isClosed()) {
         relay(destination);

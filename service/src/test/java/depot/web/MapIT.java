@@ -362,6 +362,12 @@ class MapIT {
     Path drops = Files.writeString(directory.resolve("0.csv"), "x,y\n0,0\n6,0\n6,0\n3,0\n");
     TestCluster.succeed(
         "plan", drops.toString(), "-k=1", "--seconds=0", "--sites=drops", "--out=" + directory);
+    Path limited = directory.resolve("limited");
+    TestCluster.succeed(
+        "plan", drops.toString(), "-k=2", "--seconds=0", "--capacity=2", "--out=" + limited);
+    browse(
+        limited.resolve(MapPage.FILE_NAME).toUri().toString(),
+        page -> assertThat(page.locator("#downloads a")).hasAttribute("href", "assignment.csv"));
     browse(
         directory.resolve(MapPage.FILE_NAME).toUri().toString(),
         page -> {

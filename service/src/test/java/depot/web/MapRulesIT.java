@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
@@ -30,12 +31,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /// The map asks again by the shown plan's rules, and says only what is true under them.
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class MapRulesIT {
-  private static final List<String> OF_ONE_SEARCH = List.of("k", "seconds");
+  private static final List<String> OF_ONE_SEARCH = List.of("k", "seconds", "basePlan");
   private static final List<String> OF_THE_DEPOTS =
       List.of(
           "k",
@@ -109,6 +111,8 @@ class MapRulesIT {
         page -> {
           JsonNode next = answerTo(page, first, () -> ask(page, 3, 0));
           assertThat(question(next, OF_ONE_SEARCH)).isEqualTo(question(first, OF_ONE_SEARCH));
+          assertThat(next.at("/question/basePlan"))
+              .isEqualTo(rules.contains("'from'") ? MissingNode.getInstance() : first.path("id"));
 
           page.goBack();
           if (!rules.contains("'fixed'")) {
@@ -160,6 +164,7 @@ class MapRulesIT {
           page.reload();
           JsonNode next = answerTo(page, score, () -> ask(page, 2, 0));
           assertThat(question(next, OF_ONE_SEARCH)).isEqualTo(question(first, OF_ONE_SEARCH));
+          assertThat(next.at("/question/basePlan")).isEqualTo(first.path("id"));
         });
   }
 
@@ -219,7 +224,8 @@ class MapRulesIT {
               .getByText(Pattern.compile("^" + older.path("id") + " "))
               .click();
           JsonNode next = answerTo(page, older, () -> page.locator("#ask").click());
-          assertThat(question(next, List.of())).isEqualTo(question(older, List.of()));
+          assertThat(question(next, List.of("basePlan"))).isEqualTo(question(older, List.of()));
+          assertThat(next.at("/question/basePlan")).isEqualTo(older.path("id"));
         });
   }
 
@@ -410,6 +416,46 @@ class MapRulesIT {
               route -> route.fulfill(new Route.FulfillOptions().setStatus(502)),
               new Page.RouteOptions().setTimes(1));
           assertThat(answerTo(page, first, () -> ask(page, 2, 0)).path("sites")).hasSize(2);
+        });
+  }
+
+  @Test
+  void theArchiveNamesEachPlansRulesAndTheFormItsRoadMap() throws IOException {
+    plan("'k': 1, 'seconds': 0, 'since': '2026-04-02'");
+    plan(
+        "'k': 2, 'seconds': 0, 'capacity': 60, 'cover': 0.9, 'fixed': [[42.5, 1.5]], 'fixedCapacities': [5]");
+    visit(
+        plan("'k': 1, 'seconds': 0, 'roads': 'square'"),
+        "",
+        page -> {
+          assertThat(page.locator("[name=roads]")).hasValue("square");
+          assertThat(page.locator("#road-maps option")).hasAttribute("value", "square");
+          assertThat(page.locator("#archive tr").nth(2)).containsText("(cover, capacity)");
+          assertThat(page.locator("#archive tr").nth(3)).containsText("(dates)");
+          page.locator("#archive tr").nth(2).locator("button").first().click();
+          assertThat(page.locator("#notes")).containsText("which is 60 unless it has its own");
+          page.locator("#archive tr").nth(3).locator("button").first().click();
+          assertThat(page.locator("#density-key")).containsText("those that the plan leaves out");
+          page.setViewportSize(390, 800);
+          MapIT.screenshot(page, get("/v1/plans?limit=3").at("/plans/2/id").asInt(), "banners");
+          assertThat(Objects.requireNonNull(page.locator("#warnings").boundingBox()).height)
+              .isLessThan(60);
+        });
+  }
+
+  @Test
+  void aNewLengthOfTimeReplacesThePlansDates() throws IOException {
+    JsonNode first = plan("'k': 1, 'seconds': 0, 'last': '600mo'");
+    visit(
+        first,
+        "",
+        page -> {
+          page.getByText("Dates", new Page.GetByTextOptions().setExact(true)).click();
+          page.locator("[name=last]").fill("500mo");
+          assertThat(page.locator("[name=since]")).hasValue("");
+          JsonNode next = answerTo(page, first, () -> ask(page, 1, 0));
+          assertThat(next.at("/question/since").asString())
+              .isGreaterThan(first.at("/question/since").asString());
         });
   }
 

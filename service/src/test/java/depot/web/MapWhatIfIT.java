@@ -11,6 +11,7 @@ import depot.cluster.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -90,7 +91,7 @@ class MapWhatIfIT {
           assertThat(page.locator("#headline"))
               .containsText("No plan that keeps the 1 given depot with new depots only at drops");
           assertThat(page.locator("#archive tr").first()).containsText("New depots");
-          assertThat(page.locator("#archive tr").nth(1)).containsText("2 (some drops)");
+          assertThat(page.locator("#archive tr").nth(1)).containsText("2 (area)");
           assertThat(page.locator("#warnings")).isEmpty();
         },
         kept,
@@ -260,6 +261,42 @@ class MapWhatIfIT {
               .containsText(
                   "since 2026-01-01, until 2026-12-31, in the months 11, 12, and those without a date");
         });
+  }
+
+  @Test
+  void aPageWithNoLatestPlanPointsToTheArchive() throws IOException {
+    visit(
+        "",
+        page -> assertThat(page.locator("#no-plan")).containsText("Open one from the archive"),
+        score("[40.7, -74]"));
+  }
+
+  @Test
+  void aDepotThatWasDraggedALittleHasMovedAndNoLengthIsBelowAMillimetre() throws IOException {
+    visit(
+        "#plan=2&compare=1&pins=0&site=1",
+        page -> {
+          assertThat(page.locator("#comparison-note")).containsText("1 depot moved by hand or by");
+          assertThat(page.locator(".maplibregl-popup")).containsText("from 0.001 m");
+        },
+        score(depot(0, "40.7", -74) + "," + depot(1, "34.00000000001", -118)),
+        score(depot(0, "40.701", -74) + "," + depot(1, "34.00000000001", -118)));
+  }
+
+  @Test
+  void theProgressBarMovesBeforeAnyDraft() throws IOException {
+    visit(
+        "",
+        page -> {
+          page.route(Pattern.compile("/v1/requests/"), _ -> {});
+          ask(page, 2, 60);
+          page.waitForFunction("() => document.getElementById('progress-bar').value > 0.5");
+          assertThat(page.locator("#progress-words")).containsText("Waiting for the first draft");
+        });
+  }
+
+  private static String depot(int id, String lat, int lon) {
+    return "{\"id\": \"%s\", \"lat\": %s, \"lon\": %s}".formatted(id, lat, lon);
   }
 
   private static String score(String sites) {

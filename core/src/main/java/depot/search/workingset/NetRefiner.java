@@ -6,6 +6,7 @@ import depot.geometry.Points;
 import depot.search.NetSource;
 import depot.search.Problem;
 import depot.search.schedule.AsyncCall;
+import depot.search.schedule.FetchOrder;
 import depot.search.schedule.Scheduler;
 import depot.search.schedule.SiteSchedule;
 import java.util.NavigableMap;
@@ -151,10 +152,24 @@ public final class NetRefiner<T> {
 
   private void requestForBound(int cells, double radius) {
     double error = NetSizes.minErrorForBound(radius);
+    boolean first = requests.isEmpty();
     requests.put(
         cells,
-        scheduler.start(
-            () -> indexer.index(workingSet.fetch(error, cells, scheduler).points(), radius)));
+        scheduler.start(() -> {
+          int allowed = first ? cells : inTurn(cells);
+          return indexer.index(workingSet.fetch(error, allowed, scheduler).points(), radius);
+        }));
+  }
+
+  /// Waits for a net's turn in the [FetchOrder], unless a cached one is nearly as fine.
+  ///
+  /// @return the budget, or that of the cached net if the search has ended meanwhile
+  private int inTurn(int cells) {
+    int cached = workingSet.cachedCells();
+    return !NetSizes.isMuchFiner(cells, cached)
+            || workingSet.order().awaitTurn(FetchOrder.Summary.FINE_NET, scheduler)
+        ? cells
+        : Math.max(1, cached);
   }
 
   /// Each net is requested as soon as the one before has arrived, while that is being indexed.
@@ -162,8 +177,9 @@ public final class NetRefiner<T> {
       int cells, int maxCells, int depots, double radius, SiteSchedule schedule) {
     Callable<T> fetch =
         () -> {
+          int allowed = cells == NetSizes.coarse(depots) ? cells : inTurn(cells);
           DoublePredicate arrivesInTime = schedule.timeFetch();
-          NetSource.Coreset net = workingSet.fetch(0, cells, scheduler);
+          NetSource.Coreset net = workingSet.fetch(0, allowed, scheduler);
           double limit = maxCells * NetSizes.usefulShare(net.points(), depots, scheduler);
           NetSizes.nextForSites(net, cells, limit, workingSet.cachedCells())
               .filter(next -> arrivesInTime.test((double) next / net.points().size()))

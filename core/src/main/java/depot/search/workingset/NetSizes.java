@@ -110,6 +110,12 @@ public final class NetSizes {
             MAX_RASTER_COARSE_NETS * coarse(k), Math.max(cachedCells, coarseNets * coarse(k))));
   }
 
+  /// The net at whose border the same programme gets the outermost drops. Their query names every
+  /// cell of that border to every node.
+  public static int forRim(int k) {
+    return forBound((double) MAX_PRICED_COARSE_NETS * coarse(k));
+  }
+
   /// For the same programme in a long search. This net is not cached.
   public static int finestForRaster(int k, long heapBytes) {
     return (int)
@@ -137,6 +143,10 @@ public final class NetSizes {
 
   static boolean isWorthFetchingForBound(int cells, int previous) {
     return cells > previous && cells >= Math.min(MIN_BOUND_GROWTH * previous, MAX_BOUND_CELLS);
+  }
+
+  static boolean isMuchFiner(int cells, int previous) {
+    return cells > MIN_GROWTH * previous;
   }
 
   /// The finest net of a search for sites.

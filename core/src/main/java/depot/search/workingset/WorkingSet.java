@@ -2,10 +2,12 @@ package depot.search.workingset;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.search.HoleMap;
 import depot.search.HoleSource;
 import depot.search.HullSource;
 import depot.search.NetSource;
 import depot.search.schedule.AsyncCall;
+import depot.search.schedule.FetchOrder;
 import depot.search.schedule.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -27,6 +29,7 @@ public final class WorkingSet implements AutoCloseable {
   private final NetSource nets;
   private final HoleSource holes;
   private final Deque<Points> added = new ArrayDeque<>();
+  private final FetchOrder order = new FetchOrder();
   private int addedDrops;
   private volatile boolean closed;
 
@@ -63,6 +66,10 @@ public final class WorkingSet implements AutoCloseable {
     return holes;
   }
 
+  public FetchOrder order() {
+    return order;
+  }
+
   /// See [NetSource#cachedCells].
   public int cachedCells() {
     return nets.cachedCells();
@@ -78,10 +85,33 @@ public final class WorkingSet implements AutoCloseable {
     return nets.fetchOnce(cells, abandoned);
   }
 
+  /// Starts a [HoleSource#fetch], in its turn.
+  ///
+  /// @param isFirst whether the search has no map meanwhile, so that fine nets should wait
+  public AsyncCall<Optional<HoleMap>> fetchHoles(
+      Points guide, double diagonal, boolean isFirst, Scheduler scheduler) {
+    if (isFirst) {
+      order.expect(FetchOrder.Summary.HOLES);
+    }
+    return scheduler.start(() -> {
+      try {
+        return order.awaitTurn(FetchOrder.Summary.HOLES, scheduler)
+            ? holes.fetch(guide, diagonal, scheduler::isOver)
+            : Optional.empty();
+      } finally {
+        order.settled(FetchOrder.Summary.HOLES);
+      }
+    });
+  }
+
   /// Starts to fetch the [NetSource#outermost] drops for the first net of a solid volume.
   public AsyncCall<Points> fetchOutermost(int k, Scheduler scheduler) {
-    return scheduler.start(
-        () -> nets.outermost(fetch(0, NetSizes.firstForSolidVolume(k), scheduler)));
+    return fetchOutermostOfNet(NetSizes.firstForSolidVolume(k), scheduler);
+  }
+
+  /// The same for the net of a budget.
+  public AsyncCall<Points> fetchOutermostOfNet(int cells, Scheduler scheduler) {
+    return scheduler.start(() -> nets.outermost(fetch(0, cells, scheduler)));
   }
 
   NetSource.Coreset fetch(double error, int cells, Scheduler scheduler) {

@@ -61,7 +61,15 @@ public final class PlanningTargets {
     var cut = Coverage.of(new Coverage.Entry(0, 1, 2));
     var help =
         new HelpCalls.Start(
-            "a", "n0", poll.question().json(), 3, cut, 0, SearchFocus.BOUND, new Times(1.5, 2));
+            "a",
+            "n0",
+            poll.question().json(),
+            3,
+            cut,
+            0,
+            SearchFocus.BOUND,
+            true,
+            new Times(1.5, 2));
     var news = new HelpCalls.News(HelpCalls.State.AUDITED, 2, update());
     Stream<byte[]> replies =
         Stream.<RequestState>of(

@@ -1,20 +1,26 @@
 package depot.lab.benchmark;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
 import depot.cli.plans.Share;
 import depot.cli.plans.ShareFile;
-import depot.geometry.Drops;
 import depot.plan.Plan;
 import depot.plan.ShardId;
+import depot.verify.OrderedDrops;
 import depot.verify.Verifier;
 import depot.workload.TrafficGenerator;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
@@ -28,7 +34,8 @@ import picocli.CommandLine.ParentCommand;
     description = "Makes one share of the drops again, and holds every recorded plan against it.",
     mixinStandardHelpOptions = true)
 final class FleetShareCommand implements Callable<Integer> {
-  private record PlanCheck(Plan plan, Map<ShardId, Long> versions, Verifier verifier) {}
+  private record PlanCheck(
+      Plan plan, Map<ShardId, Long> versions, Verifier verifier, ByteArrayOutputStream border) {}
 
   @ParentCommand private FleetCommand fleet = new FleetCommand();
 
@@ -47,44 +54,66 @@ final class FleetShareCommand implements Callable<Integer> {
         IntStream.range(0, drops.workload().partitions()).boxed().collect(toSet());
     var reading = new ShareFile.Reading(drops.toString(), partitions, 0, 0);
     List<Plan> plans = fleet.plans();
-    long maxDiscBytes = Runtime.getRuntime().maxMemory() / 2 / Math.max(1, plans.size());
+    long withDiscs = plans.stream().filter(it -> !it.certificate().discs().isEmpty()).count();
+    long maxDiscBytes = Runtime.getRuntime().maxMemory() / 2 / Math.max(1, withDiscs);
     List<PlanCheck> checks =
         plans.stream()
             .map(it ->
-                new PlanCheck(it, FleetCommand.versionsOf(it), new Verifier(it, maxDiscBytes)))
+                new PlanCheck(
+                    it,
+                    FleetCommand.versionsOf(it),
+                    new Verifier(it, maxDiscBytes),
+                    new ByteArrayOutputStream()))
             .toList();
-    feed(drops, share, checks);
     long bytes = 0;
-    for (PlanCheck check : checks) {
-      ShareFile.Pass laterPasses =
-          (_, isFirst) -> {
-            if (!isFirst) {
-              feed(drops, share, List.of(check));
-            }
-            return reading;
-          };
-      Path directory = out.resolve(Long.toString(check.plan().id()));
-      bytes +=
-          Files.size(
-              ShareFile.write(check.plan(), share, check.verifier(), laterPasses, directory));
+    int passes = 0;
+    for (; !checks.isEmpty(); passes++) {
+      feed(drops, share, checks);
+      var unfinished = new ArrayList<PlanCheck>();
+      for (PlanCheck check : checks) {
+        if (check.verifier().writeBorderDrops(new DataOutputStream(check.border()))) {
+          unfinished.add(check);
+        } else {
+          bytes += Files.size(write(check, share, reading));
+        }
+      }
+      checks = unfinished;
     }
     System.out.printf(
-        "share %s of %d plans: %,d bytes in %.1f s%n",
-        share, plans.size(), bytes, (System.nanoTime() - startNanos) / 1e9);
+        "share %s of %d plans, in %d passes: %,d bytes in %.1f s%n",
+        share, plans.size(), passes, bytes, (System.nanoTime() - startNanos) / 1e9);
     return 0;
   }
 
+  private Path write(PlanCheck check, Share share, ShareFile.Reading reading) throws IOException {
+    ShareFile.BorderDrops written =
+        file -> {
+          check.border().writeTo(file);
+          return reading;
+        };
+    Path directory = out.resolve(Long.toString(check.plan().id()));
+    return ShareFile.writeAfter(written, check.plan(), share, check.verifier(), directory);
+  }
+
+  /// The partitions come in turn, so that the discs keep the drops of only one at a time.
+  ///
   /// A partition's small batches go to the share with its first chunk, which has drops near them.
   private void feed(FleetDrops drops, Share share, List<PlanCheck> checks) throws IOException {
     List<FleetDrops.Chunk> chunks = drops.chunksOf(share);
     Path shortfall = fleet.shortfallFile(share);
     int saved =
         Files.exists(shortfall) ? Integer.parseInt(Files.readString(shortfall)) : chunks.size();
-    chunks.subList(0, saved).parallelStream()
-        .forEach(chunk -> {
-          Drops rows = drops.of(chunk);
-          checks.forEach(check -> check.verifier().accept(chunk.partition(), rows));
-        });
+    Map<Integer, List<FleetDrops.Chunk>> byPartition =
+        chunks.stream()
+            .limit(saved)
+            .collect(groupingBy(FleetDrops.Chunk::partition, TreeMap::new, toList()));
+    for (List<FleetDrops.Chunk> ofPartition : byPartition.values()) {
+      ofPartition.parallelStream()
+          .forEach(chunk -> {
+            OrderedDrops rows = OrderedDrops.of(drops.of(chunk));
+            checks.forEach(check -> check.verifier().accept(chunk.partition(), rows));
+          });
+    }
     Set<Integer> own =
         chunks.stream()
             .filter(chunk -> chunk.number() == 0)
@@ -94,7 +123,7 @@ final class FleetShareCommand implements Callable<Integer> {
       TrafficGenerator traffic = fleet.trafficOf(log);
       for (TrafficLog.Batch batch : TrafficLog.read(log)) {
         if (batch.isSaved() && own.contains(batch.partition())) {
-          Drops rows = drops.arriving(batch.places(traffic));
+          OrderedDrops rows = OrderedDrops.of(drops.arriving(batch.places(traffic)));
           checks.stream()
               .filter(check -> FleetCommand.covers(check.versions(), batch))
               .forEach(check -> check.verifier().accept(batch.partition(), rows));

@@ -4,10 +4,12 @@ import depot.formats.BadInputException;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Weights;
+import depot.plan.BasePlan;
 import depot.plan.ByRoad;
 import depot.plan.Capacity;
 import depot.plan.Demand;
 import depot.plan.Distances;
+import depot.plan.Goal;
 import depot.plan.MisplacedDepot;
 import depot.plan.OpenLoad;
 import depot.plan.PartialCover;
@@ -76,8 +78,16 @@ public final class PlanSummaryText {
                   count(movement.moved(), "site"),
                   movement.fromPlan() == 0
                       ? "from those given"
-                      : "since plan " + movement.fromPlan(),
+                      : (plan.base() == null ? "since plan " : "from the base plan ")
+                          + movement.fromPlan(),
                   radius(plan.space(), movement.farthestDistance())));
+    }
+    BasePlan base = plan.base();
+    if (base != null && !base.closed().isEmpty()) {
+      lines.add(
+          "  closed       %s, with no site within %s; the bound allows sites there"
+              .formatted(
+                  count(base.closed().size(), "site"), radius(plan.space(), base.clearance())));
     }
     if (service != null) {
       lines.addAll(service(plan, service));
@@ -86,7 +96,9 @@ public final class PlanSummaryText {
       String reason =
           plan.radius() == 0
               ? ", since more would not shorten the radius"
-              : plan.question().maxMoved() < plan.k() ? ", under the limit on moves" : "";
+              : plan.question().kind() == Question.Kind.COST
+                  ? ", since more would not pay"
+                  : plan.question().maxMoved() < plan.k() ? ", under the limit on moves" : "";
       lines.add("  sites        fewer than the %s asked for%s".formatted(number(plan.k()), reason));
     }
     lines.addAll(suspects(plan));
@@ -101,6 +113,10 @@ public final class PlanSummaryText {
             .formatted(
                 count(plan.coverage().drops(), "drop"),
                 count(plan.coverage().partitions().size(), "partition")));
+    if (plan.objective().isPresent()) {
+      lines.addAll(ObjectiveText.curve(plan.forEachK()));
+      return lines;
+    }
     lines.add(
         CURVE_ROW.formatted(
             "k", "radius", "lower bound", "factor", "median distance", "greatest demand"));
@@ -243,11 +259,15 @@ public final class PlanSummaryText {
   }
 
   /// The plans for which a lower bound holds.
-  private static String restrictions(Plan plan) {
+  static String restrictions(Plan plan) {
     return (plan.question().siting() instanceof Siting.Among
             ? " among the candidates"
             : atDrops(plan))
-        + (plan.fixedSites() == 0 ? "" : " with the fixed depots");
+        + (plan.fixedSites() == 0 ? "" : " with the fixed depots")
+        + (plan.question().goal() instanceof Goal.LeastTotal goal
+                && Double.isFinite(goal.longestTrip())
+            ? " that keeps within " + bound(plan, goal.longestTrip())
+            : "");
   }
 
   private static String sites(Plan plan) {
@@ -280,6 +300,7 @@ public final class PlanSummaryText {
                       bound(plan, plan.question().radius()),
                       rows));
       case SCORE -> List.of();
+      case MEAN, COST -> ObjectiveText.lines(plan);
     };
   }
 
@@ -402,11 +423,11 @@ public final class PlanSummaryText {
     return length(Measure.of(plan), distance, RoundingMode.DOWN);
   }
 
-  private static String length(Measure measure, double distance, RoundingMode mode) {
+  static String length(Measure measure, double distance, RoundingMode mode) {
     return shorten(distance / measure.unitSize(distance), mode) + measure.suffix(distance);
   }
 
-  private static String shorten(double value, RoundingMode mode) {
+  static String shorten(double value, RoundingMode mode) {
     return Double.isFinite(value)
         ? BigDecimal.valueOf(value).round(new MathContext(DIGITS, mode)).toString()
         : "unknown";

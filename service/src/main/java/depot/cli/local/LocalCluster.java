@@ -221,7 +221,7 @@ public final class LocalCluster {
       var founding = new FoundingClient(connection);
       while (true) {
         Optional<Obstacle> obstacle =
-            foundIfNew(home, founding).or(() -> obstacle(connection, clusterFile));
+            foundIfNew(home, clusterFile, founding).or(() -> obstacle(connection, clusterFile));
         if (obstacle.isEmpty()) {
           return;
         }
@@ -260,23 +260,46 @@ public final class LocalCluster {
   }
 
   /// Takes a step towards founding the cluster of a new directory. Empty once there is one.
-  private static Optional<Obstacle> foundIfNew(Path home, FoundingClient founding)
-      throws IOException {
+  private static Optional<Obstacle> foundIfNew(
+      Path home, ClusterFile clusterFile, FoundingClient founding) throws IOException {
     Path mark = home.resolve(UNFOUNDED_FILE);
     if (!Files.exists(mark)) {
       return Optional.empty();
     }
+    // Until then a port may be another cluster's, whose seeds must not get this order.
+    Optional<ClusterFile.Entry> starting =
+        clusterFile.nodes().stream().filter(node -> !NodeProcesses.hasListened(node)).findFirst();
+    if (starting.isPresent()) {
+      return Optional.of(new Obstacle(false, starting.get().id() + " does not listen yet"));
+    }
+    Optional<String> identity;
     try {
-      if (founding.step().isEmpty()) {
-        return Optional.of(new Obstacle(false, "the seeds are founding the cluster"));
-      }
+      identity = founding.step();
     } catch (IOException failure) {
       if (!(failure instanceof ClusterException refusal && refusal.problem().has("identity"))) {
         return Optional.of(new Obstacle(false, String.valueOf(failure.getMessage())));
       }
+      identity = Optional.of(refusal.problem().get("identity").asString());
     }
-    Files.delete(mark);
-    return Optional.empty();
+    if (identity.isEmpty()) {
+      return Optional.of(new Obstacle(false, founding.waitingFor()));
+    }
+    Optional<Obstacle> stranger = stranger(identity.get(), clusterFile);
+    if (stranger.isEmpty()) {
+      Files.delete(mark);
+    }
+    return stranger;
+  }
+
+  /// Another cluster may have taken a port after it was found free. The node that lost it will
+  /// exit.
+  private static Optional<Obstacle> stranger(String identity, ClusterFile clusterFile) {
+    return clusterFile.nodes().stream()
+            .anyMatch(node -> NodeSettings.holdsCluster(Path.of(node.dir()), identity))
+        ? Optional.empty()
+        : Optional.of(
+            new Obstacle(
+                false, "another cluster, %s, answers at a node's port".formatted(identity)));
   }
 
   /// What keeps the cluster from being healthy, if anything does.
@@ -287,6 +310,10 @@ public final class LocalCluster {
       status = ClusterStatus.fetch(connection);
     } catch (IOException silent) {
       return Optional.of(new Obstacle(false, String.valueOf(silent.getMessage())));
+    }
+    Optional<Obstacle> stranger = stranger(status.identity(), clusterFile);
+    if (stranger.isPresent()) {
+      return stranger;
     }
     boolean joined = status.nodes().size() + status.removed().size() >= clusterFile.nodes().size();
     long ready = status.nodes().stream().filter(node -> node.state().equals("ready")).count();

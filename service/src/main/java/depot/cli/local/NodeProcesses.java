@@ -24,15 +24,20 @@ public final class NodeProcesses {
 
   private NodeProcesses() {}
 
-  /// Starts a node in a session of its own where the system allows, so it outlives the terminal.
-  public static Process start(ClusterFile.Entry node) throws IOException {
-    var command = new ArrayList<>(node.command());
+  /// The command, in a session of its own where the system allows. It then outlives the terminal,
+  /// and Linux gives it as much of the processor as any other session.
+  public static List<String> inOwnSession(List<String> command) {
+    var prefixed = new ArrayList<>(command);
     Stream.of("/usr/bin/setsid", "/bin/setsid")
         .filter(path -> Files.isExecutable(Path.of(path)))
         .findFirst()
-        .ifPresent(command::addFirst);
+        .ifPresent(prefixed::addFirst);
+    return prefixed;
+  }
+
+  public static Process start(ClusterFile.Entry node) throws IOException {
     var builder =
-        new ProcessBuilder(command)
+        new ProcessBuilder(inOwnSession(node.command()))
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(new File(node.log())));
     Process process = withoutTokens(builder).start();
@@ -79,6 +84,11 @@ public final class NodeProcesses {
     } catch (IOException _) {
       return List.of(process.info().arguments().orElse(new String[0]));
     }
+  }
+
+  /// A node makes its directory only once it has its port.
+  static boolean hasListened(ClusterFile.Entry node) {
+    return Files.exists(Path.of(node.dir()));
   }
 
   /// Fails if a process holds the node's directory. [#running] misses one whose arguments name the

@@ -38,7 +38,7 @@ import picocli.CommandLine.Option;
     name = "node",
     description = {
       "Runs one node, in the foreground.",
-      "The same command founds the cluster, joins it and rejoins it, even on an emptied disk."
+      "The same command joins the cluster and rejoins it, even on an emptied disk."
     },
     mixinStandardHelpOptions = true,
     defaultValueProvider = ConfigFile.class,

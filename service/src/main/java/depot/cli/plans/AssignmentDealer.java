@@ -1,5 +1,7 @@
 package depot.cli.plans;
 
+import depot.assign.AssignmentBoxes;
+import depot.assign.Trips;
 import depot.geometry.Points;
 import depot.plan.Assignment;
 import java.util.ArrayList;
@@ -11,9 +13,6 @@ import java.util.stream.IntStream;
 /// proportion, in whole drops while they fit. So the plan's own drops give every site exactly its
 /// weight, and any part of them gives it its share of each box, to within a drop.
 final class AssignmentDealer {
-  /// For a weight that no site is to serve.
-  static final int NO_SITE = -1;
-
   /// @param weight in thousandths
   record Part(int site, long weight) {}
 
@@ -24,15 +23,15 @@ final class AssignmentDealer {
   private final long[] boxRoom;
   private long offeredWeight;
 
-  AssignmentDealer(Assignment assignment) {
+  AssignmentDealer(Assignment assignment, AssignmentBoxes boxes) {
     this.assignment = assignment;
-    boxes = new AssignmentBoxes(assignment);
+    this.boxes = boxes;
     room = assignment.weights().clone();
     boxWeights = IntStream.range(0, boxes.size()).mapToLong(boxes::weight).toArray();
     boxRoom = boxWeights.clone();
   }
 
-  /// What is beyond the assignment comes last, with [#NO_SITE].
+  /// What is beyond the assignment comes last, with [Trips#NO_SITE].
   List<Part> deal(Points places, int place, long count, long weight) {
     var parts = new ArrayList<Part>(1);
     int box = boxes.boxOf(places, place);
@@ -52,7 +51,7 @@ final class AssignmentDealer {
       }
     }
     if (left > 0) {
-      parts.add(new Part(NO_SITE, left));
+      parts.add(new Part(Trips.NO_SITE, left));
     }
     return parts;
   }
@@ -84,11 +83,5 @@ final class AssignmentDealer {
                 boxes.end(box) - boxes.start(box) > 1
                     && boxRoom[box] > 0
                     && boxRoom[box] < boxWeights[box]);
-  }
-
-  /// For a drop that the plan did not have: the site that serves most of its box, or [#NO_SITE].
-  int mainSite(Points places, int place) {
-    int box = boxes.boxOf(places, place);
-    return box < 0 ? NO_SITE : assignment.sites()[boxes.mainRow(box)];
   }
 }

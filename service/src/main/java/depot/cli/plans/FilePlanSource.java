@@ -17,6 +17,7 @@ import depot.geometry.Drops;
 import depot.geometry.Space;
 import depot.plan.Capacity;
 import depot.plan.Plan;
+import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.plan.Scope;
 import depot.planner.LocalPlanner;
@@ -31,6 +32,7 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -38,6 +40,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /// Drops in files: each is a partition, or else a column assigns their rows to partitions.
 record FilePlanSource(DropFiles files, FileOptions reading, int threads, Terminal terminal)
@@ -46,6 +49,17 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
 
   @Override
   public Answer answer(Question question, Consumer<Space> checkSpace) throws IOException {
+    return answer(question, null, checkSpace);
+  }
+
+  @Override
+  public Answer answerFrom(BasePlanOption base, Question question, Consumer<Space> checkSpace)
+      throws IOException {
+    return answer(question, base.read(), checkSpace);
+  }
+
+  private Answer answer(Question question, @Nullable Plan base, Consumer<Space> checkSpace)
+      throws IOException {
     Scope scope = question.scope();
     var asked = Set.copyOf(scope.only());
     var accumulators = new ConcurrentSkipListMap<Integer, SegmentAccumulator>();
@@ -74,7 +88,7 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
       warnOfUnreadWeights();
     }
     scope.requireAmong(accumulators.keySet());
-    return plan(question.askedOn(reading.today()), space, accumulators);
+    return plan(question.askedOn(reading.today()), base, space, accumulators);
   }
 
   private void warnOfUnreadWeights() {
@@ -94,7 +108,7 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
   }
 
   /// The other files need not be read.
-  private DropFiles within(Scope scope) {
+  DropFiles within(Scope scope) {
     var wanted = Set.copyOf(scope.only());
     return hasPartitionColumn() || Collections.disjoint(files.partitions(), wanted)
         ? files
@@ -102,7 +116,10 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
   }
 
   private Answer plan(
-      Question question, Space space, Map<Integer, SegmentAccumulator> accumulators) {
+      Question question,
+      @Nullable Plan base,
+      Space space,
+      Map<Integer, SegmentAccumulator> accumulators) {
     if (space == Space.GEO) {
       Gazetteer.load();
     }
@@ -114,15 +131,15 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
                       .toList())
               .join();
       requireDrops(snapshots);
+      var planner = new LocalPlanner(space, snapshots);
+      Consumer<PlanProgress> progress =
+          best ->
+              terminal.progress(
+                  PlanSummaryText.of(Measure.of(space, question), best, best.seconds()));
       PlanOutcome outcome =
-          new LocalPlanner(space, snapshots)
-              .answer(
-                  question,
-                  null,
-                  progress ->
-                      terminal.progress(
-                          PlanSummaryText.of(
-                              Measure.of(space, question), progress, progress.seconds())));
+          base == null
+              ? planner.answer(question, null, progress)
+              : planner.answerFrom(base, question, progress, OptionalLong.empty());
       var drops = new LocalDropSource(space, snapshots, pool);
       return new Answer(
           outcome instanceof PlanOutcome.Issued(Plan plan)

@@ -54,6 +54,26 @@ public record ShareFile(Path path, Label label) {
   /// Verifies a share, and puts its file in a directory, whole or not at all.
   public static Path write(Plan plan, Share share, Verifier verifier, Pass pass, Path directory)
       throws IOException {
+    BorderDrops passes =
+        out -> {
+          Reading reading = pass.feed(verifier, true);
+          while (verifier.writeBorderDrops(out)) {
+            var _ = pass.feed(verifier, false);
+          }
+          return reading;
+        };
+    return writeAfter(passes, plan, share, verifier, directory);
+  }
+
+  /// Writes the border drops of all of a verifier's passes.
+  public interface BorderDrops {
+    Reading write(DataOutputStream out) throws IOException;
+  }
+
+  /// The same, for a caller that drives the passes itself.
+  public static Path writeAfter(
+      BorderDrops passes, Plan plan, Share share, Verifier verifier, Path directory)
+      throws IOException {
     String name = "%s-of-%s%s".formatted(share.number(), share.count(), ENDING);
     Path file = Files.createDirectories(directory).resolve(name);
     try (var draft =
@@ -63,10 +83,7 @@ public record ShareFile(Path path, Label label) {
         zip.setLevel(Deflater.BEST_SPEED);
         var out = new DataOutputStream(new BufferedOutputStream(zip));
         zip.putNextEntry(new ZipEntry(BORDER_DROPS));
-        Reading reading = pass.feed(verifier, true);
-        while (verifier.writeBorderDrops(out)) {
-          var _ = pass.feed(verifier, false);
-        }
+        Reading reading = passes.write(out);
         out.flush();
         zip.putNextEntry(new ZipEntry(FINDINGS));
         verifier.writeShare(out);

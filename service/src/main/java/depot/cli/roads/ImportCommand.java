@@ -60,6 +60,9 @@ final class ImportCommand implements Callable<Integer> {
           "CSV with the columns from,to,seconds. A two-way road takes two rows, or false in a column oneway.")
   private @Nullable Path arcs;
 
+  // Gains a way in for a table whose roads are mostly one-way; there is nothing to measure. Off,
+  // because a table with one row for each two-way road would give wrong times. Turn it on if each
+  // row is one direction. See journal/bugs/files-that-meant-two-things.md.
   @Option(
       names = "--one-way",
       description = "Each row of --arcs is one direction, even if few have a row for the way back.")

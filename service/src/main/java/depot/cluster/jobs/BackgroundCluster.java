@@ -28,11 +28,11 @@ record BackgroundCluster(
     implements BackgroundPlanner.Cluster {
 
   @Override
-  public Optional<Coverage> survey() {
+  public BackgroundPlanner.Survey survey() {
     SortedSet<Integer> all = tree.drops().partitions();
-    return Optional.of(
-            tree.compareLeaders(all, Marks.NONE, Timeouts.after(Timeouts.CALL)).coverage())
-        .filter(found -> found.partitions().equals(all));
+    Coverage found =
+        tree.compareLeaders(all, Marks.NONE, Timeouts.after(Timing.CLIENT_COMMIT)).coverage();
+    return new BackgroundPlanner.Survey(found, all.size() - found.partitions().size());
   }
 
   @Override

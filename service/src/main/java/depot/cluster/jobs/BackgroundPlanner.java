@@ -8,12 +8,17 @@ import depot.cut.NetCache;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
+import depot.plan.Settings;
+import depot.plan.SiteIds;
+import depot.planner.Basis;
 import depot.planner.DraftHandover;
 import depot.planner.PlanAttempts;
 import depot.planner.PlanOutcome;
 import depot.planner.PlanPublisher;
 import depot.planner.Planner;
+import depot.planner.SummaryForecast;
 import depot.query.DropSource;
+import depot.query.PartitionSummary;
 import depot.runtime.Timing;
 import depot.search.Deadline;
 import java.io.IOException;
@@ -21,6 +26,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleFunction;
 import java.util.function.LongSupplier;
@@ -31,11 +37,12 @@ import org.slf4j.LoggerFactory;
 
 /// Keeps an idle planner ready for the next question. It *rehearses*: it plans for the real drops
 /// and publishes nothing, which fetches the summaries and compiles the code on every node. Later it
-/// only brings the summaries up to date, and runs the [BackgroundSearch]. See
+/// only brings the summaries up to date, runs the [BackgroundSearch], and makes the [Ladder]. See
 /// journal/decisions/no-cold-plans.md.
 ///
 /// It rests while little changes, waits for the end of a backfill and for its
 /// [turn][BackgroundTurns], backs off when the data nodes are slow, and stops for any question.
+/// During a backfill it only sends a [SummaryForecast].
 ///
 /// One thread calls [#step] repeatedly.
 public final class BackgroundPlanner {
@@ -74,6 +81,9 @@ public final class BackgroundPlanner {
   /// rehearsals.
   private static final int START_DELAY_REHEARSALS = 3;
 
+  /// A shard that has not grown for the length of this many rehearsals is finished.
+  private static final int FINISHED_AFTER_REHEARSALS = 3;
+
   /// After work that a partition did not answer, all planners rest for the length of a rehearsal,
   /// and twice as long after each further failure, up to this many.
   private static final int MAX_BACKOFF_REHEARSALS = 16;
@@ -88,6 +98,8 @@ public final class BackgroundPlanner {
   private static final double FAILED_REHEARSAL_SHARE = 0.25;
 
   private static final double BRIEF_REHEARSAL_SHARE = 0.1;
+  private static final double RUNG_SHARE = 0.6;
+  private static final int RUNGS_WITH_REHEARSAL = 4;
   private static final int TYPICAL_SITES = 2_000;
   private static final double TYPICAL_COVER = 0.99;
   private static final String TYPICAL_CAPACITY = "2x";
@@ -96,7 +108,7 @@ public final class BackgroundPlanner {
   /// Surveys also keep the connections to the leaders open.
   private static final double MAX_SURVEY_AGE_SECONDS = 15;
 
-  private static final double PIN_TIMEOUT_SECONDS = 2;
+  private static final double PIN_TIMEOUT_SECONDS = 8;
   private static final double QUERY_TIMEOUT_SECONDS = 5;
   private static final double REFRESH_TIMEOUT_SECONDS = 300;
 
@@ -109,10 +121,13 @@ public final class BackgroundPlanner {
     }
   }
 
+  /// @param answered whole partitions
+  record Survey(Coverage answered, int silentPartitions) {}
+
   /// What it needs of the cluster.
   interface Cluster {
-    /// The version of every partition, with no pin; empty if some do not answer.
-    Optional<Coverage> survey();
+    /// The partitions' versions, with no pin.
+    Survey survey();
 
     /// Each turn prefers other replicas, so that those which would take over are ready too.
     DropSource drops(int turn);
@@ -153,6 +168,7 @@ public final class BackgroundPlanner {
   private final Sizes sizes;
   private final LongSupplier nanoClock;
   private final BackgroundSearch search;
+  private final BackfillProgress backfill;
 
   private volatile Supplier<Optional<Question>> schedule = Optional::empty;
   private volatile boolean closed;
@@ -202,6 +218,9 @@ public final class BackgroundPlanner {
     this.nextSurvey = Deadline.after(0, nanoClock);
     this.rest = nextSurvey;
     this.search = new BackgroundSearch(memory, sizes.seconds());
+    this.backfill =
+        new BackfillProgress(
+            nextSurvey, FINISHED_AFTER_REHEARSALS * sizes.seconds(), sizes.minDrops());
   }
 
   /// Prepares for a schedule's question from now on.
@@ -237,7 +256,7 @@ public final class BackgroundPlanner {
       rehearseAgain(now);
     }
     try {
-      Question warm = expected.filter(Question::startsWarm).orElse(null);
+      Question warm = expected.filter(Question::allowsBase).orElse(null);
       if (!settled) {
         work(rehearsals < URGENT_REHEARSALS, this::rehearse);
       } else if (isRefreshDue(now)) {
@@ -248,6 +267,13 @@ public final class BackgroundPlanner {
         work(false, stop -> search(warm, stop));
       } else {
         postponed = Optional.empty();
+        Ladder ladder = memory.ladder();
+        Question rung = expected.flatMap(question -> ladder.next(question, now)).orElse(null);
+        if (rung != null) {
+          work(false, stop -> makeRung(ladder, rung, now, stop));
+          // No rung is ever so urgent that it runs beside a what-if.
+          postponed = Optional.empty();
+        }
       }
     } catch (IOException e) {
       log.debug("Background work waits for the catalog: {}", e.getMessage());
@@ -277,13 +303,104 @@ public final class BackgroundPlanner {
         (asked, earlier, drafts) -> plan(asked, earlier, drafts, cluster.drops(turn++), stop));
   }
 
+  /// After each of the first few, a what-if that closes one of its sites compiles the code for
+  /// those.
+  private void makeRung(Ladder ladder, Question question, Coverage now, BooleanSupplier stop) {
+    Deadline begun = Deadline.after(0, nanoClock);
+    DropSource drops = cluster.drops(turn++);
+    PlanOutcome outcome =
+        plan(
+            question.withSeconds(RUNG_SHARE * sizes.seconds()),
+            null,
+            DraftHandover.NONE,
+            drops,
+            stop);
+    if (stop.getAsBoolean() || failed) {
+      return;
+    }
+    Optional<Plan> made =
+        outcome instanceof PlanOutcome.Issued(Plan plan) ? Optional.of(plan) : Optional.empty();
+    ladder.put(question.k(), made, now, begun);
+    log.info(
+        "The ladder has a rung for {} sites, with factor {}",
+        question.k(),
+        made.map(Plan::factor).orElse(null));
+    if (made.isPresent() && ladder.rungs().size() <= RUNGS_WITH_REHEARSAL) {
+      long site = made.get().labels().getLast().id();
+      double seconds = BRIEF_REHEARSAL_SHARE * sizes.seconds();
+      Question closing =
+          question
+              .withSetting(Settings.CLOSE, new SiteIds(List.of(site)))
+              .withK(0)
+              .withSeconds(seconds);
+      var _ =
+          planner(drops)
+              .beginFrom(
+                  new Basis(made.get(), List.of()),
+                  closing.withThreads(Math.min(MAX_THREADS, sizes.cores())),
+                  Deadline.after(seconds, nanoClock).orWhen(stop),
+                  _ -> {},
+                  DraftHandover.NONE)
+              .next();
+    }
+  }
+
+  private Planner planner(DropSource drops) {
+    return new Planner(
+        drops,
+        PlanPublisher.ALONE,
+        memory.summaries(),
+        sizes.heapBytes(),
+        InstantSource.system(),
+        turn);
+  }
+
   /// Empty while the drops are few, some are out of reach, or a backfill is under way.
-  private Optional<Coverage> surveyIfCalm() {
+  private Optional<Coverage> surveyIfCalm() throws InterruptedException {
     double seconds = nextSurvey.secondsElapsed();
+    Survey survey = cluster.survey();
+    Optional<Coverage> calm = ifCalm(survey, seconds);
+    BackfillProgress.Finished finished = backfill.after(survey).orElse(null);
+    if (calm.isEmpty() && finished != null) {
+      forecast(finished);
+    }
+    return calm;
+  }
+
+  /// It takes no turn, since it costs the data nodes only a coarse net.
+  private void forecast(BackfillProgress.Finished finished) throws InterruptedException {
+    try (Watch watch = cluster.watch(false)) {
+      if (watch.sawQuestion()) {
+        return;
+      }
+      List<PartitionSummary.Kind> kinds =
+          SummaryForecast.announce(
+              likelyQuestion(schedule.get()),
+              cluster.drops(0),
+              finished.shards(),
+              finished.partitionShare(),
+              memory.summaries(),
+              sizes.heapBytes(),
+              Deadline.after(REFRESH_TIMEOUT_SECONDS, nanoClock)
+                  .orWhen(() -> closed || watch.sawQuestion()));
+      backfill.noteHandled(finished);
+      log.info(
+          "The backfill has finished shards with {} drops. Their nodes make {}",
+          finished.shards().drops(),
+          kinds);
+    } catch (IOException | Cut.UnreachableException | CancellationException e) {
+      log.debug("No forecast for the data nodes: {}", e.getMessage());
+    }
+  }
+
+  /// Also sets the time of the next survey.
+  ///
+  /// @param seconds from the last survey to the start of this one
+  private Optional<Coverage> ifCalm(Survey survey, double seconds) {
     Coverage before = surveyed;
-    Coverage now = cluster.survey().orElse(null);
+    Coverage now = survey.answered();
     double took = nextSurvey.secondsElapsed() - seconds;
-    if (now == null) {
+    if (survey.silentPartitions() > 0) {
       // A backfill may have kept the answer from coming in time.
       nextSurvey =
           nextSurvey.endingAfter(
@@ -387,8 +504,8 @@ public final class BackgroundPlanner {
   }
 
   /// A plain one that needs the same summaries as the scheduled question, or else as the last plan.
-  private Question likelyQuestion() throws IOException {
-    Question next = expected.filter(it -> it.kind() == Question.Kind.PLAN).orElse(null);
+  private Question likelyQuestion(Optional<Question> scheduled) throws IOException {
+    Question next = scheduled.filter(it -> it.kind() == Question.Kind.PLAN).orElse(null);
     if (next != null) {
       return Question.sites(next.k())
           .withScope(next.scope())
@@ -405,7 +522,7 @@ public final class BackgroundPlanner {
   }
 
   private void rehearse(BooleanSupplier stop) throws IOException {
-    Question likely = likelyQuestion();
+    Question likely = likelyQuestion(expected);
     DropSource drops = cluster.drops(turn++);
     Deadline full = Deadline.after(sizes.seconds(), nanoClock);
     DoubleFunction<PlanOutcome> planFor =
@@ -447,7 +564,7 @@ public final class BackgroundPlanner {
       return;
     }
     Question both =
-        Question.of(likelyQuestion().k(), sizes.seconds())
+        Question.of(likelyQuestion(expected).k(), sizes.seconds())
             .withCover(TYPICAL_COVER)
             .withCapacity(TYPICAL_CAPACITY);
     if (plan(both, null, DraftHandover.NONE, cluster.drops(turn++), stop)
@@ -467,23 +584,16 @@ public final class BackgroundPlanner {
       DraftHandover drafts,
       DropSource drops,
       BooleanSupplier stop) {
-    var planner =
-        new Planner(
-            drops,
-            PlanPublisher.ALONE,
-            memory.summaries(),
-            sizes.heapBytes(),
-            InstantSource.system(),
-            turn);
     Deadline deadline = Deadline.after(question.seconds(), nanoClock).orWhen(stop);
     // A second attempt would only add to the load that has made the first fail.
     PlanAttempts attempts =
-        planner.begin(
-            question.withThreads(Math.min(MAX_THREADS, sizes.cores())),
-            deadline,
-            earlier,
-            _ -> {},
-            drafts);
+        planner(drops)
+            .begin(
+                question.withThreads(Math.min(MAX_THREADS, sizes.cores())),
+                deadline,
+                earlier,
+                _ -> {},
+                drafts);
     PlanOutcome outcome = attempts.next().orElse(FAILED_ATTEMPT);
     if (!stop.getAsBoolean()) {
       failed |= outcome instanceof PlanOutcome.Unavailable;

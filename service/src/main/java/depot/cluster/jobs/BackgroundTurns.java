@@ -2,15 +2,16 @@ package depot.cluster.jobs;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.cluster.catalog.FormatLevels;
+import depot.cluster.catalog.Member;
 import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
 import depot.search.Deadline;
 import java.util.List;
 import java.util.function.LongSupplier;
 
-/// Lets one planner at a time do background work, so that the data nodes' load does not grow with
-/// the number of planners. It is only a courtesy: a planner that does not answer holds no turn. See
-/// journal/bugs/background-work-at-once.md.
+/// Lets one planner of each zone at a time do background work, so that a data node's load does not
+/// grow with the number of planners. It is only a courtesy: a planner that does not answer holds no
+/// turn. See journal/bugs/background-work-at-once.md.
 final class BackgroundTurns {
   /// It needs format level 7.
   static final RpcMethod<RpcMethod.Empty, State> ASK =
@@ -82,12 +83,23 @@ final class BackgroundTurns {
     work = State.IDLE;
   }
 
+  /// A planner reads the replicas of its own zone.
+  private boolean competesWith(String planner) {
+    Member self = planners.topology().self();
+    return planners
+        .topology()
+        .map()
+        .member(planner)
+        .filter(other -> other.zone().equals(self.zone()) || other.host().equals(self.host()))
+        .isPresent();
+  }
+
   private boolean isFree(boolean queues) {
     List<String> order = planners.planners();
     String self = planners.topology().self().id();
     for (String other : planners.peers().detector().unsuspected(order)) {
       State state =
-          other.equals(self)
+          other.equals(self) || !competesWith(other)
               ? State.IDLE
               : planners
                   .peers()

@@ -144,6 +144,7 @@ public final class BudgetedJobs implements PlanJobServer.Work {
               help.request(),
               help.task(),
               help.focus(),
+              help.isFirstInZone(),
               watch.deadline().orWhen(watch::isHurried),
               Math.min(bytes, help.heapBytes()),
               help.seed(),

@@ -1,6 +1,7 @@
 package depot.cluster.jobs;
 
 import depot.cluster.archive.ArchiveUnavailableException;
+import depot.cluster.archive.EarlierPlans;
 import depot.cluster.archive.PlanArchive;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
@@ -28,12 +29,15 @@ final class EarlierPlanLookup implements PlanPublisher {
   private final PlanArchive archive;
   private final Question question;
   private final PlanPublisher next;
-  private @Nullable Plan earlier;
+  private final boolean takesDefaultBase;
+  private Optional<EarlierPlans.Start> found = Optional.empty();
   private boolean known;
   private String failure = "";
   private volatile boolean mustRestart;
 
-  EarlierPlanLookup(PlanArchive archive, Question question, PlanPublisher next) {
+  EarlierPlanLookup(
+      PlanArchive archive, Question question, boolean takesDefaultBase, PlanPublisher next) {
+    this.takesDefaultBase = takesDefaultBase;
     this.archive = archive;
     this.question = question;
     this.next = next;
@@ -55,12 +59,14 @@ final class EarlierPlanLookup implements PlanPublisher {
 
   private boolean tryToFind(Duration timeout) {
     try {
-      earlier = archive.earlierPlans().find(question, timeout).orElse(null);
+      found = archive.earlierPlans().findStart(question, takesDefaultBase, timeout);
       known = true;
       failure = "";
     } catch (ArchiveUnavailableException e) {
       failure =
-          "the earlier plan, whose ids the sites keep, cannot be read (\"fresh\": true does without it): "
+          (question.needsBase()
+                  ? "the base plan cannot be read: "
+                  : "the earlier plan, whose ids the sites keep, cannot be read (\"fresh\": true does without it): ")
               + e.getMessage();
       try {
         Thread.sleep(Timing.Archive.WARM_START_PAUSE);
@@ -72,7 +78,12 @@ final class EarlierPlanLookup implements PlanPublisher {
   }
 
   @Nullable Plan earlier() {
-    return earlier;
+    return found.filter(it -> !it.isBase()).map(EarlierPlans.Start::plan).orElse(null);
+  }
+
+  /// What a question with no earlier plan starts from. No search starts again for a default one.
+  Optional<Plan> base() {
+    return found.filter(EarlierPlans.Start::isBase).map(EarlierPlans.Start::plan);
   }
 
   /// Whether the earlier plan was found only after the search had begun without it.
@@ -100,7 +111,7 @@ final class EarlierPlanLookup implements PlanPublisher {
   public Optional<Plan> publish(Plan plan) {
     if (!known && plan.complete()) {
       // Nothing else is left to do, and a slow catalog may need longer than the first tries had.
-      mustRestart = tryToFind(Timing.CLIENT_COMMIT) && earlier != null;
+      mustRestart = tryToFind(Timing.CLIENT_COMMIT) && earlier() != null;
       if (!known) {
         return Optional.empty();
       }

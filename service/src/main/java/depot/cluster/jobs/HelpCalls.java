@@ -35,6 +35,7 @@ final class HelpCalls {
 
   /// @param question as JSON, with no number of threads, which differs among planners
   /// @param threads the most that the user allows; 0 for any number
+  /// @param isFirstInZone whether the helper is the first planner of this question in its zone
   record Start(
       String request,
       String asker,
@@ -43,6 +44,7 @@ final class HelpCalls {
       Coverage cut,
       int threads,
       SearchFocus focus,
+      boolean isFirstInZone,
       Times times) {
     Start {
       Objects.requireNonNull(request, "request");

@@ -17,9 +17,11 @@ import depot.planner.SearchFocus;
 import depot.planner.SearchTask;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -82,6 +84,7 @@ final class HelpClient implements HelpingPlanners {
     var cut = new Coverage(task.cut().entries());
 
     List<Member> helpers = helpers();
+    var zones = new HashSet<>(Set.of(topology.self().zone()));
     for (Member helper : helpers) {
       var start =
           new HelpCalls.Start(
@@ -92,6 +95,7 @@ final class HelpClient implements HelpingPlanners {
               cut,
               threads,
               focusOf(helpers.indexOf(helper), helpers.size()),
+              zones.add(helper.zone()),
               times);
       listener.asked(helper.id());
       Thread.startVirtualThread(() -> {
@@ -105,12 +109,13 @@ final class HelpClient implements HelpingPlanners {
     }
   }
 
-  /// Without this planner, the others must still give good sites and a good bound.
+  /// Without this planner, the others must still give good sites and a good bound. The first would
+  /// take over, and may then have no other helper, so it has the sites.
   private static SearchFocus focusOf(int helper, int helpers) {
     if (helpers == 1) {
       return SearchFocus.BOTH;
     }
-    return helper % 2 == 0 ? SearchFocus.BOUND : SearchFocus.SITES;
+    return helper % 2 == 0 ? SearchFocus.SITES : SearchFocus.BOUND;
   }
 
   /// @param needsSuccessor the helpers then go on, for the planner that takes over

@@ -173,6 +173,7 @@ final class HelpServer {
                     start.request(),
                     start.task(capacity.cores()),
                     start.focus(),
+                    start.isFirstInZone(),
                     deadline.orWhen(() -> !isRunning() || isForgotten()),
                     capacity.longSlotBytes(),
                     id.hashCode(),

@@ -23,6 +23,7 @@ import depot.plan.Plan;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.plan.Scope;
+import depot.planner.Basis;
 import depot.planner.DraftHandover;
 import depot.planner.HelpingPlanners;
 import depot.planner.PlanAttempts;
@@ -42,9 +43,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,12 +73,21 @@ public final class PlanJobRunner implements PlanJobServer.Work {
   private final AggregationTree tree;
   private final PlanArchive archive;
   private final InstantSource calendar;
+
+  /// Until they are known, any name may be one.
+  private volatile Predicate<String> isReadableName = _ -> true;
+
   private List<PurgePoint> purgedUpTo = List.of();
 
   public PlanJobRunner(AggregationTree tree, PlanArchive archive, InstantSource calendar) {
     this.tree = tree;
     this.archive = archive;
     this.calendar = calendar;
+  }
+
+  /// The read token sees the plans of these names, so they take no default base.
+  public void setReadableNames(Set<String> names) {
+    isReadableName = Set.copyOf(names)::contains;
   }
 
   /// Whether a question is being answered.
@@ -98,6 +110,7 @@ public final class PlanJobRunner implements PlanJobServer.Work {
   /// Forgets all that it has kept from before some removals, or from before a loss.
   public synchronized void purge(List<PurgePoint> points) {
     memory.purge(points);
+    archive.earlierPlans().forgetBase();
     // Once for each purge: a pin at every step would displace those of recent plans.
     if (!points.equals(purgedUpTo)) {
       DropSource drops = tree.drops();
@@ -133,8 +146,8 @@ public final class PlanJobRunner implements PlanJobServer.Work {
     return outcome;
   }
 
-  /// It declines without summaries of many drops. Fetching them would load the data nodes, and
-  /// leave it no time to be of use.
+  /// Without summaries of many drops, it helps only if it has its zone's replicas to itself. It
+  /// then fetches those that its focus needs, and so is ready for the next question too.
   @Override
   public HelpingPlanners.Ending help(PlanJobServer.Help help) {
     SearchTask task = help.task();
@@ -142,7 +155,9 @@ public final class PlanJobRunner implements PlanJobServer.Work {
     NetCache summaries = memory.summaries();
     NetCache ofScope =
         question.scope().equals(Scope.EVERYTHING) ? summaries : summaries.within(question.scope());
-    if (ofScope.kinds() == 0 && task.cut().drops() >= BackgroundPlanner.MIN_DROPS) {
+    if (!help.isFirstInZone()
+        && ofScope.kinds() == 0
+        && task.cut().drops() >= BackgroundPlanner.MIN_DROPS) {
       return HelpingPlanners.Ending.GIVEN_UP;
     }
     log.info("Helping with request {}, for {}", help.request(), help.focus());
@@ -205,7 +220,9 @@ public final class PlanJobRunner implements PlanJobServer.Work {
         deadline
             .orWhen(() -> publication.isClosed() || publication.finalRefusal().isPresent())
             .orWhen(() -> publication.foundPlan().isPresent());
-    var start = new EarlierPlanLookup(archive, question, publication);
+    var start =
+        new EarlierPlanLookup(
+            archive, question, takesDefaultBase(requester, question), publication);
     var drops =
         new CheckedDrops(
             archive.records(tree),
@@ -247,16 +264,19 @@ public final class PlanJobRunner implements PlanJobServer.Work {
             tree.doubtReach();
             known = start.find(wait);
           }
-          if (!known && limitsMoves(question)) {
+          if (!known && needsStart(question)) {
             return Optional.of(new PlanOutcome.Unavailable(start.failure(), List.of()));
           }
+          Deadline limit = open.orWhen(start::mustRestart).orWhen(drops::mustRestart);
+          DraftHandover drafts =
+              handover.withPrepared(memory.preparedFor(question, start.earlier()));
           search =
-              planner.begin(
-                  question,
-                  open.orWhen(start::mustRestart).orWhen(drops::mustRestart),
-                  start.earlier(),
-                  progress,
-                  handover.withPrepared(memory.preparedFor(question, start.earlier())));
+              start
+                  .base()
+                  .map(base -> new Basis(base, memory.ladder().rungs()))
+                  .map(basis -> planner.beginFrom(basis, question, limit, progress, drafts))
+                  .orElseGet(
+                      () -> planner.begin(question, limit, start.earlier(), progress, drafts));
         }
         return search.next();
       }
@@ -316,14 +336,21 @@ public final class PlanJobRunner implements PlanJobServer.Work {
     };
   }
 
-  private static boolean limitsMoves(Question question) {
-    return question.maxMoved() < question.k();
+  /// A base shows its sites and drops in the plan, and may be one that the read token cannot see.
+  private boolean takesDefaultBase(Requester requester, Question question) {
+    return requester == Requester.USER
+        && question.allowsBase()
+        && (question.name() == null || !isReadableName.test(question.name()));
   }
 
-  /// A limit on moves means nothing without the earlier plan. Any other search begins without it
-  /// after half its seconds, or sooner if the plan may be partial.
+  private static boolean needsStart(Question question) {
+    return question.limitsMoves() || question.needsBase();
+  }
+
+  /// A limit on moves, or a closure, means nothing without the plan to start from. Any other search
+  /// begins without it after half its seconds, or sooner if the plan may be partial.
   private static Deadline waitForEarlierPlan(Question question, Deadline deadline) {
-    if (limitsMoves(question)) {
+    if (needsStart(question)) {
       return RefusalDeadline.of(deadline, question.seconds()).deadline();
     }
     double seconds = deadline.secondsLeft() / 2;

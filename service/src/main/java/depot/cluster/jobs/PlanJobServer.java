@@ -103,6 +103,7 @@ public final class PlanJobServer {
       String request,
       SearchTask task,
       SearchFocus focus,
+      boolean isFirstInZone,
       Deadline deadline,
       long heapBytes,
       long seed,

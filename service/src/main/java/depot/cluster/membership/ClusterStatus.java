@@ -96,6 +96,8 @@ public record ClusterStatus(
   /// @param partition absent for the catalog
   /// @param state `healthy`, `moving`, `degraded` or `unavailable`; or for a shard that a split is
   ///   adding, `opening`
+  /// @param leader absent unless it has answered. The state is then `unavailable`, or `degraded` if
+  ///   there may be one
   /// @param missingCopies absent if none is
   /// @param shard present in the entries of `shards`
   /// @param shards present once a partition splits. Its own entry then has their worst state and
@@ -150,9 +152,11 @@ public record ClusterStatus(
           "%s %s: %s"
               .formatted(
                   name(),
-                  leader.isEmpty()
+                  state.equals(UNAVAILABLE)
                       ? "has no leader"
-                      : "lacks " + missingCopies.orElse(0L) + " of its copies",
+                      : leader.isEmpty()
+                          ? "may have a leader, but none answered in time"
+                          : "lacks " + missingCopies.orElse(0L) + " of its copies",
                   replicas.stream()
                       .map(copy ->
                           copy.node()
@@ -550,10 +554,14 @@ public record ClusterStatus(
     Optional<Held> leaders = leader.flatMap(node -> copies.held(assignment.group(), node));
     long missing = copies.missing(assignment);
     String state = assignment.moving() || copies.strayMember(assignment) ? "moving" : HEALTHY;
-    Optional<Contents> contents = leaders.flatMap(Held::contents);
+    boolean unconfirmed = leader.isEmpty() && copies.mayBeLed(assignment);
+    Optional<Contents> contents =
+        (unconfirmed ? copies.furthestApplied(assignment.group()) : leaders)
+            .flatMap(Held::contents);
     Optional<ShardId> shard = map.shardOf(assignment.group());
     boolean opening = map.isUnopenedChild(assignment.group());
-    String served = leader.isEmpty() ? UNAVAILABLE : missing > 0 ? DEGRADED : state;
+    String served =
+        unconfirmed ? DEGRADED : leader.isEmpty() ? UNAVAILABLE : missing > 0 ? DEGRADED : state;
     return new Group(
         shard.map(ShardId::partition),
         opening ? ShardStatus.OPENING : served,

@@ -7,7 +7,7 @@ public record FoundingAnswer(Kind kind, String detail) {
   public enum Kind {
     /// The seeds are ready, and the order must name this revision.
     STALE,
-    /// The seeds have the order.
+    /// The seeds have the order, and wait for this reason.
     ORDERED,
     /// There is a cluster, with this identity.
     EXISTS,

@@ -17,12 +17,13 @@ final class FoundingOrder {
     return ThreadLocalRandom.current().nextLong(1, REVISION_BOUND);
   }
 
-  synchronized FoundingAnswer give(long expectedRevision) {
+  /// @param waitingFor what the founding still lacks
+  synchronized FoundingAnswer give(long expectedRevision, String waitingFor) {
     if (expectedRevision != revision) {
       return new FoundingAnswer(Kind.STALE, Long.toString(revision));
     }
     given = true;
-    return new FoundingAnswer(Kind.ORDERED, "");
+    return new FoundingAnswer(Kind.ORDERED, waitingFor);
   }
 
   synchronized boolean isGiven() {

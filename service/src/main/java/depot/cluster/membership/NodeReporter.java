@@ -69,7 +69,9 @@ public final class NodeReporter {
     this.replicas = replicas;
     this.partitions = partitions;
     this.directory = directory;
-    this.collector = new StatusCollector(transport, cache.self(), this::usable, this::own);
+    this.collector =
+        new StatusCollector(
+            transport, cache.self(), this::usable, Timeouts.SUSPECT_AFTER, this::own);
     this.storedLoads = new StoredLoadSurvey(transport, cache, replicas, partitions);
     transport.serve(REPLICA_STATUS, (group, _) -> new OneReplica(status(group)));
   }

@@ -4,6 +4,7 @@ import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.GroupAssignment;
 import depot.cluster.catalog.Member;
 import depot.cluster.membership.NodeReport.Held;
+import depot.cluster.rpc.Crowd;
 import depot.cluster.rpc.GroupId;
 import depot.plan.ShardId;
 import depot.raft.RaftMember;
@@ -32,6 +33,15 @@ final class ReplicaCopies {
   private final Map<GroupId, Long> requiredIndexes = new HashMap<>();
   private final Map<GroupId, String> leaders = new HashMap<>();
 
+  /// The groups whose leader has reported at some moment of this survey.
+  private final Set<GroupId> seenLed = new HashSet<>();
+
+  /// Those in which a majority ran at some moment, and a follower named an unseen leader.
+  private final Set<GroupId> seenFollowed = new HashSet<>();
+
+  /// The nodes that some replica hears in Raft.
+  private final Set<String> heard = new HashSet<>();
+
   ReplicaCopies(CatalogMap map, Map<String, NodeReport> firstReports) {
     this.map = map;
     this.reports = new HashMap<>();
@@ -59,6 +69,28 @@ final class ReplicaCopies {
           .filter(it -> it.getValue().phase() == Phase.LEADING)
           .max(Comparator.comparingLong(it -> it.getValue().term()))
           .ifPresent(leader -> leaders.put(group.group(), leader.getKey()));
+    }
+    heard.clear();
+    for (GroupAssignment group : map.assignments()) {
+      GroupId id = group.group();
+      Optional<ReplicaStatus> led = leader(id).flatMap(it -> status(id, it));
+      if (led.isPresent()) {
+        led.get().followers().stream()
+            .filter(follower -> !isSilent(follower))
+            .forEach(follower -> heard.add(follower.peer().id()));
+      } else {
+        group.hosts().stream()
+            .flatMap(node -> running(id, node).flatMap(ReplicaStatus::leader).stream())
+            .forEach(leader -> heard.add(leader.id()));
+      }
+      if (led.isPresent()) {
+        seenLed.add(id);
+      } else if (isMajority(group, running(group)) && followsUnseenLeader(group)) {
+        seenFollowed.add(id);
+      } else if (namedLeaders(group).findAny().isPresent() && !followsUnseenLeader(group)) {
+        // It has answered, and does not serve: it is elected, and still applying its log.
+        seenFollowed.remove(id);
+      }
     }
   }
 
@@ -95,9 +127,63 @@ final class ReplicaCopies {
     return Optional.ofNullable(leaders.get(group));
   }
 
+  /// False only if the reports show that the group has no leader. A busy node takes part in Raft
+  /// long after it has stopped answering a survey in time, and among thousands of groups some are
+  /// always between two leaders. See journal/bugs/busy-is-not-unavailable.md.
+  boolean mayBeLed(GroupAssignment group) {
+    // A node that has just stopped looks the same, and among a few nodes that is the likelier.
+    List<String> onlyBusy =
+        group.replicas().stream()
+            .filter(node -> !reports.containsKey(node) && heard.contains(node))
+            .toList();
+    return seenLed.contains(group.group())
+        || seenFollowed.contains(group.group())
+        || followsUnseenLeader(group)
+        || (Crowd.isCrowd(map.nodeRecords().size())
+            && running(group).isEmpty()
+            && isMajority(group, onlyBusy));
+  }
+
+  /// Whether a replica of the latest term hears a leader that has not reported in that term.
+  private boolean followsUnseenLeader(GroupAssignment group) {
+    GroupId id = group.group();
+    long term = latestTerm(id);
+    return namedLeaders(group)
+        .anyMatch(leader ->
+            !reports.containsKey(leader)
+                || running(id, leader).filter(it -> it.term() < term).isPresent());
+  }
+
+  /// By the replicas of the latest term.
+  private Stream<String> namedLeaders(GroupAssignment group) {
+    long term = latestTerm(group.group());
+    return group.hosts().stream()
+        .flatMap(node -> running(group.group(), node).filter(it -> it.term() == term).stream())
+        .flatMap(status -> status.leader().stream())
+        .map(RaftMember::id);
+  }
+
+  private List<String> running(GroupAssignment group) {
+    return group.hosts().stream().filter(node -> running(group.group(), node).isPresent()).toList();
+  }
+
+  private static boolean isMajority(GroupAssignment group, List<String> nodes) {
+    return 2 * nodes.size() > group.replicas().size();
+  }
+
+  private long latestTerm(GroupId group) {
+    return map.assignment(group).stream()
+        .flatMap(it -> it.hosts().stream())
+        .flatMap(host -> running(group, host).stream())
+        .mapToLong(ReplicaStatus::term)
+        .max()
+        .orElse(0);
+  }
+
   /// The nodes whose next report may be better, in order of name: those that lag, their leaders,
   /// and those of a group that has a running majority and no leader, as if it was just being handed
-  /// over.
+  /// over. So are those that name a silent leader, which they forget within an election's timeout
+  /// if it has stopped.
   ///
   /// @param orApplying also those that hold every entry, and have yet to apply some
   List<Member> unsettled(boolean orApplying) {
@@ -119,29 +205,20 @@ final class ReplicaCopies {
               .filter(_ -> group.target().stream().anyMatch(node -> lags(id, node)))
               .stream());
     }
-    List<String> running =
-        group.hosts().stream().filter(node -> running(id, node).isPresent()).toList();
-    return 2 * running.size() > group.replicas().size() ? running.stream() : Stream.empty();
+    List<String> running = running(group);
+    return isMajority(group, running) || followsUnseenLeader(group)
+        ? running.stream()
+        : Stream.empty();
   }
 
   /// The members that have not answered, and may only be slow. That is ruled out if nobody hears
   /// such a node in Raft either, and a leader misses it, it is away, or its whole zone is silent.
   List<Member> silentButNotMissed() {
-    var heard = new HashSet<String>();
-    var missed = new HashSet<String>();
-    for (GroupAssignment group : map.assignments()) {
-      Optional<ReplicaStatus> led = leader(group.group()).flatMap(it -> status(group.group(), it));
-      if (led.isPresent()) {
-        missed.addAll(group.replicas());
-        led.get().followers().stream()
-            .filter(follower -> !isSilent(follower))
-            .forEach(follower -> heard.add(follower.peer().id()));
-      } else {
-        group.hosts().stream()
-            .flatMap(node -> running(group.group(), node).flatMap(ReplicaStatus::leader).stream())
-            .forEach(leader -> heard.add(leader.id()));
-      }
-    }
+    Set<String> missed =
+        map.assignments().stream()
+            .filter(group -> leader(group.group()).isPresent())
+            .flatMap(group -> group.replicas().stream())
+            .collect(Collectors.toSet());
     Set<String> liveZones =
         map.members().stream()
             .filter(node -> reports.containsKey(node.id()))
@@ -244,15 +321,8 @@ final class ReplicaCopies {
 
   /// A leader has every committed entry, and knows who else has, unless there is a later term.
   private boolean isVouchedFor(GroupId group, String node) {
-    long latestTerm =
-        map.assignment(group).stream()
-            .flatMap(it -> it.hosts().stream())
-            .flatMap(host -> running(group, host).stream())
-            .mapToLong(ReplicaStatus::term)
-            .max()
-            .orElse(0);
     return leader(group)
-        .filter(leader -> status(group, leader).orElseThrow().term() == latestTerm)
+        .filter(leader -> status(group, leader).orElseThrow().term() == latestTerm(group))
         .filter(leader ->
             leader.equals(node) || asFollower(group, node).anyMatch(it -> holdsEnough(group, it)))
         .isPresent();

@@ -23,10 +23,22 @@ final class SizeSurvey {
   /// The periods grow by their own length for every so many nodes.
   private static final int NODES_PER_PERIOD = 200;
 
+  /// Sizes that grow by more than this share each second, and by more than [#MIN_GROWTH_BYTES], are
+  /// a backfill's. They would be out of date before a copy had ended, and copies would slow it.
+  private static final double BACKFILL_GROWTH_PER_SECOND = 0.0005;
+
+  private static final long MIN_GROWTH_BYTES = 128L << 20;
+
   private final Function<List<Member>, Map<String, NodeReport>> reports;
   private final LongSupplier nanoClock;
   private PartitionWeights weights = PartitionWeights.UNKNOWN;
   private @Nullable CompletableFuture<Map<GroupId, Long>> running;
+  private Map<GroupId, Long> lastBytes = Map.of();
+  private boolean growing;
+
+  /// Whether it is known if they grow.
+  private boolean isCompared;
+
   private long runningEpoch;
   private long surveyedEpoch;
   private long lastEndNanos;
@@ -44,14 +56,16 @@ final class SizeSurvey {
     if (nanoClock.getAsLong() - lastCallNanos > PERIOD.toNanos()) {
       // Another node has led meanwhile.
       weights = PartitionWeights.UNKNOWN;
+      lastBytes = Map.of();
       running = null;
     }
     lastCallNanos = nanoClock.getAsLong();
     CompletableFuture<Map<GroupId, Long>> survey = running;
-    Duration period = weights.complete() ? PERIOD : PERIOD_WHILE_INCOMPLETE;
+    Duration period = weights.complete() && isCompared ? PERIOD : PERIOD_WHILE_INCOMPLETE;
     long periods = 1L + map.nodeRecords().size() / NODES_PER_PERIOD;
     if (survey != null && survey.isDone()) {
       running = null;
+      noteGrowth(survey.join(), (nanoClock.getAsLong() - lastEndNanos) / 1e9);
       lastEndNanos = nanoClock.getAsLong();
       weights = weights.updatedBy(survey.join(), map);
       surveyedEpoch = runningEpoch;
@@ -61,7 +75,22 @@ final class SizeSurvey {
       runningEpoch = map.epoch();
       running = CompletableFuture.supplyAsync(() -> bytesByGroup(map), Thread::startVirtualThread);
     }
-    return weights.withGrowth(map, surveyedEpoch);
+    PartitionWeights expected = weights.withGrowth(map, surveyedEpoch);
+    return growing ? new PartitionWeights(expected.measured(), false) : expected;
+  }
+
+  /// A first survey counts as growth from nothing, unless all is small.
+  private void noteGrowth(Map<GroupId, Long> bytes, double seconds) {
+    long before = 0;
+    long now = 0;
+    for (Map.Entry<GroupId, Long> group : bytes.entrySet()) {
+      before += lastBytes.getOrDefault(group.getKey(), lastBytes.isEmpty() ? 0 : group.getValue());
+      now += group.getValue();
+    }
+    growing =
+        now - before > Math.max(MIN_GROWTH_BYTES, BACKFILL_GROWTH_PER_SECOND * seconds * before);
+    isCompared = !growing || !lastBytes.isEmpty();
+    lastBytes = bytes;
   }
 
   /// The least of the running replicas, since each may also keep the files of old versions.

@@ -41,16 +41,20 @@ final class StatusCollector {
   private final RpcTransport transport;
   private final Member self;
   private final Supplier<List<Member>> usable;
+  private final Duration patience;
 
   /// @param usable the nodes that may help
+  /// @param patience how long a helper may be silent before the next is asked too
   StatusCollector(
       RpcTransport transport,
       Member self,
       Supplier<List<Member>> usable,
+      Duration patience,
       Supplier<NodeReport> own) {
     this.transport = transport;
     this.self = self;
     this.usable = usable;
+    this.patience = patience;
     transport.serve(REPORT, (_, _) -> own.get());
     transport.serve(COLLECT, (subtree, _) -> collect(subtree));
   }
@@ -134,8 +138,7 @@ final class StatusCollector {
           RpcEndpoint node = nodes.get(asked++);
           Thread.startVirtualThread(() -> answers.add(ask(node, Timeouts.CALL).map(_ -> node)));
         }
-        Optional<RpcEndpoint> answer =
-            answers.poll(Timeouts.SUSPECT_AFTER.toNanos(), TimeUnit.NANOSECONDS);
+        Optional<RpcEndpoint> answer = answers.poll(patience.toNanos(), TimeUnit.NANOSECONDS);
         if (answer != null && answer.isPresent()) {
           return answer;
         }

@@ -8,6 +8,7 @@ import depot.shard.WriteRules.Outcome;
 import depot.store.Digest;
 import depot.store.PartitionStore;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 
 /// Applies the [WriteRules] to one replica's store: whether a batch, or its retraction, belongs in
@@ -38,14 +39,14 @@ final class BatchGate {
   }
 
   /// The answer of any running replica: [Kind#PASSED], or else [Kind#DONE], which leaves all to the
-  /// leader.
+  /// leader. It is marked as replayed if this replica has the batch's receipt.
   static PartitionReply lookUp(PartitionStore store, Digest batchId) throws IOException {
     // The state is read first: after a seal, the receipts of batches no longer change.
     ShardState state = store.shardStateForBatches();
-    Outcome outcome =
-        RULES.lookUp(lookupOf(batchId), state, state.isSealed() && store.hasReceipt(batchId));
-    return PartitionReply.of(outcome instanceof Outcome.Pass ? Kind.PASSED : Kind.DONE, "")
-        .withState(state);
+    boolean here = store.hasReceipt(batchId);
+    Outcome outcome = RULES.lookUp(lookupOf(batchId), state, state.isSealed() && here);
+    Kind kind = outcome instanceof Outcome.Pass ? Kind.PASSED : Kind.DONE;
+    return new PartitionReply(kind, 0, 0, 0, "", here, List.of()).withState(state);
   }
 
   /// The answer of the log, unless the entry is for this shard to carry out.

@@ -15,14 +15,17 @@ import depot.index.Segment;
 import depot.index.SkippedDrops;
 import depot.plan.Coverage;
 import depot.plan.ShardId;
+import depot.query.CoveredResult;
 import depot.runtime.Threads;
 import depot.runtime.Timing;
 import depot.search.Deadline;
+import depot.shard.ShardTree;
 import depot.store.BackupReceipt;
 import depot.store.Digest;
 import depot.store.LoadQuery;
 import depot.store.PartitionStore;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -220,7 +223,25 @@ public final class DropExporter {
     return readPage(READ_RECEIPTS, new ReceiptsRequest(shard, version, after));
   }
 
-  /// The same for the records of an [ErasureHistory].
+  /// Whether any shard on a batch's path has its id. Empty if one does not answer.
+  public Optional<Boolean> hasReceipt(int partition, Digest id) {
+    for (ShardId shard = ShardId.root(partition); ; ) {
+      CoveredResult<ShardStates> pinned =
+          host.leaders().pinWithState(shard, Timing.CLIENT_READ).orElse(null);
+      if (pinned == null) {
+        return Optional.empty();
+      }
+      Optional<Boolean> here =
+          receipts(shard, pinned.coverage().versionOf(shard), Optional.of(id.previous()))
+              .map(page -> page.length > 0 && Digest.read(ByteBuffer.wrap(page)).equals(id));
+      if (here.orElse(true) || !pinned.result().get(shard).isSealed()) {
+        return here;
+      }
+      shard = new ShardId(partition, ShardTree.childOnPath(shard.number(), id.high()));
+    }
+  }
+
+  /// The same as [#receipts] for the records of an [ErasureHistory].
   public Optional<byte[]> erasures(ShardId shard, long version, Optional<Digest> after) {
     return readPage(READ_ERASURES, new ReceiptsRequest(shard, version, after));
   }

@@ -27,6 +27,9 @@ import java.util.stream.Stream;
 record LoadWalks(ShardWalk walk, ShardId root) {
   private static final String OPEN = Load.State.OPEN.toString();
 
+  /// Each takes another closing or retraction that begins just then.
+  private static final int MAX_RECOUNTS = 16;
+
   /// @throws ExpectedRevision.StaleException if it would resume a closed load of another revision
   PartitionReply open(LoadManifest manifest, ExpectedRevision expected)
       throws StoppedException, InterruptedException {
@@ -70,14 +73,32 @@ record LoadWalks(ShardWalk walk, ShardId root) {
     PartitionReply page = read(query);
     if (!query.state().isEmpty() && query.id().isEmpty()) {
       // A count may move loads into this page, or out of it.
-      return page.state().isSealed() && countUnfinished() ? read(query) : page;
+      boolean counted = page.state().isSealed() && countUnfinished();
+      return counted || needsCount(page) ? readCounted(query) : page;
     }
     PartitionReply whatever = query.state().isEmpty() ? page : readIfSealed(page, query.id());
-    if (!needsCount(whatever)) {
+    if (!needsCount(whatever) && !needsCount(page)) {
       return page;
     }
     count(whatever.loads());
-    return read(query);
+    return readCounted(query);
+  }
+
+  /// After a count. Shard 0 has ignored that for a load whose state changed meanwhile, and has old
+  /// rows for it until it is fenced.
+  private PartitionReply readCounted(LoadQuery query)
+      throws StoppedException, InterruptedException {
+    for (int attempt = 0; attempt < MAX_RECOUNTS; attempt++) {
+      PartitionReply page = read(query);
+      List<Load> changed =
+          page.loads().stream().filter(it -> isCounted(it) && it.stage() == Stage.FENCING).toList();
+      if (changed.isEmpty()) {
+        return page;
+      }
+      count(changed);
+    }
+    throw new StoppedException(
+        PartitionReply.of(Kind.UNKNOWN, "its loads kept changing while they were counted"));
   }
 
   private PartitionReply readIfSealed(PartitionReply page, String id)

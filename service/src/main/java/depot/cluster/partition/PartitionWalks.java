@@ -16,6 +16,19 @@ import java.util.Map;
 public final class PartitionWalks {
   private static final PartitionReply DONE = PartitionReply.of(List.of());
 
+  /// Whether an erasure or an expiry was under way during a reading.
+  public enum Overlap {
+    NONE,
+    /// Shard 0 has changed meanwhile.
+    POSSIBLE,
+    /// Some shard does not answer.
+    UNKNOWN
+  }
+
+  public interface Reading<E extends Exception> {
+    void run() throws E;
+  }
+
   private interface Work {
     /// @param root shard 0's answer to a list of no load
     void run(ShardWalk walk, PartitionReply root) throws StoppedException, InterruptedException;
@@ -33,6 +46,24 @@ public final class PartitionWalks {
   public PartitionReply finish(int partition, Duration timeout) throws InterruptedException {
     return ifSplit(
         partition, timeout, (walk, _) -> new RemovalWalks(walk).finish(ShardId.root(partition)));
+  }
+
+  /// Ends the removals so far, and then reads the shards. Every removal begins in shard 0, so none
+  /// was under way if that has the same version before the first step and after the last.
+  public <E extends Exception> Overlap betweenRemovals(
+      int partition, Duration timeout, Reading<E> reading) throws E, InterruptedException {
+    var walk = new ShardWalk(topology, forwarder, timeout);
+    var pin = new PartitionCommand.Pin(ShardId.root(partition));
+    PartitionReply before = walk.submit(pin);
+    boolean finished = before.kind() == Kind.DONE && finish(partition, timeout).kind() == Kind.DONE;
+    reading.run();
+    PartitionReply after = before.kind() == Kind.DONE ? walk.submit(pin) : before;
+    if (after.kind() != Kind.DONE) {
+      return Overlap.UNKNOWN;
+    } else if (after.version() != before.version()) {
+      return Overlap.POSSIBLE;
+    }
+    return finished ? Overlap.NONE : Overlap.UNKNOWN;
   }
 
   /// Whether shard 0 has an erasure that may not have reached every leaf.

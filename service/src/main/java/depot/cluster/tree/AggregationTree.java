@@ -34,6 +34,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
@@ -43,8 +44,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /// This node's place in the tree that carries pins and queries to the partitions. Any node can be
 /// the root, an inner node or a leaf, and keeps no state between operations.
@@ -53,10 +52,11 @@ public final class AggregationTree {
   /// it, to give a few nodes the deep tree of many.
   public static final int FAN_IN = Integer.getInteger("depot.fanIn", 16);
 
-  private static final Logger log = LoggerFactory.getLogger(AggregationTree.class);
-
   /// Replies are reckoned at their largest, which few reach.
   private static final int HEAP_PER_REPLY_BYTE = 4;
+
+  private static final int MIN_CORES_FOR_DIRECT_CALLS = 4;
+  private static final int DIRECT_NODES_PER_CORE = 512;
 
   private static final Duration PAUSE_FOR_MAP = Duration.ofMillis(5);
   private static final Duration PAUSE_WHILE_STUCK = Duration.ofMillis(200);
@@ -147,6 +147,8 @@ public final class AggregationTree {
             new QueryResultCache(nanoClock),
             replies,
             new HedgeBudget(),
+            new DetourBudget(nanoClock),
+            new AtomicInteger(),
             new AtomicReference<>());
     this.withdrawals = new Withdrawals(peers);
     this.fanIn = fanIn;
@@ -156,6 +158,15 @@ public final class AggregationTree {
     peers.serve(
         BranchCaller.GATHER,
         (request, deadline) -> answerParent(TreeRequest.unpack(request), deadline));
+  }
+
+  /// Lets a planner with so many cores call the data nodes itself, if those are enough. Relays are
+  /// small machines, and the slowest of them would delay every operation by seconds. See
+  /// journal/decisions/direct-calls.md.
+  public void allowDirectCalls(int cores) {
+    caller
+        .maxDirectNodes()
+        .set(cores < MIN_CORES_FOR_DIRECT_CALLS ? 0 : DIRECT_NODES_PER_CORE * cores);
   }
 
   /// The cluster's drops, with this node as the root. Take one for each plan: it counts its bytes,
@@ -216,7 +227,7 @@ public final class AggregationTree {
     CoveredResult<Findings> found =
         root.run(
             new TreeOperation.Compare(kind, marks),
-            root.tasksFor(entries, false),
+            root.tasksFor(entries, kind == TreeOperation.Kind.COMPARE_PINNED),
             deadline,
             deadline);
     return new CoveredResult<>(
@@ -231,7 +242,8 @@ public final class AggregationTree {
     List<Coverage.Entry> entries = unpinned(root.partitions());
     List<PartitionTask> ofQueries = root.tasksFor(entries, true);
     List<PartitionTask> ofPins = root.tasksFor(entries, false);
-    Stream.of(ofQueries, ofPins)
+    // Surveys reach the leaders anyway, and each direct call costs a small machine some time.
+    Stream.of(ofQueries, caller.callsDirectly(caller.relays(fanIn)) ? ofQueries : ofPins)
         .distinct()
         .forEach(tasks -> root.run(new TreeOperation.KeepAlive(), tasks, deadline, deadline));
   }
@@ -241,6 +253,7 @@ public final class AggregationTree {
   public void probeOutages() {
     var mayBeBack = new TreeSet<>(outages.lasting(0, nanoClock.getAsLong()));
     mayBeBack.removeIf(partition -> !cutOffDetector.hasMajorities(partition));
+    cutOffDetector.thinOut(mayBeBack);
     if (!mayBeBack.isEmpty() && !isRecovering()) {
       Deadline deadline = Timeouts.after(Timing.Planning.OUTAGE_PROBE_TIMEOUT);
       outages.end(probe(mayBeBack, deadline));
@@ -288,6 +301,7 @@ public final class AggregationTree {
   /// Only the root retries: retries at every level would multiply.
   private <R> HeaderAndPayload<TreeResponse.Header> answerParent(
       TreeRequest<R> request, Deadline deadline) {
+    var timing = new TimingLog(request);
     adoptSuspects(request);
     TreeResponse<R> response =
         withdrawals.run(
@@ -296,6 +310,7 @@ public final class AggregationTree {
             until ->
                 new ScatterGather<>(caller, fanIn, request, until.fromNow(0), until, _ -> {})
                     .run());
+    timing.gathered("relay", response);
     return response.pack(
         request.operation(), nodesOf(request.tasks(), caller.peers().detector()::hasFailed));
   }
@@ -526,18 +541,10 @@ public final class AggregationTree {
               : List.of();
 
       var request = new TreeRequest<>(operation, ownerOf(operation, tasks), tasks, 0, suspects);
-      long startNanos = nanoClock.getAsLong();
+      var timing = new TimingLog(request);
       TreeResponse<R> response =
           new ScatterGather<>(caller, fanIn, request, retryUntil, deadline, onStall).run();
-      log.debug(
-          "{} of {} partitions took {} ms and {} bytes; the slowest node was {}",
-          operation instanceof TreeOperation.Query<R> asked
-              ? asked.query().type()
-              : operation.kind(),
-          tasks.size(),
-          (nanoClock.getAsLong() - startNanos) / 1_000_000,
-          response.bytesMoved(),
-          response.slowest().map(NodeTime::node).orElse("none"));
+      timing.gathered("root", response);
       bytesMoved.addAndGet(response.bytesMoved());
       slowest.accumulateAndGet(response.slowest(), NodeTime::longer);
       if (operation instanceof TreeOperation.Query<R> asked && asked.query().returnsSummary()) {

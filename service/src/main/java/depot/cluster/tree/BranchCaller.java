@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -36,6 +37,8 @@ record BranchCaller(
     QueryResultCache cache,
     ReplyMemory replies,
     HedgeBudget hedges,
+    DetourBudget detours,
+    AtomicInteger maxDirectNodes,
     AtomicReference<@Nullable RelayTree> relays) {
   static final RpcMethod<
           HeaderAndPayload<TreeRequest.Header>, HeaderAndPayload<TreeResponse.Header>>
@@ -65,12 +68,13 @@ record BranchCaller(
     if (operation instanceof TreeOperation.Query || operation instanceof TreeOperation.Pin) {
       partitions.notePlan(parent.owner().priority() != AggregationTree.Priority.BACKGROUND);
     }
+    var timing = new TimingLog(parent);
     if (local && operation instanceof TreeOperation.Query) {
-      return startLocalQuery(parent, branch, deadline, onEnd);
+      return startLocalQuery(parent, branch, deadline, timing, onEnd);
     }
     Callable<TreeResponse<R>> work =
         local
-            ? () -> runLocally(operation, branch, deadline, () -> {})
+            ? () -> runLocally(operation, branch, deadline, timing, () -> {})
             : () -> callChild(parent, branch, deadline);
     var future = new FutureTask<>(() -> complete(operation, branch, work, onEnd), branch);
     Thread.startVirtualThread(future);
@@ -93,6 +97,11 @@ record BranchCaller(
     return known;
   }
 
+  /// Whether this node, as a root, needs no relay.
+  boolean callsDirectly(RelayTree relays) {
+    return relays.isNeeded() && relays.size() <= maxDirectNodes.get();
+  }
+
   boolean isSelf(String node) {
     return node.equals(topology.self().id());
   }
@@ -101,6 +110,7 @@ record BranchCaller(
       TreeRequest<R> parent,
       TreeBranch branch,
       Deadline deadline,
+      TimingLog timing,
       Consumer<Optional<TreeResponse<R>>> onEnd) {
     TreeOperation<R> operation = parent.operation();
     Consumer<Runnable> query =
@@ -108,7 +118,7 @@ record BranchCaller(
             complete(
                 operation,
                 branch,
-                () -> runLocally(operation, branch, deadline, yieldPoint),
+                () -> runLocally(operation, branch, deadline, timing, yieldPoint),
                 onEnd);
     try {
       QueryExecutor.Job job = executor.start(parent.owner(), query);
@@ -139,10 +149,16 @@ record BranchCaller(
   }
 
   private <R> TreeResponse<R> runLocally(
-      TreeOperation<R> operation, TreeBranch branch, Deadline deadline, Runnable yieldPoint) {
+      TreeOperation<R> operation,
+      TreeBranch branch,
+      Deadline deadline,
+      TimingLog timing,
+      Runnable yieldPoint)
+      throws Exception {
     PartitionTask task = branch.tasks().getFirst();
-    return operation
-        .run(task.entry(), new TreeOperation.Context(partitions, cache, deadline, yieldPoint))
+    var context = new TreeOperation.Context(partitions, cache, deadline, yieldPoint);
+    return timing
+        .local(task, () -> operation.run(task.entry(), context))
         .map(covered -> new TreeResponse<>(covered, Map.of(task.shard(), branch.node()), 0))
         .orElseGet(() -> unanswered(operation, task, branch.node()));
   }

@@ -10,7 +10,10 @@ import depot.cluster.rpc.RpcMethod;
 import depot.cluster.rpc.Timeouts;
 import depot.search.Deadline;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -48,6 +51,7 @@ final class CutOffDetector {
   private static final int MAX_PLANNER_WITNESSES = 2;
 
   private static final int MAX_WITNESSES = 3;
+  private static final int MAX_PROBED_IF_LARGE = 8;
 
   /// Long enough to find a replica silent, and ask the next.
   private static final Duration WITNESS_PIN_TIMEOUT = Duration.ofSeconds(1);
@@ -139,10 +143,13 @@ final class CutOffDetector {
     var doubted = new TreeSet<>(stalled);
     stalled.removeAll(doubted);
     doubted.addAll(absent);
-    if (reach.isCutOff()) {
+    doubted.addAll(reach.unreached());
+    doubted.addAll(reach.isCutOff() ? reach.down() : List.of());
+    if (reach.isCutOff() && !isLarge()) {
       // No plan is running that would notice an outage.
       IntStream.range(0, topology.map().partitions()).forEach(doubted::add);
     }
+    boolean sampled = thinOut(doubted);
     if (doubted.isEmpty() && lackedLately.passed()) {
       forgetCallers();
     }
@@ -153,9 +160,26 @@ final class CutOffDetector {
       log.info("No other node reaches more partitions than this planner any longer");
     }
     reach = found;
-    if (isRecovering()) {
+    if (isRecovering() || sampled) {
       Thread.sleep(Timeouts.CALL);
     }
+  }
+
+  /// In a large cluster, leaves a few of many partitions to be probed, and returns whether it has
+  /// removed any. So many are in doubt only if the nodes are busy, and probes of all would keep
+  /// them so. Those that this planner could not reach stay first.
+  boolean thinOut(Set<Integer> partitions) {
+    if (partitions.size() <= MAX_PROBED_IF_LARGE || !isLarge()) {
+      return false;
+    }
+    var order = new ArrayList<>(partitions);
+    Collections.shuffle(order);
+    order.sort(Comparator.comparing(partition -> !reach.unreached().contains(partition)));
+    return partitions.retainAll(Set.copyOf(order.subList(0, MAX_PROBED_IF_LARGE)));
+  }
+
+  private boolean isLarge() {
+    return topology.map().membersWith(NodeRole.DATA).size() > RelayTree.MAX_NODES_WITHOUT;
   }
 
   private Reach examine(SortedSet<Integer> doubted) throws InterruptedException {
@@ -267,7 +291,7 @@ final class CutOffDetector {
             usable(topology.map().membersWith(NodeRole.PLANNER)).limit(MAX_PLANNER_WITNESSES),
             usable(topology.map().members()))
         .distinct()
-        .limit(MAX_WITNESSES)
+        .limit(isLarge() ? MAX_PLANNER_WITNESSES : MAX_WITNESSES)
         .toList();
   }
 

@@ -9,7 +9,12 @@ final class HedgeBudget {
   private double savedTasks = MAX_SAVED_TASKS;
 
   synchronized void earn(int tasks) {
-    savedTasks = Math.min(MAX_SAVED_TASKS, savedTasks + EARNED_PER_TASK * tasks);
+    savedTasks =
+        Math.max(
+            savedTasks,
+            Math.min(
+                Math.max(MAX_SAVED_TASKS, EARNED_PER_TASK * tasks),
+                savedTasks + EARNED_PER_TASK * tasks));
   }
 
   /// It may overdraw once, so that a subtree of any size can be hedged.

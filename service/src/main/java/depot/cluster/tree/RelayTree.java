@@ -4,7 +4,9 @@ import depot.cluster.catalog.ClusterMap;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,8 +17,8 @@ import java.util.function.Predicate;
 /// every query uses the same few links, whichever shards it asks. A new link costs a handshake,
 /// which is far more work than a call. See journal/decisions/fixed-relays.md.
 ///
-/// A zone's data nodes form a heap in order of name, with `fanIn` nodes at its top. Its last node,
-/// which has no children, is its gateway: a request from another zone crosses to it once.
+/// A zone's data nodes form a heap, with `fanIn` nodes at its top, which the root calls. Each
+/// machine's first node comes before any machine's second, so that relays do not share a machine.
 final class RelayTree {
   /// Up to this many nodes can all keep links to each other, and need no relay without a task.
   static final int MAX_NODES_WITHOUT = 32;
@@ -29,18 +31,47 @@ final class RelayTree {
   final long epoch;
   private final int fanIn;
   private final Map<String, Place> places = new HashMap<>();
+  private final Map<String, List<String>> heaps = new TreeMap<>();
 
   RelayTree(ClusterMap map, int fanIn) {
     this.epoch = map.epoch();
     this.fanIn = fanIn;
-    var heaps = new HashMap<String, List<String>>();
-    var zones = new TreeMap<String, String>();
-    map.membersWith(NodeRole.DATA).forEach(member -> zones.put(member.id(), member.zone()));
-    zones.forEach((node, zone) -> {
-      List<String> heap = heaps.computeIfAbsent(zone, _ -> new ArrayList<>());
-      places.put(node, new Place(zone, heap, heap.size()));
-      heap.add(node);
+    var ranks = new HashMap<String, Integer>();
+    var seen = new HashMap<String, Integer>();
+    var nodes = new ArrayList<>(map.membersWith(NodeRole.DATA));
+    nodes.sort(Comparator.comparing(Member::id));
+    nodes.forEach(node -> ranks.put(node.id(), seen.merge(node.machine(), 1, Integer::sum)));
+    nodes.sort(Comparator.comparingInt(node -> ranks.getOrDefault(node.id(), 0)));
+    for (Member node : nodes) {
+      List<String> heap = heaps.computeIfAbsent(node.zone(), _ -> new ArrayList<>());
+      places.put(node.id(), new Place(node.zone(), heap, heap.size()));
+      heap.add(node.id());
+    }
+  }
+
+  /// Whether the link from a relay to a node is one of the fixed routes.
+  boolean isChild(String node, String relay) {
+    Place place = places.get(node);
+    return place != null
+        && place.index() >= fanIn
+        && place.heap().get(place.index() / fanIn - 1).equals(relay);
+  }
+
+  /// Tells the nodes of the zones that have lost most of their top relays. Such a zone is probably
+  /// away, and to find that out level by level would take seconds.
+  Predicate<String> inSilentZone(Predicate<String> silent) {
+    var zones = new HashSet<String>();
+    heaps.forEach((zone, heap) -> {
+      List<String> top = heap.subList(0, Math.min(fanIn, heap.size()));
+      if (2 * top.stream().filter(silent).count() > top.size()) {
+        zones.add(zone);
+      }
     });
+    return node -> places.containsKey(node) && zones.contains(places.get(node).zone());
+  }
+
+  int size() {
+    return places.size();
   }
 
   boolean isNeeded() {
@@ -74,11 +105,6 @@ final class RelayTree {
     if (place == null || depth >= MAX_RELAYS) {
       return target;
     }
-    if (!place.zone().equals(self.zone())) {
-      return depth > 0
-          ? target
-          : place.heap().reversed().stream().filter(avoided.negate()).findFirst().orElse(target);
-    }
     String next = target;
     for (int at = place.index(); at >= fanIn; ) {
       at = at / fanIn - 1;
@@ -88,7 +114,7 @@ final class RelayTree {
       }
       next = avoided.test(relay) ? next : relay;
     }
-    // Below the root and the gateway, this is a second choice outside the node's own subtree.
-    return depth <= 1 ? next : target;
+    // Below the root, this is a second choice outside the node's own subtree.
+    return depth == 0 ? next : target;
   }
 }

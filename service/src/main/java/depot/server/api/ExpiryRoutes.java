@@ -27,16 +27,22 @@ public record ExpiryRoutes(
 
   private HttpReply latest(HttpCall call) throws InterruptedException {
     int partition = batches.partition(call);
+    int latest = latestMonth(partition);
+    ObjectNode reply = JsonMapper.shared().createObjectNode().put("partition", partition);
+    if (latest != Days.NONE) {
+      reply.put("before", Days.yearMonth(latest).toString());
+    }
+    return HttpReply.json(200, reply);
+  }
+
+  /// That of the partition's latest expiry, or [Days#NONE].
+  private int latestMonth(int partition) throws InterruptedException {
     PartitionReply latest = leaders.latestExpiry(partition, Timing.CLIENT_READ);
     if (latest.kind() != PartitionReply.Kind.DONE) {
       throw new ProblemException(
           503, "partition %s is unavailable: %s".formatted(partition, latest.text()));
     }
-    ObjectNode reply = JsonMapper.shared().createObjectNode().put("partition", partition);
-    if (latest.drops() != Days.NONE) {
-      reply.put("before", Days.yearMonth((int) latest.drops()).toString());
-    }
-    return HttpReply.json(200, reply);
+    return (int) latest.drops();
   }
 
   private HttpReply expire(HttpCall call) throws InterruptedException {
@@ -49,7 +55,10 @@ public record ExpiryRoutes(
       throw new ProblemException(400, bad.getMessage() + "; nothing was changed");
     }
     requireEnded(before, partition);
-    if (!guard.dryRun() && batches.formatLevel() < FormatLevels.RELEASE_0_4) {
+    // A repeat takes nothing, and a node of the earlier release may have made the first attempt.
+    if (!guard.dryRun()
+        && batches.formatLevel() < FormatLevels.RELEASE_0_4
+        && Days.monthOf(before) > latestMonth(partition)) {
       throw new ProblemException(409, RemovalClient.EXPIRY_AWAITS_UPGRADE);
     }
     PartitionReply outcome =

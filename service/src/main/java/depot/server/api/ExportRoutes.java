@@ -8,6 +8,7 @@ import depot.cluster.catalog.Topology;
 import depot.cluster.partition.DropExporter;
 import depot.cluster.partition.PartitionLeaders;
 import depot.cluster.partition.PartitionReply;
+import depot.cluster.partition.PartitionWalks.Overlap;
 import depot.cluster.partition.ShardStates;
 import depot.index.Segment;
 import depot.index.SkippedDrops;
@@ -25,10 +26,12 @@ import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 
 /// A partition's versions, with their drops and receipts.
 public final class ExportRoutes {
@@ -78,8 +81,15 @@ public final class ExportRoutes {
         .get("/v1/partitions/{p}/versions/{version}", this::describeVersion);
   }
 
+  /// A caller that names no shard takes these for the ids of the whole partition.
   private HttpReply receipts(HttpCall call) {
     ShardId shard = shard(call);
+    if (call.query("shard").isEmpty() && hasSplit(shard.partition())) {
+      throw new ProblemException(
+          409,
+          "partition %s has split, and each shard has batch ids of its own. Use 'depot backup' of release 0.4.0 or later, or give 'shard'"
+              .formatted(shard.partition()));
+    }
     long version = version(call.query("version").orElse(""));
     Optional<String> after = call.query("after");
     if (!after.stream().allMatch(id -> id.matches("[0-9a-f]{32}"))) {
@@ -287,23 +297,26 @@ public final class ExportRoutes {
     return cut.coverage().disjointUnion(new Coverage(unlisted));
   }
 
-  /// A backup in files cannot keep an unfinished erasure. So those up to one version of shard 0 are
-  /// finished, and a cut counts once it has shard 0 at that version still.
+  /// A backup in files must have an erasure in all its shards or in none: a restored receipt passes
+  /// no repeat on to the children.
   private HttpReply shardCut(HttpCall call) throws InterruptedException {
     call.requireOnlyParameters();
     int partition = partitions.partition(call);
-    ShardId root = ShardId.root(partition);
     var unchecked = new AtomicBoolean();
+    var pinned = new AtomicReference<>(Coverage.NONE);
     try {
-      Coverage cut = pinWhole(call, partition, unchecked);
       for (int attempt = 0; attempt < MAX_CUTS; attempt++) {
-        long before = cut.versionOf(root);
-        boolean finished =
-            leaders.walks().finish(partition, Timing.CLIENT_READ).kind()
-                == PartitionReply.Kind.DONE;
-        cut = pinWhole(call, partition, unchecked);
+        Overlap overlap =
+            leaders
+                .walks()
+                .betweenRemovals(
+                    partition,
+                    Timing.CLIENT_READ,
+                    () -> pinned.set(pinWhole(call, partition, unchecked)));
+        Coverage cut = Objects.requireNonNull(pinned.get());
         if (cut.entries().size() == 1
-            || (cut.versionOf(root) == before && (finished || unchecked.get()))) {
+            || overlap == Overlap.NONE
+            || (overlap == Overlap.UNKNOWN && unchecked.get())) {
           HttpReply reply =
               HttpReply.json(
                   200,

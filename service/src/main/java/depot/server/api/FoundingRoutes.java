@@ -22,7 +22,7 @@ public record FoundingRoutes(Bootstrap bootstrap) {
     FoundingAnswer answer = bootstrap.init(expected);
     return switch (answer.kind()) {
       case STALE -> throw new ExpectedRevision.StaleException(Long.parseLong(answer.detail()));
-      case ORDERED -> HttpReply.json(202, Map.of("state", "founding"));
+      case ORDERED -> HttpReply.json(202, Map.of("state", "founding", "reason", answer.detail()));
       case NOT_YET -> throw new ProblemException(503, answer.detail());
       case REFUSED -> throw new ProblemException(409, answer.detail());
       case EXISTS -> {

@@ -8,6 +8,7 @@ import depot.cluster.partition.DropExporter;
 import depot.cluster.partition.PartitionLeaders;
 import depot.cluster.partition.PartitionReply;
 import depot.cluster.rpc.RpcEndpoint;
+import depot.formats.BadInputException;
 import depot.formats.ColumnMapping;
 import depot.formats.DateSource;
 import depot.formats.GeoJsonPolygons;
@@ -16,7 +17,6 @@ import depot.formats.RowRules.Edition;
 import depot.geometry.Days;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
-import depot.plan.ShardId;
 import depot.runtime.Timing;
 import depot.server.http.HttpCall;
 import depot.server.http.HttpReply;
@@ -24,7 +24,6 @@ import depot.server.http.ProblemException;
 import depot.server.http.Router;
 import depot.spatial.Area;
 import depot.store.Digest;
-import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
@@ -49,6 +48,8 @@ public final class PartitionRoutes {
   static final List<String> COLUMN_PARAMETERS =
       List.of("weightColumn", "dateColumn", "dateFormat", "date", "timeZone");
 
+  private static final String LAST_OFFSET = "lastOffset";
+  private static final String FOLLOWS = "follows";
   private static final int MAX_ID_CHARS = 256;
   private static final Pattern NUMBER = Pattern.compile("\\d{1,9}");
 
@@ -107,6 +108,7 @@ public final class PartitionRoutes {
   private HttpReply save(HttpCall call) throws InterruptedException {
     int partition = partition(call);
     String id = id(call);
+    Optional<Long> lastOffset = call.query(LAST_OFFSET).map(PartitionRoutes::offset);
     PartitionReply outcome =
         submit(
             call,
@@ -114,8 +116,37 @@ public final class PartitionRoutes {
             id,
             true,
             Batch.hashOf(id),
-            batch -> leaders.save(partition, batch, Timing.CLIENT_COMMIT));
+            batch -> {
+              call.query(FOLLOWS).ifPresent(earlier -> requireSaved(partition, earlier));
+              return leaders.save(
+                  partition,
+                  lastOffset.map(batch::withLastOffset).orElse(batch),
+                  Timing.CLIENT_COMMIT);
+            },
+            LAST_OFFSET,
+            FOLLOWS);
     return replyToBatch(call, partition, "batch '%s'".formatted(id), outcome);
+  }
+
+  /// A stream that went on past a lost batch would leave a gap in its chain, and whoever read it
+  /// again would save the rows behind that gap a second time.
+  private void requireSaved(int partition, String earlier) {
+    Digest id = Batch.hashOf(earlier);
+    if (!leaders.findsReceipt(partition, id)
+        && !exporter.hasReceipt(partition, id).orElseThrow(() -> unavailable(partition))) {
+      throw new ProblemException(
+          409,
+          "partition %s lacks the batch %s, which this one follows. If that was confirmed, it has been lost: see 'depot status', and read the stream again from before the loss, with a new sender"
+              .formatted(partition, BadInputException.quote(earlier)));
+    }
+  }
+
+  private static long offset(String text) {
+    if (!text.matches("\\d{1,19}")) {
+      throw new ProblemException(
+          400, "lastOffset is a whole number, from 0; nothing of this batch was saved");
+    }
+    return Long.parseUnsignedLong(text);
   }
 
   /// Of a batch or an erasure.
@@ -126,17 +157,6 @@ public final class PartitionRoutes {
           400, "an id has at most %s characters, not %s".formatted(MAX_ID_CHARS, id.length()));
     }
     return id;
-  }
-
-  /// A batch that an earlier release read otherwise was saved before any split, and so in shard 0.
-  private boolean hasReceipt(int partition, Digest id) {
-    byte[] page =
-        exporter
-            .receipts(ShardId.root(partition), pin(partition), Optional.of(id.previous()))
-            .orElseThrow(() ->
-                new ProblemException(
-                    503, "no replica of partition %s answers".formatted(partition)));
-    return page.length > 0 && Digest.read(ByteBuffer.wrap(page)).equals(id);
   }
 
   /// Reads the request's batch, and saves or retracts it.
@@ -182,7 +202,6 @@ public final class PartitionRoutes {
                     columns.equals(ColumnMapping.DEFAULT)
                         ? BatchBodyParser.parseLiterally(space, id, type, body).stream()
                         : Stream.empty())
-                .filter(_ -> hasReceipt(partition, receiptId))
                 .toList();
 
     Batch batch;
@@ -203,7 +222,12 @@ public final class PartitionRoutes {
               allowedArea.filter(_ -> checkArea),
               checkArea ? lastPlausibleDay() : Days.LAST);
     } catch (ProblemException unreadable) {
-      return untilOneMatches(asSaved.get(), change).orElseThrow(() -> unreadable);
+      List<Batch> readings = asSaved.get();
+      if (readings.isEmpty()
+          || !exporter.hasReceipt(partition, receiptId).orElseThrow(() -> unavailable(partition))) {
+        throw unreadable;
+      }
+      return untilOneMatches(readings, change).orElseThrow();
     }
     PartitionReply outcome = change.apply(batch);
     if (outcome.kind() != PartitionReply.Kind.CONFLICT) {
@@ -252,7 +276,7 @@ public final class PartitionRoutes {
     }
   }
 
-  private static void requireSpace(HttpCall call, Space space) {
+  static void requireSpace(HttpCall call, Space space) {
     String stated = call.header(PartitionClient.SPACE_HEADER).orElse(space.toString());
     if (!stated.equals(space.toString())) {
       throw new ProblemException(
@@ -332,14 +356,6 @@ public final class PartitionRoutes {
         status,
         "partition %s has not confirmed the batch: %s. Send it again under the same id"
             .formatted(partition, outcome.text()));
-  }
-
-  /// Returns the current version of its shard 0.
-  private long pin(int partition) {
-    return leaders
-        .pin(ShardId.root(partition), Timing.CLIENT_READ)
-        .orElseThrow(() -> unavailable(partition))
-        .versionOf(partition);
   }
 
   static ProblemException unavailable(int partition) {

@@ -246,7 +246,10 @@ public final class RemovalRoutes {
                 .put("partition", partition)
                 .put("version", outcome.version())
                 .put("removed", outcome.drops());
-        yield outcome.shard() == 0 ? body : body.put("shard", outcome.shard());
+        // A batch that was never saved is in no shard, and the leaf that says so changes by splits.
+        yield outcome.shard() == 0 || outcome.version() == 0
+            ? body
+            : body.put("shard", outcome.shard());
       }
       case CONFLICT ->
           throw PartitionRoutes.withShard(

@@ -26,6 +26,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -228,8 +229,14 @@ class CountsOnceIT {
   void aSavedBatchKeepsItsAnswerOutsideALaterArea() throws IOException {
     String body = "lat,lon,kg\n79,10,5\n";
     List<String> batches = List.of("a", "b?weightColumn=kg", "c?date=2026-12-01");
-    List<String> answers =
-        batches.stream().map(id -> put("batches/" + id, body, NAMED_CSV).body()).toList();
+    var answers = new ArrayList<String>();
+    for (String id : batches) {
+      // So they are in shard 0, a child and a grandchild.
+      if (!answers.isEmpty()) {
+        cluster.split(partition, 1 << answers.size());
+      }
+      answers.add(put("batches/" + id, body, NAMED_CSV).body());
+    }
     cluster.down();
     Files.writeString(root.resolve("area.geojson"), box(-180, 0, 180, 70));
     cluster.upAgain();

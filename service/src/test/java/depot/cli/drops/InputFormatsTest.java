@@ -52,6 +52,7 @@ class InputFormatsTest {
               duckdb-zstd.parquet         |
               duckdb-gzip.parquet         |
               arrow-groups.parquet        |
+              arrow-lz4.parquet           |
               arrow-indexed.parquet       |
               decimal-and-text.parquet    |
               duckdb-geometry.parquet     |

@@ -16,6 +16,7 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.load.Load;
 import depot.load.LoadManifest;
+import depot.plan.ShardId;
 import depot.raft.TestGroup;
 import depot.store.DurableFiles;
 import java.io.IOException;
@@ -290,6 +291,20 @@ class ShardedBackupsIT {
         send(connection, 0, 10);
       }
       assertThat(plannedDrops(cluster)).isEqualTo(10 * ROWS);
+    }
+  }
+
+  /// Release 0.3.0 would take shard 0's for all, and write a backup that lacks the others.
+  @Test
+  void theIdsOfASplitPartitionAreGivenOnlyByShard() throws IOException {
+    try (var cluster = up(1, "--single-copy");
+        ClusterConnection connection = cluster.connect()) {
+      var loads = new LoadClient(connection);
+      send(connection, 0, 1);
+      byte[] ids = loads.receipts(0, 1, "");
+      cluster.split(0, 2);
+      assertThatThrownBy(() -> loads.receipts(0, 1, "")).hasMessageContaining("has split");
+      assertThat(loads.receipts(ShardId.root(0), 1, "")).isNotEmpty().isEqualTo(ids);
     }
   }
 

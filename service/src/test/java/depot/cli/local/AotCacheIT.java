@@ -35,6 +35,11 @@ class AotCacheIT {
     Duration timeout = AotCache.TIMEOUT.plus(TestCluster.TIMEOUT);
     String cache = new Shell(directory, Map.of()).run(script, timeout).strip();
     assertThat(startNode("-Xlog:class+load")).contains(FROM_CACHE, "192.0.2.1");
+    String plan = "DEPOT_JAVA_OPTIONS=-Xlog:class+load ./depot plan --help ";
+    assertThat(run(plan)).contains("depot.cli.plans.PlanCommand source: shared objects file");
+    assertThat(run("truncate -s 20M large.csv; " + plan + "large.csv"))
+        .as("a large input gets the whole heap, which the cache may not suit")
+        .doesNotContain(FROM_CACHE);
     List<String> plain = List.of("java", "-jar", directory.toRealPath() + "/depot.jar");
     var node = new ClusterFile.Entry("a", "http://a:1", 2, 0, "a", "a.log", plain);
     ClusterFile cluster = AotCache.withCurrent(new ClusterFile("geo", 1, List.of(), List.of(node)));

@@ -7,7 +7,9 @@ import static org.awaitility.Awaitility.await;
 
 import depot.cli.Shell;
 import depot.cluster.TestCluster;
+import depot.cluster.membership.ClusterStatus;
 import depot.geometry.Space;
+import depot.raft.TcpRelay;
 import depot.store.DurableFiles;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -125,6 +127,45 @@ class UpAndDownIT {
       assertThat(moved.nodes().getFirst().raftPort()).isNotEqualTo(port.getPort());
       assertThat(NodeProcesses.running(moved)).hasSize(1);
     }
+  }
+
+  @Test
+  void aClusterThatTakesThePortIsNotMistakenForThisOne() throws Exception {
+    Path second = directory.resolve("second");
+    try (var other = oneNode()) {
+      var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), other.url().getPort());
+      for (String start : List.of("its founding", "a later start")) {
+        var relays = new ArrayList<TcpRelay>();
+        try {
+          ClusterFile own =
+              LocalCluster.up(
+                  second,
+                  new LocalClusterSpec(1, 1, 1, Space.GEO, true, 0, List.of()),
+                  _ -> {
+                    if (relays.isEmpty()) {
+                      assertThatCode(
+                              () -> relays.add(new TcpRelay(firstPort(second), () -> address)))
+                          .doesNotThrowAnyException();
+                    }
+                  });
+
+          try (var connection = own.connect(TestCluster.TIMEOUT)) {
+            assertThat(ClusterStatus.fetch(connection).identity())
+                .as("the cluster at the URL after %s", start)
+                .isNotEqualTo(other.status().identity());
+          }
+        } finally {
+          LocalCluster.down(second);
+          for (TcpRelay relay : relays) {
+            relay.close();
+          }
+        }
+      }
+    }
+  }
+
+  private static int firstPort(Path cluster) throws IOException {
+    return ClusterFile.read(cluster).nodes().getFirst().ports().getFirst();
   }
 
   /// A plan with no copy left keeps the cluster degraded for good, as a nearly full disk does.

@@ -41,6 +41,7 @@ class PlannerInputsTest {
           geometry-utm.parquet     | ''
           geography-etrs89.parquet | ''
           ed50.parquet             | ''
+          compound.parquet         | ''
           agreeing.parquet         | ''
           ewkb.parquet             | lon=geom.x,lat=geom.y
           """)

@@ -11,10 +11,12 @@ import depot.formats.QuestionJson;
 import depot.geometry.Space;
 import depot.plan.SiteLabel;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,7 +46,7 @@ class QuestionInputsTest {
   @Test
   void aFileThatIsBadInEveryRowDoesNotVanishAmongGoodOnes() throws IOException {
     Path good = write("0.csv", "lat,lon\n" + "1,2\n".repeat(500));
-    Path bad = write("1.csv", "lat,lon\n" + "1,2 E\n".repeat(4));
+    Path bad = write("1.csv", "lat,lon\n" + "1,2 X\n".repeat(4));
     String rejects = "--rejects=" + directory.resolve("bad.csv");
 
     assertThat(plan(good, bad, rejects).exits(2).err()).contains("4 of 4 rows", "1.csv");
@@ -153,6 +155,21 @@ class QuestionInputsTest {
   }
 
   @Test
+  void aWarehousesPartsNeedNoExtension() throws IOException {
+    Path unload = write("unload/0000_part_00", "lat,lon\n60,12\n").resolveSibling("");
+    Files.copy(INPUTS.resolve("mercator.parquet"), unload.resolve("20260304_bucket-00000"));
+    try (var packed =
+        new GZIPOutputStream(Files.newOutputStream(unload.resolve("0001_part_00.gz")))) {
+      packed.write("lat,lon\n60,13\n".getBytes(StandardCharsets.UTF_8));
+    }
+    plan(unload).exits(0);
+    assertThat(Files.readString(out().resolve("plan.json"))).contains("\"drops\": 4,");
+
+    Files.copy(INPUTS.resolve("mercator.parquet"), unload.resolve("part.bak"));
+    plan(unload).complains("part.bak", "may hold drops");
+  }
+
+  @Test
   void unmarkedTextInParquetIsText() throws IOException {
     assertThat(labels(INPUTS.resolve("depots-bytes.parquet"), "--capacity=column"))
         .map(SiteLabel::code)
@@ -231,7 +248,7 @@ class QuestionInputsTest {
   void aRefusalNamesItsTrueCause() throws IOException {
     plan(write("0.csv", "Deliveries, May\nlat;lon;kg\n1;2;3\n"), "--weight-column=mass")
         .complains("0.csv:2", "no column 'mass'");
-    plan(write("0.csv", "lat,lon\n12.5S,3E\n")).complains("hemisphere");
+    plan(write("0.csv", "lat,lon\n12.5E,3S\n")).complains("hemisphere");
   }
 
   @ParameterizedTest

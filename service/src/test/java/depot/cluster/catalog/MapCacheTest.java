@@ -96,6 +96,22 @@ class MapCacheTest {
   }
 
   @Test
+  void aNodeOfACrowdWhosePartnersAreSilentMeetsFewStrangers() {
+    List<Member> nodes = TestClusterMaps.nodes(200);
+    CatalogMap map = TestClusterMaps.formed(nodes, 60);
+    List<MapCache> caches = nodes.stream().map(this::cache).toList();
+    caches.forEach(cache -> cache.adopt(map));
+    var gossip = new GossipPartners(caches.getLast(), new Random(1));
+    IntStream.range(0, 10).forEach(_ -> gossip.round());
+    assertThat(links).hasSize(3);
+    links.forEach(link -> handlers.remove(link.substring(link.lastIndexOf(' ') + 1)));
+
+    IntStream.range(0, 400).forEach(_ -> gossip.round());
+
+    assertThat(links).hasSizeBetween(3 + 10, 3 + 20);
+  }
+
+  @Test
   void aNodeWithoutAMapIsGivenOneByWhoeverCallsIt() {
     MapCache emptied = cache(TestClusterMaps.node(0, 0));
     MapCache other = cache(TestClusterMaps.node(1, 1));

@@ -16,6 +16,7 @@ import depot.plan.DateWindow;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
+import depot.plan.ShardId;
 import depot.plan.Siting;
 import depot.planner.SearchDraft;
 import depot.query.CoveredResult;
@@ -23,6 +24,7 @@ import depot.query.DropSource;
 import depot.query.LocalDropSource;
 import depot.query.PartitionQuery;
 import depot.query.PartitionSnapshot;
+import depot.query.QueryType;
 import depot.search.Deadline;
 import depot.search.schedule.WorkClock;
 import java.time.Instant;
@@ -97,6 +99,18 @@ class BackgroundPlannerTest {
     }
 
     assertThat(piecesOfWorkIn(2)).isPositive();
+  }
+
+  @Test
+  void duringABackfillItAnnouncesTheSealedShardsBitmapOnceAndRemembersNothing() throws Exception {
+    cluster.save(DROPS);
+    for (int second = 0; second < 40; second++) {
+      cluster.dropsOfChild += DROPS;
+      var _ = piecesOfWorkIn(1);
+    }
+
+    assertThat(cluster.askedDuringBackfill).containsOnlyOnce(QueryType.OCCUPANCY);
+    assertThat(cachedCells()).isZero();
   }
 
   @Test
@@ -277,6 +291,11 @@ class BackgroundPlannerTest {
     boolean anotherWaits;
     boolean answersNoQuery;
     int queries;
+
+    /// A further shard, which only surveys see.
+    long dropsOfChild;
+
+    final List<QueryType> askedDuringBackfill = new ArrayList<>();
     final List<Double> rests = new ArrayList<>();
 
     void save(int drops) {
@@ -308,19 +327,22 @@ class BackgroundPlannerTest {
     }
 
     @Override
-    public Optional<Coverage> survey() {
+    public BackgroundPlanner.Survey survey() {
       surveys++;
-      return Optional.of(cut().coverage());
+      var child = new Coverage.Entry(new ShardId(0, 1), 1, dropsOfChild, 0);
+      return new BackgroundPlanner.Survey(
+          cut().coverage().disjointUnion(dropsOfChild == 0 ? Coverage.NONE : Coverage.of(child)),
+          0);
     }
 
     @Override
     public DropSource drops(int turn) {
       turns++;
       questionOpen = asksOnceWorkBegins;
-      return answersNoQuery ? silent(cut().drops()) : cut().drops();
+      return answersNoQuery || dropsOfChild > 0 ? watched(cut().drops()) : cut().drops();
     }
 
-    private DropSource silent(DropSource drops) {
+    private DropSource watched(DropSource drops) {
       return new DropSource() {
         @Override
         public Space space() {
@@ -339,6 +361,10 @@ class BackgroundPlannerTest {
 
         @Override
         public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline deadline) {
+          if (!answersNoQuery) {
+            askedDuringBackfill.add(query.type());
+            return drops.ask(cut, query, deadline);
+          }
           queries++;
           return query.emptyCoveredResult();
         }

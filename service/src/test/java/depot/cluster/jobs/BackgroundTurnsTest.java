@@ -3,7 +3,11 @@ package depot.cluster.jobs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.FakeNetwork;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackgroundTurnsTest {
   private final FakeNetwork network = new FakeNetwork(3, 1);
@@ -54,7 +58,21 @@ class BackgroundTurnsTest {
     assertThat(second.take(true)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void plannersOfTwoZonesWorkAtOnceUnlessTheyShareAHost(boolean shared) {
+    var zones = new FakeNetwork(3, 1, 2, 3, node -> shared ? "h" : "h" + node);
+    List<BackgroundTurns> turns =
+        Stream.of("n0", "n1", "n2").map(node -> turnsOf(node, zones)).toList();
+
+    assertThat(turns.stream().map(it -> it.take(true))).containsExactly(true, !shared, false);
+  }
+
   private BackgroundTurns turnsOf(String node) {
+    return turnsOf(node, network);
+  }
+
+  private BackgroundTurns turnsOf(String node, FakeNetwork network) {
     var turns =
         new BackgroundTurns(
             new PlannerClient(network.topologyOf(node), network.peersOf(node)), () -> nanos);

@@ -73,7 +73,7 @@ class HelpingPlannersTest {
     }
   }
 
-  private final FakeNetwork network = new FakeNetwork(4, 1);
+  private FakeNetwork network = new FakeNetwork(4, 1);
   private final List<PlanJobServer> servers = new ArrayList<>();
   private final Map<String, Job> jobs = new ConcurrentHashMap<>();
   private final Map<String, Helping> helping = new ConcurrentHashMap<>();
@@ -95,7 +95,7 @@ class HelpingPlannersTest {
     assertThat(helper("n1").help().seed()).isNotEqualTo(helper("n2").help().seed());
     assertThat(Stream.of("n1", "n2").map(node -> helper(node).help()))
         .extracting(help -> help.focus() + " for " + help.deadline().secondsLeft())
-        .containsExactly("BOUND for 501.0", "SITES for 500.0");
+        .containsExactly("SITES for 500.0", "BOUND for 501.0");
     finish("n1", draft(5, 1));
     finish("n2", draft(6, 3));
 
@@ -104,6 +104,16 @@ class HelpingPlannersTest {
     assertThat(heard.found.get("n2")).usingRecursiveComparison().isEqualTo(draft(6, 3));
     assertThat(heard.found.get("n1"))
         .matches(it -> it.radius() == 5 && it.certificate().rows().isEmpty());
+  }
+
+  @Test
+  void onlyTheFirstHelperInAnotherZoneMayFetchFromNothing() throws Exception {
+    network = new FakeNetwork(4, 1, 2);
+
+    var _ = ask(begin(true), 0);
+
+    assertThat(helper("n1").help().isFirstInZone()).isTrue();
+    assertThat(helper("n2").help().isFirstInZone()).isFalse();
   }
 
   @Test

@@ -120,6 +120,7 @@ class SeedsTest {
       greeter(cache("n1", MAP)).greet(SEEDS.getFirst());
 
       assertThat(seed.init(order).kind()).isEqualTo(Kind.ORDERED);
+      assertThat(seed.init(order).detail()).contains("the catalog has elected no leader");
     } finally {
       thread.interrupt();
     }

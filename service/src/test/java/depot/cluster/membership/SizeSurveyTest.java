@@ -42,7 +42,7 @@ class SizeSurveyTest {
     report(holders.get(1), Phase.FOLLOWING, 7);
     report(holders.get(2), Phase.COPYING, 1);
 
-    assertThat(afterAnswers(PartitionWeights.UNKNOWN)).isEqualTo(weighing(8));
+    assertThat(afterAnswers(PartitionWeights.UNKNOWN)).isEqualTo(growingAt(8));
   }
 
   @Test
@@ -52,10 +52,27 @@ class SizeSurveyTest {
 
     report(holders.getFirst(), Phase.LEADING, 5);
     nanos.addAndGet(Duration.ofMinutes(1).toNanos());
-    assertThat(afterAnswers(weighing(2))).isEqualTo(weighing(6));
+    assertThat(afterAnswers(weighing(2))).isEqualTo(growingAt(6));
 
     nanos.addAndGet(Duration.ofMinutes(2).toNanos());
-    assertThat(afterAnswers(PartitionWeights.UNKNOWN)).isEqualTo(weighing(6));
+    assertThat(afterAnswers(PartitionWeights.UNKNOWN)).isEqualTo(growingAt(6));
+  }
+
+  @Test
+  void sizesAreNoReasonToCopyUntilTwoSurveysAgree() throws InterruptedException {
+    report(holders.getFirst(), Phase.LEADING, 3);
+    assertThat(afterAnswers(PartitionWeights.UNKNOWN)).isEqualTo(growingAt(4));
+
+    report(holders.getFirst(), Phase.LEADING, 7);
+    nanos.addAndGet(Duration.ofSeconds(2).toNanos());
+    assertThat(afterAnswers(growingAt(4))).isEqualTo(growingAt(8));
+
+    nanos.addAndGet(Duration.ofMinutes(1).toNanos());
+    assertThat(afterAnswers(growingAt(8))).isEqualTo(weighing(8));
+  }
+
+  private static PartitionWeights growingAt(int units) {
+    return new PartitionWeights(weighing(units).measured(), false);
   }
 
   private PartitionWeights afterAnswers(PartitionWeights before) throws InterruptedException {

@@ -9,14 +9,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.Member;
 import depot.cluster.rpc.Timeouts;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 class StatusCollectorTest {
+  /// A dead node refuses at once, so no helper here needs to be taken for slow.
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+
   private final FakeNetwork network = new FakeNetwork(400, 1);
   private final List<StatusCollector> collectors =
       network.members().stream().map(node -> collectorOn(network, node)).toList();
+
+  /// Calls have real timeouts, which loading their classes must not use up.
+  @BeforeAll
+  static void loadClasses() {
+    var small = new FakeNetwork(100, 1);
+    List<StatusCollector> all = small.members().stream().map(it -> collectorOn(small, it)).toList();
+    small.dead.add("n1");
+    var _ = all.getFirst().of(small.members(), Timeouts.CALL);
+  }
 
   @Test
   void everyLiveNodeReportsThoughAggregatorsAreDeadAndNoNodeCallsMany() {
@@ -69,6 +83,7 @@ class StatusCollectorTest {
         network.transportOf(node.id()),
         node,
         network::members,
+        PATIENCE,
         () ->
             new NodeReport(
                 node.machine(),

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import depot.cluster.partition.PartitionReply.Kind;
+import depot.cluster.rpc.Timeouts;
 import depot.load.Load;
 import depot.load.Load.State;
 import depot.load.LoadManifest;
@@ -17,23 +18,29 @@ import depot.plan.Coverage;
 import depot.plan.OpenLoad;
 import depot.plan.ShardId;
 import depot.store.LoadQuery;
+import depot.store.LoadStep;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.YearMonth;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /// Load `a` has 40 batches of four rows. The first ten are in shard 0, which is sealed.
 class LoadWalksTest {
@@ -55,6 +62,20 @@ class LoadWalksTest {
   }
 
   @Test
+  void anEmptyLoadOfExpiredRowsIsOpenFromEachOpeningUntilABatchIsRefused() throws Exception {
+    done(shards.leaders.expire(0, YearMonth.of(2020, 2), false, TIMEOUT));
+    for (int opening = 0; opening < 2; opening++) {
+      done(shards.open(manifest("old", 1)));
+      assertThat(shards.load("old").isOpen()).isTrue();
+      assertThat(shards.openIn(shards.pin(shards.shards()))).noneMatch(it -> it.id().equals("old"));
+
+      assertThat(shards.save("old", 0).kind()).isEqualTo(Kind.REJECTED);
+
+      assertThat(shards.load("old")).returns(false, Load::isOpen).returns(0L, Load::savedRows);
+    }
+  }
+
+  @Test
   void aLoadGoesOnInTheChildrenAndCountsOnce() throws Exception {
     shards.saveAll("a", 0, 20);
     shards.split(1, 2);
@@ -66,6 +87,27 @@ class LoadWalksTest {
     assertThat(shards.load("a"))
         .returns(State.COMPLETE, Load::state)
         .returns(Map.of("sender", 160L), Load::rowsBySender);
+  }
+
+  /// Its node has done only the step in shard 0, so that still has the count from before the split.
+  @ParameterizedTest
+  @CsvSource({"retract,,a", "close,,a", "retract,open,", "close,open,", "retract,open,a"})
+  void aListingHasNoOldCountIfALoadEndsDuringIt(
+      String change, @Nullable String state, @Nullable String id) throws Exception {
+    shards.saveAll("a", 10, 30);
+    var root = ShardId.root(0);
+    PartitionCommand step =
+        change.equals("close")
+            ? new PartitionCommand.Strict(new LoadCommand.CloseLoad(root, "a"))
+            : new WalkCommand.ApplyToLoads(root, LoadStep.RETRACT, shards.store(0).openLoads());
+    shards.beforeNextIn(
+        1, () -> done(shards.leaders.submitDespiteBusy(step, Timeouts.after(TIMEOUT))));
+    var query = new LoadQuery(Objects.toString(state, ""), Objects.toString(id, ""), "", "");
+
+    List<Load> listed = done(shards.leaders.listLoads(0, query, TIMEOUT)).loads();
+
+    boolean isLeftOut = state != null && change.equals("close");
+    assertThat(listed).map(Load::savedRows).isEqualTo(isLeftOut ? List.of() : List.of(120L));
   }
 
   @Test

@@ -44,6 +44,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.time.YearMonth;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -512,6 +513,30 @@ class PartitionHostTest {
 
       network.setFormatLevel(FormatLevels.RELEASE_0_4);
       assertThat(node.putCsv(path, "").join().statusCode()).isEqualTo(200);
+    }
+  }
+
+  /// A node of the earlier release has made it, and its reply was lost.
+  @Test
+  void anExpiryThatWasMadeKeepsItsAnswerInMidUpgrade() throws Exception {
+    var leaders = outsider().leaders();
+    var batches =
+        new PartitionRoutes(
+            network.topologyOf("n3"),
+            leaders,
+            exporters.get(3),
+            _ -> "",
+            List.of(),
+            Optional::empty);
+    try (var node =
+        new RouteFixture(new ExpiryRoutes(leaders, batches, InstantSource.system())::addTo)) {
+      String expiries = "/v1/partitions/0/expiries/";
+      network.setFormatLevel(FormatLevels.RELEASE_0_3);
+      long version = leaders.expire(0, YearMonth.of(2020, 1), false, TIMEOUT).version();
+
+      assertThat(node.putCsv(expiries + "2020-01", "").join().body())
+          .containsIgnoringWhitespaces("\"version\":" + version);
+      assertThat(node.putCsv(expiries + "2020-02", "").join().statusCode()).isEqualTo(409);
     }
   }
 

@@ -8,17 +8,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.partition.PartitionReply.Kind;
+import depot.geometry.Drops;
+import depot.geometry.Points;
+import depot.geometry.Space;
 import depot.load.Load;
 import depot.load.LoadManifest;
 import depot.plan.ShardId;
+import depot.shard.ShardState;
 import depot.shard.ShardTree;
+import depot.store.Digest;
+import depot.store.ImageBuilder;
 import depot.store.PartitionImage;
+import depot.store.PartitionStore;
 import depot.store.RestoreId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -38,6 +52,7 @@ class PartitionRestoresTest {
   @TempDir private Path directory;
   private FakeShards old;
   private final Map<Integer, PartitionImage> images = new TreeMap<>();
+  private final List<ImageBuilder> builders = new ArrayList<>();
 
   private interface Trial {
     /// @param reached whether the step came at all
@@ -61,6 +76,9 @@ class PartitionRestoresTest {
   @AfterEach
   void close() throws IOException {
     images.values().forEach(PartitionImage::close);
+    for (ImageBuilder builder : builders) {
+      builder.close();
+    }
     old.close();
   }
 
@@ -145,6 +163,51 @@ class PartitionRestoresTest {
     }
   }
 
+  /// The erasure began after shard 0 was stored, and had reached only shards 1 and 2.
+  @Test
+  void halfAnErasureIsCompletedByItsRepeatAlsoAfterACopyToFiles() throws Exception {
+    for (int shard : List.of(0, 3, 4)) {
+      images.put(shard, old.store(shard).image());
+    }
+    done(old.eraseRow("e", 0, false, TIMEOUT));
+    takeImages();
+
+    try (FakeShards first = begin();
+        FakeShards second = begin()) {
+      done(restore(first));
+      assertThat(first.drops()).isGreaterThan(old.drops());
+      rebuildImagesAsFromFiles(first, Set.of(1, 2));
+      done(restore(second));
+
+      for (FakeShards fresh : List.of(first, second)) {
+        done(fresh.eraseRow("e", 0, false, TIMEOUT));
+        assertThat(fresh.drops()).isEqualTo(old.drops());
+      }
+      second.split(2, 3, 4);
+      save(second, BATCHES, 2 * BATCHES);
+      done(second.eraseRow("e", 0, false, TIMEOUT));
+      assertThat(second.drops()).isEqualTo(old.drops() + BATCHES * BATCH_ROWS);
+    }
+  }
+
+  @Test
+  void aWholeErasureInFilesIsNotPassedToShardsThatOpenedAfterIt() throws Exception {
+    try (var source = new FakeShards(directory.resolve("source"));
+        FakeShards fresh = begin()) {
+      source.split(0);
+      save(source, 0, BATCHES);
+      done(source.eraseRow("e", 0, false, TIMEOUT));
+      source.split(1);
+      save(source, BATCHES, 2 * BATCHES);
+      rebuildImagesAsFromFiles(source, Set.of(0, 1, 2));
+      done(restore(fresh));
+
+      done(fresh.eraseRow("e", 0, false, TIMEOUT));
+
+      assertThat(fresh.drops()).isEqualTo(source.drops());
+    }
+  }
+
   @Test
   void imagesOfTwoHistoriesAreNotInstalled() throws Exception {
     try (var other = new FakeShards(directory.resolve("other"))) {
@@ -165,6 +228,39 @@ class PartitionRestoresTest {
       if (!images.containsKey(shard)) {
         images.put(shard, old.store(shard).image());
       }
+    }
+  }
+
+  /// As `depot restore` does, with as many drops in each shard, and its receipts.
+  ///
+  /// @param erased the shards that get no drop of row 0
+  private void rebuildImagesAsFromFiles(FakeShards source, Set<Integer> erased) throws Exception {
+    images.values().forEach(PartitionImage::close);
+    images.clear();
+    var lineages = new HashMap<>(Map.of(0, ShardState.NO_ANCESTORS));
+    for (int shard : TREE.shards()) {
+      PartitionStore store = source.store(shard);
+      int drops = (int) store.statistics().drops();
+      var rows = new double[2 * drops];
+      Arrays.setAll(rows, at -> erased.contains(shard) ? 1 : at / 2 % BATCH_ROWS);
+      var load = new LoadManifest(ID, drops, Math.max(1, drops), "ab".repeat(32), true);
+      var builder =
+          new ImageBuilder(
+              new ShardId(0, shard), Space.EUCLIDEAN_2, load, new Digest(1, shard), directory);
+      builders.add(builder);
+      if (drops > 0) {
+        builder.addDrops(Drops.of(Points.of(Space.EUCLIDEAN_2, rows)));
+      }
+      builder.addReceipts(store.receipts(store.version(), Optional.empty()).orElseThrow());
+      long lineage = Objects.requireNonNull(lineages.get(shard));
+      PartitionImage image =
+          builder.finish(lineage, Optional.ofNullable(TREE.splitByParent().get(shard)));
+      images.put(shard, image);
+      image
+          .shardState()
+          .seal()
+          .ifPresent(seal ->
+              ShardTree.childrenOf(shard).forEach(it -> lineages.put(it, seal.extend(lineage))));
     }
   }
 

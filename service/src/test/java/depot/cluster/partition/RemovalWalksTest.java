@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import depot.cluster.partition.PartitionReply.Kind;
+import depot.cluster.partition.PartitionWalks.Overlap;
 import depot.store.UnfinishedWalks;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -95,6 +96,22 @@ class RemovalWalksTest {
 
     assertThat(shards.drops()).isEqualTo(40);
     assertThat(shards.leaders.walks().isErasing(0, TIMEOUT)).isFalse();
+  }
+
+  @Test
+  void aBackupsCutCountsOnlyIfNoErasureBeganOrStayedUnfinishedDuringIt() throws Exception {
+    PartitionWalks walks = shards.leaders.walks();
+    assertThat(
+            walks.betweenRemovals(0, TIMEOUT, () -> done(shards.eraseRow("e", 0, false, TIMEOUT))))
+        .isEqualTo(Overlap.POSSIBLE);
+
+    shards.stop(2);
+    assertThat(shards.eraseRow("f", 1, false, BRIEFLY).kind()).isEqualTo(Kind.UNKNOWN);
+    assertThat(walks.betweenRemovals(0, BRIEFLY, () -> {})).isEqualTo(Overlap.UNKNOWN);
+
+    shards.start(2);
+    assertThat(walks.betweenRemovals(0, TIMEOUT, () -> assertThat(shards.drops()).isEqualTo(40)))
+        .isEqualTo(Overlap.NONE);
   }
 
   @Test

@@ -164,14 +164,15 @@ class AggregationTreeTest {
   }
 
   @Test
-  void aQueryStaysInItsZoneAndAPinCrossesIntoEachOtherZoneOnce() {
+  void aQueryStaysInItsZoneAndAPinCrossesOnlyToEachZonesTopRelays() {
     var zoned = new FakeNetwork(NODES, PARTITIONS, 3);
     // A node that is slow by the clock would rightly be hedged in another zone.
     zoned.clock = () -> 0;
     DropSource root = rootOn(zoned);
 
     assertThat(root.pin(Deadline.after(60, zoned.clock))).isEqualTo(CUT);
-    assertThat(crossings(zoned)).containsExactlyInAnyOrder("z0 to z1", "z0 to z2");
+    assertThat(crossings(zoned)).hasSize(2 * FAN_IN).containsOnly("z0 to z1", "z0 to z2");
+    assertThat(crossings(zoned)).filteredOn("z0 to z1"::equals).hasSize(FAN_IN);
 
     zoned.sent.clear();
     assertWhole(root.ask(CUT, QUERY, Deadline.after(60, zoned.clock)));
@@ -203,6 +204,74 @@ class AggregationTreeTest {
     assertThat(root.pin(deadline(60))).isEqualTo(CUT);
 
     assertThat(crossings(zoned)).filteredOn("z0 to z1"::equals).hasSizeLessThan(8);
+  }
+
+  @Test
+  void aPlannerWithCoresEnoughCallsEveryNodeItself() {
+    network.clock = () -> 0;
+    trees.getFirst().allowDirectCalls(8);
+
+    assertThat(drops.pin(Deadline.after(60, network.clock))).isEqualTo(CUT);
+    assertWhole(drops.ask(CUT, QUERY, Deadline.after(60, network.clock)));
+
+    assertThat(gathers()).hasSize(NODES - 1).allMatch(it -> it.from().equals("n0"));
+  }
+
+  @Test
+  void theLastFewOfManyTasksAreHedgedSoonAfterTheRest() {
+    var policy = new HedgePolicy();
+    TreeBranch leaf = TreeBranch.leaf("n1", List.of());
+    policy.note(0.1, 900, 1_000, false);
+    assertThat(policy.hedgeAfterSeconds(leaf, true)).isGreaterThan(0.5);
+
+    policy.note(0.2, 950, 1_000, false);
+
+    assertThat(policy.hedgeAfterSeconds(leaf, true)).isBetween(0.2, 0.25);
+    assertThat(policy.hedgeAfterSeconds(leaf, false)).isBetween(0.4, 0.5);
+  }
+
+  @Test
+  void aPinForALaterReplicaMakesItDoubtTheFirst() {
+    network.clock = () -> 0;
+    trees.getFirst().allowDirectCalls(8);
+    network.cutLinks.add(Set.of("n0", "n30"));
+
+    assertThat(drops.pin(deadline(60))).isEqualTo(CUT);
+
+    await().until(() -> network.sent.contains(new FakeNetwork.Sent("n31", "n30", "node.ping")));
+  }
+
+  @Test
+  void ofManyPartitionsInDoubtOnlyAFewAreProbed() throws InterruptedException {
+    network.clock = () -> 0;
+    trees.forEach(tree -> tree.allowDirectCalls(8));
+
+    trees.getFirst().doubtReach();
+    trees.getFirst().checkReach();
+
+    assertThat(gathers().stream().map(FakeNetwork.Sent::to).distinct()).hasSizeBetween(1, 24);
+  }
+
+  /// Under a fan-in of two, half of the nodes are below it.
+  @Test
+  void aRelayThatHearsNobodyCallsFewNodesAndTheRootGoesRoundIt() {
+    var deep = new FakeNetwork(PARTITIONS, PARTITIONS);
+    DropSource root =
+        deep.members().stream()
+            .map(it -> treeOn(deep, it, new ReplyMemory(Long.MAX_VALUE), 2))
+            .toList()
+            .getFirst()
+            .drops();
+    deep.members().stream().skip(2).forEach(it -> deep.cutLinks.add(Set.of("n1", it.id())));
+
+    assertThat(root.pin(deadline(60))).isEqualTo(CUT);
+
+    assertThat(
+            deep.sent.stream()
+                .filter(it -> it.from().equals("n1"))
+                .filter(it -> it.method().equals(BranchCaller.GATHER.name()))
+                .distinct())
+        .hasSizeBetween(2, 2 + DetourBudget.MAX_NODES);
   }
 
   private DropSource rootOn(FakeNetwork zoned) {

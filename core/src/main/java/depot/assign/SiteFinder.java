@@ -1,0 +1,16 @@
+package depot.assign;
+
+import depot.geometry.Points;
+import java.util.function.IntConsumer;
+
+/// Finds the nearest site by some measure. Safe for any number of threads.
+interface SiteFinder {
+  /// For one thread. It enters the trip of each place that it is given, if a site is in reach.
+  IntConsumer filling(Trips trips, Points places);
+
+  /// The same, and it enters the distance to the second nearest site, if there is one in reach.
+  IntConsumer filling(Trips trips, double[] secondDistances, Points places);
+
+  /// Roughly, on the heap.
+  long bytes();
+}

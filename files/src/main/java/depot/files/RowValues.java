@@ -1,0 +1,40 @@
+package depot.files;
+
+import depot.formats.JsonValue;
+import java.util.AbstractList;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/// A row's values, as texts that are made only when they are wanted. So the one thread that reads a
+/// file need not make them, and a number that goes to Parquet never becomes one.
+public final class RowValues extends AbstractList<String> {
+  private final @Nullable Object[] values;
+
+  /// The array is shared.
+  public RowValues(@Nullable Object[] values) {
+    this.values = values;
+  }
+
+  public @Nullable Object value(int column) {
+    return values[column];
+  }
+
+  static String textOf(@Nullable Object value) {
+    return switch (value) {
+      case null -> "";
+      case byte[] bytes -> HexFormat.of().formatHex(bytes);
+      case Number number -> JsonValue.withoutExponent(number);
+      case Object other -> other.toString();
+    };
+  }
+
+  @Override
+  public String get(int column) {
+    return textOf(values[column]);
+  }
+
+  @Override
+  public int size() {
+    return values.length;
+  }
+}

@@ -1,0 +1,1 @@
+"""Runs a cluster under traffic and faults, and writes every request and reply to a record."""
