@@ -28,6 +28,9 @@ public record FormatLevels(int oldest, int newest) {
   /// Adds the entries, files and messages of release 0.4.0. docs/operate/upgrades.md lists them.
   public static final int RELEASE_0_4 = 7;
 
+  /// Adds the entries, files and messages of release 0.5.0. docs/operate/upgrades.md lists them.
+  public static final int RELEASE_0_5 = 8;
+
   /// A cluster at a lower level is opened and raised, and takes no request for its data until then.
   public static final int OLDEST_SERVED = RELEASE_0_3;
 
@@ -40,7 +43,7 @@ public record FormatLevels(int oldest, int newest) {
   /// The levels whose data this program opens. A version that adds a level must still serve at the
   /// one before it.
   public static FormatLevels supported() {
-    return new FormatLevels(FIRST, RELEASE_0_4);
+    return new FormatLevels(FIRST, RELEASE_0_5);
   }
 
   /// The highest level that is not too new for any of these nodes.
