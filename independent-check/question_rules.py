@@ -8,8 +8,6 @@ from plan_rules import issued
 from questions import candidates_of, given_depots, kind_of, partitions_of, reach_of
 from record import table
 
-RULES_AND_WINDOW = ("cover", "leaveOut", "capacity", "roads", "shortenTrips", "since", "until", "months")
-
 
 def answered(history):
     return [(plan, asked) for plan in history.plans.values() if (asked := history.question_of(plan))]
@@ -54,18 +52,10 @@ def warm_starts_are_from_the_same_question(history):
         sites = "candidates" if candidates_of(history.space, asked) else asked.get("sites", "anywhere")
         return [sites, *(asked.get(field) for field in ("k", "fixed", "only", "within", "exclude"))]
 
-    def may_be_base(earlier, plan, asked):
-        """It is the one named, or else a plan of k sites with the same rules and window, which had no base."""
-        if "basePlan" in asked:
-            return asked["basePlan"] == earlier["id"]
-        return (not asked.get("fresh") and earlier["kind"] == "plan" and "basePlan" not in earlier
-                and all(earlier["question"].get(field) == plan["question"].get(field) for field in RULES_AND_WINDOW))
-
     for plan, asked in answered(history):
         if earlier := history.plans.get(plan.get("movement", {}).get("fromPlan")):
-            is_base = plan.get("basePlan") == earlier["id"] and may_be_base(earlier, plan, asked)
             if not (earlier["id"] < plan["id"] and earlier["complete"]
-                    and (is_base or essence(history.question_of(earlier) or {}) == essence(asked))):
+                    and essence(history.question_of(earlier) or {}) == essence(asked)):
                 yield "Q6", f"plan {plan['id']} started from plan {earlier['id']}"
 
 

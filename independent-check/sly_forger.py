@@ -109,8 +109,7 @@ class SlyForger(Forger):
         yield "Q5", "a suspect's isolation", self.moved("suspects", "isolation", self.plan["suspects"][0]["isolation"] / 1000)
 
     def of_warm_start(self, _):
-        yield "Q6", "a start from another question's plan", self.edited(
-            lambda plan: (plan.pop("basePlan", None), plan["movement"].update(fromPlan=self.first["id"])))
+        yield "Q6", "a start from another question's plan", self.edited(lambda plan: plan["movement"].update(fromPlan=self.first["id"]))
 
     def of_open_load(self, _):
         yield "L3", "an open load left out of a plan", self.edited(lambda plan: plan["openLoads"].pop())

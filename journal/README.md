@@ -189,6 +189,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Weights and counts of drops](decisions/weights.md) |  |
 | [A purge forgets polygons, and small batches' hashes by deleting a secret](decisions/what-a-purge-forgets.md) |  |
 | [A what-if starts from the nightly plan](decisions/what-ifs.md) | A local repair of its sites, its certificate carried over or proved again, and a ladder for other values of k |
+| [Keeping the fixes of unreleased work, and not its features](decisions/withdrawn-features.md) | Costs, look-ups, territories, reports, what-ifs and new mixes of rules are in the history, and in no release |
 | [Years of nightly loads and plans](decisions/years-of-nightly-loads.md) | Ended loads live in a mapped file, a quiet log is checkpointed, and a purge examines sixteen plans at a time |
 | [Zones](decisions/zones.md) | Spread first, rebuild a lost zone slowly, and query the planner's own zone |
 

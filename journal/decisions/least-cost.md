@@ -1,6 +1,6 @@
 # The least mean and the least cost
 
-Planners ask how many depots pay, and which to close. Two prototypes had shown that a price for each cell proves the mean and the cost more tightly than balls prove the radius. [The manual](../../docs/guide/cost.md) has the proof.
+Planners ask how many depots pay, and which to close. Two prototypes had shown that a price for each cell proves the mean and the cost more tightly than balls prove the radius.
 
 ## The choices
 

@@ -6,11 +6,9 @@ $DEPOT is the command that runs depot, with a word on each line.
 import os
 import pathlib
 import re
-import shlex
 import subprocess
 import tempfile
 import unittest
-import unittest.mock
 
 import numpy as np
 import pandas
@@ -59,10 +57,6 @@ class ClusterTest(unittest.TestCase):
         self.assertTrue(all(draft.radius > 0 for draft in drafts))
         score = self.cluster.plan(score=plan.to_frame(), only=[1], allow_partial=False)
         self.assertAlmostEqual(score.radius / plan.radius, 1, places=5)
-        gone = plan.to_frame()["id"][:1]
-        closed = self.cluster.plan(close=gone, base_plan=plan.id, seconds=0, only=[1])
-        self.assertEqual((closed.json["k"], closed.json["basePlan"]), (4, plan.id))
-        self.assertNotIn(gone[0], list(closed.to_frame()["id"]))
         renumbered = plan.to_frame().assign(id=range(70, 75))
         kept = self.cluster.plan(5, seconds=0, only=[1], from_=renumbered, max_moved=0)
         self.assertCountEqual(kept.to_frame()["id"], range(70, 75))
@@ -168,17 +162,6 @@ class ClusterTest(unittest.TestCase):
         with self.assertWarnsRegex(UserWarning, r"\[11.0, 60.0\] serves no drop"):
             self.cluster.plan(score=[[60.0, 10.0], [11.0, 60.0]], within=pair)
 
-    def test_the_least_cost_takes_the_candidates_own(self):
-        self.cluster.ingest([[-60.0, 10.0], [-60.0, 11.0]], 0, load="south")
-        pair = {"type": "Polygon", "coordinates": [[[9, -61], [12, -61], [12, -59], [9, -59], [9, -61]]]}
-        plots = pandas.DataFrame({"lat": [-60.0, -60.0], "lon": [10.0, 11.0], "Cost": [500, 70.5]})
-        plan = self.cluster.plan(depot_cost="column", km_cost=1, sites=plots, within=pair, seconds=0)
-        self.assertEqual(plan.sites.tolist(), [[-60.0, 11.0]])
-        self.assertAlmostEqual(plan.objective["value"], 70.5 + plan.radius / 1000, places=1)
-        self.assertEqual(list(plan.to_frame()["cost"]), [plan.objective["value"]])
-        mean = self.cluster.plan(2, minimise="mean", within=pair, seconds=0)
-        self.assertEqual(mean.objective, {"kind": "mean", "value": 0, "lowerBound": 0, "factor": 1})
-
     def test_a_load_is_the_same_as_a_file_of_its_rows(self):
         drops = np.vstack([random_drops(10, seed=2), [[-0.0, 5]]])
         self.assertEqual(self.cluster.ingest(drops, 2, "both"), len(drops))
@@ -230,40 +213,6 @@ class ClusterTest(unittest.TestCase):
         self.cluster.ingest([[-20, 20], [-20, 20.1]], 2, "by road")
         plan = self.cluster.plan(score=[[-20, 20]], only=[2], roads="own", direction="to", off_map="skip")
         self.assertEqual((plan.drops, plan.radius), (2, 120))
-
-    def test_places_get_their_sites_in_order(self):
-        self.cluster.ingest(random_drops(50, seed=21), 2, "for-look-ups")
-        west = {"type": "Polygon", "coordinates": [[[-130, 20], [-90, 20], [-90, 60], [-130, 60], [-130, 20]]]}
-        plan = self.cluster.plan(3, seconds=0, within=west, name="west")
-        places = random_drops(140_000, seed=22)
-        found = self.cluster.assign(places, "west")
-        self.assertEqual(found.plan, plan.id)
-        np.testing.assert_array_equal(found.sites.mask, places[:, 1] > -90)
-        at = {site["id"]: site["at"] for site in plan.json["sites"]}
-        for row in np.flatnonzero(places[:, 1] < -90)[::5000]:
-            for sites in (plan.sites, [at[found.sites[row]]]):
-                self.assertAlmostEqual(found.distances[row], farthest_metres(places[[row]], sites), places=3)
-        frame = pandas.DataFrame({"lon": [-100, 0], "lat": [40, 0]}, index=["near", "far"])
-        table = self.cluster.assign(frame, plan).to_frame()
-        self.assertIn(table["site"]["near"], at)
-        self.assertTrue(table.loc["far"].isna().all())
-        with self.assertRaisesRegex(depot.DepotError, "no schedule"):
-            self.cluster.assign(frame)
-
-    @unittest.mock.patch.dict(os.environ, DEPOT_COMMAND=shlex.join(DEPOT))
-    def test_plans_are_verified_and_compared_by_the_command(self):
-        self.cluster.ingest([[-60, 100], [-60, 101], [-61, 100], [-61, 101]], 2, "for-the-command")
-        south = {"type": "Polygon", "coordinates": [[[99, -62], [102, -62], [102, -59], [99, -59], [99, -62]]]}
-        one = self.cluster.plan(1, seconds=0, only=[2], within=south, capacity=4)
-        curve = self.cluster.plan([2, 4], seconds=0, only=[2], within=south)
-        self.assertIn("Verified", self.cluster.verify(one.id))
-        named = {"type": "Feature", "properties": {"name": "007"}, "geometry": south}
-        comparison = self.cluster.compare(one, curve, bands=["1km"], districts=named)
-        self.assertEqual([it["sites"] for it in comparison.json["plans"]], [1, 4])
-        districts = comparison.to_frame("districts")
-        self.assertEqual(districts[districts["district"] == "007"]["shareWithin_1km"].tolist()[1], 1)
-        with self.assertRaisesRegex(depot.DepotError, "5min"):
-            self.cluster.compare(one, one, bands=["5min"])
 
     def test_refusals_say_why(self):
         with self.assertRaisesRegex(ValueError, "row 1"):

@@ -16,7 +16,7 @@ def may_be_latest(plan: Event, name: str | None) -> bool:
         return False
     if name:
         return plan.get("name") == name
-    return not plan.get("leftOut") and not plan.get("cover", {}).get("beyond", {}).get("weight") and "objective" not in plan
+    return not plan.get("leftOut") and not plan.get("cover", {}).get("beyond", {}).get("weight")
 
 
 class Archive:

@@ -7,10 +7,8 @@ from typing import Any
 import numpy as np
 from scipy.spatial import cKDTree
 
-import world
 from world import Array, Event
 
-from . import prices
 from .record import Era, table, thousandths
 from .sphere import chord_within, heaviest_ball, is_rounded_up, likely_centres, metres, unit
 
@@ -34,7 +32,7 @@ class Figures:
         self.new_sites = [site for site in plan["sites"] if not site.get("fixed")]
         chords, nearest = cKDTree(self.sites).query(self.points, 2)
         self.far, self.owner, self.has_ties = metres(chords[:, 0]), nearest[:, 0], (chords[:, 1] - chords[:, 0] < 1e-12).any()
-        self.k = len(self.new_sites) if "objective" in plan else plan["k"]  # the number for which the radius is bounded
+        self.k = plan["k"]
         cover = self.question.get("cover")
         self.spare = int((1 - Fraction(str(cover))) * self.total) if cover else thousandths(self.question.get("leaveOut", 0))
         self.by_latitude = np.argsort(self.at[:, 0])
@@ -83,23 +81,6 @@ class Figures:
                 ranges[key] = each[max(0, math.ceil(share * len(each) - 1e-9) - 1)], each[min(len(each) - 1, int(share * len(each) + 1e-9))]
             near = all(low - told[key]["error"] - 1 <= told[key]["value"] <= high + told[key]["error"] + 1 for key, (low, high) in ranges.items())
             self.must("statistics are true", near and (len(each) >= MAX_DROPS_UNSAMPLED or not told["mean"]["error"]), told, "should be", ranges)
-
-    def check_objective(self) -> None:
-        """Its bound is held only against the plan's own sites."""
-        rank = np.argsort(-self.far)
-        counted = np.diff(np.maximum(0, np.cumsum(self.weights[rank]) - self.spare), prepend=0) / 1000
-        told, question, trips = self.plan["objective"], self.question, self.far[rank] @ counted
-        self.must("a plan answers its question", self.far.max() <= self.asked.get("radius", math.inf) * 1.000002, "has a trip of", self.far.max())
-        own = dict(zip(map(tuple, self.asked["sites"]), self.asked["candidateCosts"])) if "candidateCosts" in self.asked else {}
-        depots = sum(own.get(tuple(site["at"]), question.get("depotCost", 0)) for site in self.new_sites)
-        true = trips / counted.sum() if told["kind"] == "mean" else depots + question["kmCost"] * trips / 1000
-        self.must("a mean or a cost is exact", true * (1 - 1e-9) - 1e-3 <= told["value"] <= true * 1.001001 + 1e-3, told, "should be", true)
-        self.must("a mean or a cost is exact", told["lowerBound"] <= true * (1 + 1e-9), told, "is above", true)
-
-    def check_prices(self, data: bytes) -> None:
-        """Only that the boxes still have their weight in the final cut. `depot verify` checks what depots earn."""
-        short = [(box, weight) for box, weight, _ in prices.boxes(data) if self.weights[self.within(dict(zip(BOX, map(str, box))))].sum() < weight]
-        self.must("the bound is proved", not short, "has prices for boxes without their weight:", short[:2])
 
     def check_nearest(self) -> None:
         plan, far, weights = self.plan, self.far, self.weights
@@ -180,15 +161,11 @@ class Figures:
     def check(self, files: dict[str, str]) -> None:
         self.check_sites()
         self.check_statistics()
-        if "objective" in self.plan:
-            self.check_objective()
         if not self.plan["exact"]:
             self.must("the radius is exact", self.plan["radius"] >= self.far.max() - 1e-3, self.plan["radius"], "is below", self.far.max())
         elif "capacity" in self.plan:
             self.check_capacity(table(files["assignment.csv"]) if "assignment.csv" in files else [])
         else:
             self.check_nearest()
-        if "prices.bin" in files:
-            self.check_prices(world.unpack(files["prices.bin"]))
         if "certificate.csv" in files and (rows := table(files["certificate.csv"])):
             (self.check_boxes if "demand" in rows[0] else self.check_certificate)(rows)

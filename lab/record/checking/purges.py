@@ -7,7 +7,6 @@ import numpy as np
 import world
 from world import Array, Event
 
-from . import prices
 from .history import Partition
 from .record import Era, table
 
@@ -49,8 +48,6 @@ def points_in(value: Any) -> Iterator[tuple[float, ...]]:
 
 def corners_in(file: Event) -> list[tuple[float, ...]]:
     """Its rows, or the two corners of each of its boxes."""
-    if file["file"] == "prices.bin":
-        return [tuple(box[start:start + 2]) for box, _, _ in prices.boxes(world.unpack(file["reply"]["packed"])) for start in (0, 2)]
     return [(float(row["lat" + end]), float(row["lon" + end])) for row in table(file["reply"]["packed"]) for end in ("", "Max") if "lat" + end in row]
 
 

@@ -1,26 +1,21 @@
-"""Recomputes the figures of a plan by road. Boxes, in a certificate or an assignment, are left to `depot verify`."""
+"""Recomputes the figures of a plan by road."""
 import numpy as np
 
 import world
 
 from . import roads
-from .figures import Figures, Table, weight_of
-from .record import table, thousandths
+from .figures import Figures, Table
+from .record import table
 
 
 class RoadFigures(Figures):
     def check_times(self) -> None:
         plan, times = self.plan, roads.times(self.question, [site["at"] for site in self.plan["sites"]], self.at)
-        far, rank = times.min(0), np.argsort(-times.min(0))
-        true = far[rank[min(len(rank) - 1, int(np.searchsorted(np.cumsum(self.weights[rank]), self.spare, "right")))]]
-        if "capacity" in plan:
-            served = [weight_of(site) for site in plan["sites"]]
-            self.must("capacities hold", max(served) <= thousandths(plan["capacity"]) and 0 <= self.total - sum(served) <= self.spare, "serves", served)
-            self.must("drive times are exact", plan["radius"] > true - roads.SLACK_SECONDS, plan["radius"], "is below", true)
-            return
+        far = times.min(0)
+        true = far.max()
         self.must("drive times are exact", abs(plan["radius"] - true) < roads.SLACK_SECONDS, plan["radius"], "should be", true)
         nearest = times < far + roads.SLACK_SECONDS
-        for site, own in zip([] if "cover" in plan else plan["sites"], nearest):
+        for site, own in zip(plan["sites"], nearest):
             least, most = self.drops[own & (nearest.sum(0) == 1)].sum(), self.drops[own].sum()
             self.must("statistics are true", least <= site["drops"] <= most, site, "should have", least, "to", most, "drops")
 
@@ -39,5 +34,5 @@ class RoadFigures(Figures):
     def check(self, files: dict[str, str]) -> None:
         self.check_sites()
         self.check_times()
-        if "certificate.csv" in files and (rows := table(files["certificate.csv"])) and "demand" not in rows[0]:
+        if "certificate.csv" in files and (rows := table(files["certificate.csv"])):
             self.check_certificate(rows)

@@ -12,7 +12,7 @@ from .sphere import metres, unit
 
 METRES_PER_SECOND = 10
 SERIES_FIELDS = ("k", "radius", "sites", "fixed", "shortenTrips", "cover", "leaveOut", "capacity", "only", "within", "exclude", "months", "oneRound",
-                 "minimise", "depotCost", "close", "roads", "direction", "perCandidate")
+                 "roads", "direction", "perCandidate")
 
 
 def series_of(question: Event) -> str:
@@ -39,16 +39,6 @@ def check_moves(archive: Archive, plan: Event, start: Event) -> None:
         archive.must("moves are counted", holds, name, plan["movement"], "moves", least, plan["question"])
 
 
-def check_what_if(archive: Archive, plan: Event, question: Event) -> None:
-    name, promise, base = f"plan {plan['id']}", "a what-if keeps to its base", archive.plans[question["basePlan"]]
-    archive.must(promise, plan.get("basePlan") == base["id"], name, "has the base", plan.get("basePlan"), question)
-    closed = [site for site in base["sites"] if site["id"] in question.get("close", [])]
-    clearance = straight_radius(base) * 0.09999
-    for site in (site for site in plan["sites"] if not site.get("fixed")):
-        near = [one["id"] for one in closed if one["id"] == site["id"] or metres(np.linalg.norm(unit(one["at"]) - unit(site["at"]))) < clearance]
-        archive.must(promise, not near, name, "has", site, "in place of the closed", near)
-
-
 def check(archive: Archive) -> None:
     used: set[int] = set()
     for number, plan in archive.plans.items():
@@ -63,11 +53,9 @@ def check(archive: Archive) -> None:
         if "from" in question:
             given = [*question.get("fixed", []), *question["from"]]
             check_moves(archive, plan, {"sites": [{"id": -row, "at": at} for row, at in enumerate(given, 1)]})
-        if "basePlan" in question:
-            check_what_if(archive, plan, question)
-        elif plan["question"]["fresh"]:
+        if plan["question"]["fresh"]:
             archive.must("a plan starts from its series", "movement" not in plan, "plan", number, "is fresh, but has moved")
-        elif isinstance(question.get("k"), int) and "oneRound" not in question and "objective" not in plan and plan["complete"]:
+        elif isinstance(question.get("k"), int) and "oneRound" not in question and plan["complete"]:
             if starts := possible_starts(archive, archive.request_of[number]):
                 archive.must("a plan starts from its series", "movement" in plan, "plan", number, "started from none of", starts[-3:], question)
     for event in (event for era in archive.eras for event in era.of["plan"] if event["code"] == 422 and "no earlier plan" in event["reply"]["detail"]):

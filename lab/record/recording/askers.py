@@ -52,70 +52,33 @@ def draw_question(session: Session, r: Random) -> Event:
         question = without("k", "fixed", "sites") | {"score": points(5)}
     elif goal < 0.15:
         question = without("k") | {"radius": r.choice([150000, 300000])} | ({"capacity": 8000000} if "capacity" in question else {})
-        extras: list[Event] = [{}, {"maxMoved": 1}, {"shortenTrips": "5%"}]
-        question |= r.choice(extras)
     elif goal < 0.21 and "capacity" not in question:
         question["k"] = [2, 5, 12]
     elif goal < 0.24 and rule > 0.4:
         question = without("fixed", "sites") | {"oneRound": True}
-    elif goal < 0.4:
+    elif goal < 0.4 and rule > 0.4:
         question["maxMoved"] = r.choice([0, 1, 3])
-    elif goal < 0.46:
+    elif goal < 0.46 and rule > 0.4:
         question["shortenTrips"] = "5%"
     elif goal < 0.52:
         question["fresh"] = True
     elif goal < 0.55:
         question["factor"] = 1.3
-    elif goal < 0.75 and "capacity" not in question and question.get("sites") != "drops":
-        costs = {"depotCost": r.choice([1e5, 1e7]), "kmCost": 0.5}
-        question |= {"minimise": "mean"} if r.random() < 0.5 else costs
-        mixes: list[Event] = [{}, {"k": [2, 5]}, {"radius": 900_000} if rule > 0.25 else {}]
-        question |= r.choice(mixes)
-        if "kmCost" in question and "sites" in question and r.random() < 0.5:
-            question |= {"depotCost": "column", "candidateCosts": r.choices([0, 1e5, 1e7], k=len(question["sites"]))}
-    elif goal < 0.82:
+    elif goal < 0.62 and rule > 0.4:
         starts: list[Event] = [{}, {"maxMoved": 1}, {"maxMoved": 2, "shortenTrips": "10%"}]
         question |= {"from": r.choice([points(r.choice([1, 3, 12]))] + [[site["at"] for site in plan["sites"]] for plan in session.plans[-1:]])}
         question |= r.choice(starts)
     if "capacity" in question and isinstance(question.get("sites"), list) and r.random() < 0.5:
         question["perCandidate"] = 3
-    if r.random() < session.options.roads and question.get("sites") != "drops" and not {"oneRound", "minimise", "depotCost"} & set(question):
+    if r.random() < session.options.roads and question.get("sites") != "drops" and rule > 0.4 and not {"oneRound", "maxMoved", "shortenTrips"} & set(question):
         question |= {"roads": "grid", "offMap": "skip", "direction": r.choice(["from", "from", "to"])} | ({"radius": 14000} if "radius" in question else {})
     return question | ({"allowPartial": True} if r.random() < 0.3 else {}) | ({"name": r.choice("ab")} if r.random() < 0.4 else {})
-
-
-def draw_what_if(session: Session, r: Random) -> Event:
-    """A small change to a recent question for k sites, mostly with that question's plan named as its base."""
-    asked = [(question, plan) for question, _, plan in session.asked[-12:] if plan["kind"] == "plan" and isinstance(question.get("k"), int)]
-    if not asked:
-        return draw_question(session, r)
-    question, base = r.choice(asked)
-    question = {key: value for key, value in question.items() if key not in ("basePlan", "close", "fresh", "oneRound", "name", "from")}
-    free, way = [site["id"] for site in base["sites"] if not site.get("fixed")], r.random()
-    if way < 0.35 and len(free) > 1 and not {"cover", "leaveOut", "capacity", "shortenTrips", "roads"} & set(question):
-        question["close"] = [r.choice(free)]
-    elif way < 0.6:
-        question["k"] = max(1, question["k"] + r.choice([-1, 1]))
-    elif way < 0.8:
-        question["exclude"] = world.polygon(draw_box(session, r, [0.1, 1]))
-    elif "fixed" not in question:
-        question["fixed"] = np.round(session.places[r.sample(range(len(session.places)), 2)] * 0.99987, 7).tolist()
-    return question | ({"basePlan": base["id"]} if "close" in question or r.random() < 0.7 else {})
-
-
-def draw_far_what_if(session: Session, r: Random) -> Event:
-    """Any question for k sites, on a base of any kind, rules and scope."""
-    question = draw_question(session, r)
-    if not session.plans or not isinstance(question.get("k"), int) or {"fresh", "oneRound", "minimise", "depotCost", "from"} & set(question):
-        return question
-    base = r.choice(session.plans[-30:])
-    return question | {"basePlan": base["id"]} | ({"k": base["k"]} if base["k"] and "capacity" not in question and r.random() < 0.7 else {})
 
 
 def fetch_files(session: Session, plan: Event) -> None:
     session.plans.append(plan)
     session.plan_ids.add(plan["id"])
-    for name in ["certificate.csv"] * (plan["kind"] != "score") + ["assignment.csv"] * ("capacity" in plan) + ["prices.bin"] * ("objective" in plan):
+    for name in ["certificate.csv"] * (plan["kind"] != "score") + ["assignment.csv"] * ("capacity" in plan):
         session.get(dict(kind="file", plan=plan["id"], file=name), f"/v1/plans/{plan['id']}/{name}", 4)
 
 
@@ -127,8 +90,7 @@ def post(session: Session, question: Event, key: str, headers: Event | None = No
 def ask(session: Session, r: Random) -> None:
     """Each key has an epsilon of its own, by which every plan in the archive is traced to its request."""
     number, way = next(session.numbers), r.random()
-    draw = r.choice([draw_question, draw_question, draw_what_if, draw_far_what_if])
-    question = r.choice(session.asked[-5:])[0] if session.asked and r.random() < 0.3 else draw(session, r)
+    question = r.choice(session.asked[-5:])[0] if session.asked and r.random() < 0.3 else draw_question(session, r)
     question, key = question | {"epsilon": round(0.1 - number / 1e8, 8)}, f"q{number}"
     if r.random() < 0.2:  # the same series, with another window
         question = {name: value for name, value in question.items() if name not in ("since", "until", "last")}
@@ -160,7 +122,6 @@ def verify(session: Session, r: Random) -> None:
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir()
     names = ["certificate.csv"] + ["discs.csv"] * bool(plan.get("certificate", {}).get("discs"))
-    names += ["prices.bin"] * ("objective" in plan)
     for name in names + ["assignment.csv"] * ("capacity" in plan) + ["candidate-sites.csv"] * (plan["question"].get("sites") == "candidates"):
         if (event := session.send({"kind": "admin"}, "GET", f"/v1/plans/{plan['id']}/{name}"))["code"] != 200:
             return

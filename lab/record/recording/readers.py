@@ -5,7 +5,7 @@ from random import Random
 from world import Event
 
 from .askers import fetch_files
-from .changes import draw_partition, draw_rows, encode
+from .changes import draw_partition
 from .session import Session
 
 
@@ -14,17 +14,6 @@ def read_latest(session: Session, r: Random) -> None:
     query = "&".join([f"name={name}"] * bool(name) + [f"atLeast={least}"] * bool(least))
     session.send(dict(kind="latest", name=name, least=least), "GET", "/v1/plans/latest" + "?" * bool(query) + query, timeout=r.choice([1.5, 1.5, 10]))
     session.rest(0.2)
-
-
-def look_up(session: Session, r: Random) -> None:
-    """Asks which sites serve some places, by a recent plan or by the latest of a name."""
-    session.rest(0.2)
-    if session.plans:
-        by: Event = {"name": r.choice("ab")} if r.random() < 0.5 else {"plan": r.choice(session.plans[-8:])["id"]}
-        spec = dict(draw_rows(session, r, count=r.choice([1, 20])), weighted=False, days=None, mixed=False)
-        _, body, headers = encode(session, spec)
-        path = f"/v1/plans/latest/assign?name={by['name']}" if "name" in by else f"/v1/plans/{by['plan']}/assign"
-        session.send(dict(by, kind="lookup", spec=spec), "POST", path, body, headers, timeout=r.choice([1.5, 10]))
 
 
 def read_archive(session: Session, r: Random) -> None:

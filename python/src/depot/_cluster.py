@@ -17,7 +17,7 @@ from urllib.parse import quote, urlencode
 
 import numpy as np
 
-from depot import _area, _command, _lookup, _points, _removals
+from depot import _area, _points, _removals
 from depot._errors import DepotError
 from depot._http import CONDITIONAL, Connection
 from depot._plan import Plan, Progress, site_records, warn_of_misplaced_depots
@@ -301,8 +301,7 @@ class Cluster:
         The other arguments are the fields of `POST /v1/plans`, in Python's spelling: `seconds`,
         `radius`, `allow_partial`, `from_` and so on. `fixed`, `sites`, `score` and `from_` take
         arrays, data frames or plans, whose sites keep their `id`, `name`, code and `capacity`,
-        which limits them only if the question has one too. With `depot_cost="column"`,
-        the `sites` have a column `cost`. `progress` gets a
+        which limits them only if the question has one too. `progress` gets a
         `Progress` a few times a second. An interrupt cancels the request. A plan whose cut grew
         over 10 s old during the wait is not returned: the error's `problem` names that `plan`.
         If another thread has got a plan of newer drops meanwhile, the question is asked anew.
@@ -311,8 +310,6 @@ class Cluster:
         body = {name: self._to_json(name, it) for name, it in fields.items() if it is not None}
         if "capacity" in body:
             body = {**_own_capacities(fields), **body}
-        if body.get("depotCost") == "column":
-            body = {**_own_costs(fields), **body}
         columns = _columns_of_sites(fields)
         for kind, table in body.get("columns", {}).items():
             columns[kind] = {**columns.get(kind, {}), **table}
@@ -371,31 +368,6 @@ class Cluster:
                 figures = ("seconds", "radius", "lowerBound", "factor")
                 progress(Progress(*map(state.get, figures)))
 
-    def assign(self, places: Any, plan: "Plan | int | str | None" = None, columns: Any = None) -> _lookup.Lookup:
-        """Which site serves each place, as `depot assign` would say. `places` and `columns` are as for `ingest`.
-
-        `plan` is a plan, its id, or the name whose newest plan is meant: by default the schedule's.
-        """
-        chosen = plan.id if isinstance(plan, Plan) else plan
-        return _lookup.assign(self._connection, self.space, places, chosen, columns)
-
-    def verify(self, plan: "Plan | int") -> str:
-        """Checks a plan against every drop, and returns what was found. A false plan raises a `DepotError`.
-
-        It runs `depot verify`, from the PATH or $DEPOT_COMMAND, and needs the export token.
-        """
-        return _command.verify(self._connection, _id_of(plan))
-
-    def compare(self, first: "Plan | int", second: "Plan | int", bands: Any = (), districts: Any = None) -> _command.Comparison:
-        """Measures two plans on the drops as they are now. It runs `depot compare`, and needs the same as `verify`.
-
-        `bands` are lengths such as "10km". `districts` is a file of GeoJSON, a dict of it, or has a
-        `__geo_interface__`; the property `name` names them.
-        """
-        if getattr(districts, "crs", None) is not None and self.space == "geo":
-            districts = districts.to_crs(4326)
-        return _command.compare(self._connection, [_id_of(first), _id_of(second)], bands, districts)
-
     def get(self, plan_id):
         """Any plan of the archive."""
         return self._read(f"/v1/plans/{plan_id:d}")
@@ -433,10 +405,6 @@ class Cluster:
                 known = self._newest_versions.get(it["partition"], 0)
                 self._newest_versions[it["partition"]] = max(known, it["version"])
         return plan
-
-
-def _id_of(plan: "Plan | int") -> int:
-    return int(plan.id) if isinstance(plan, Plan) else plan
 
 
 def _require_current(plan_id: int, cut_began: float) -> None:
@@ -490,15 +458,6 @@ def _own_capacities(fields: dict[str, object]) -> dict[str, list[str]]:
             )
     tables = [(name, _labels(fields.get(field), ["capacity"])) for field, name in names.items()]
     return {name: table["capacity"] for name, table in tables if "capacity" in table}
-
-
-def _own_costs(fields: dict[str, object]) -> dict[str, list[str]]:
-    """The candidates' column `cost`. That of a plan's sites includes their trips, and is not taken."""
-    sites = fields.get("sites")
-    if reason := _points.misalignment(sites, "costs", fields.get("candidateCosts")):
-        raise ValueError(reason)
-    table = {} if isinstance(sites, Plan) else _labels(sites, ["cost"])
-    return {"candidateCosts": table["cost"]} if table else {}
 
 
 def _labels(sites, wanted):

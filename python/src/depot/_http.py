@@ -4,7 +4,6 @@ import base64
 import hashlib
 import http.client
 import json
-import os
 import random
 import re
 import socket
@@ -22,7 +21,6 @@ from depot._errors import TRANSIENT_STATUSES, DepotError, NoReply
 _FIRST_PAUSE_SECONDS = 0.05
 _MAX_PAUSE_SECONDS = 2.0
 _CONNECT_TIMEOUT_SECONDS = 3.0
-_DOWNLOAD_TIMEOUT_SECONDS = 60.0
 _REVISION_HEADER = "Depot-If-Revision"
 _MAX_REVISIONS_TRIED = 100
 _MAY_BE_UNDONE = (
@@ -53,8 +51,6 @@ class Connection:
             raise ValueError("a token is one word of printable ASCII characters")
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._headers["Cache-Control"] = "no-cache"
-        self._token = token
-        self._ca_file = ca_file and os.path.abspath(ca_file)
         self._retry_seconds = retry_seconds
         self._current = 0
         self._identity = _identity.parse(identity) if identity else None
@@ -69,18 +65,6 @@ class Connection:
         value or its type.
         """
         return self.json_and_headers(method, path, body, headers, timeout, expect)[0]
-
-    def download(self, path: str) -> bytes:
-        """A reply's body as it is."""
-        return bytes(self.json_and_headers("GET", path, timeout=_DOWNLOAD_TIMEOUT_SECONDS, expect=bytes)[0])
-
-    def urls(self) -> str:
-        return ",".join(self._urls)
-
-    def environment(self) -> "dict[str, str]":
-        """The variables with which the command reaches the same cluster."""
-        given = {"DEPOT_TOKEN": self._token, "DEPOT_CA_FILE": self._ca_file, "DEPOT_IDENTITY": self._identity}
-        return {name: value for name, value in given.items() if value}
 
     def json_and_headers(self, method, path, body=None, headers=None, timeout=10.0, expect=None):
         headers = {**self._headers, "Want-Content-Digest": "sha-256=1", **(headers or {})}
@@ -114,8 +98,7 @@ class Connection:
                     raise NoReply(f"{request.host} gave the reply to another request")
                 # A node's only redirect leads from a request to its plan.
                 if status < 300 or (status == 303 and method == "GET" and "/v1/requests/" in path):
-                    body = reply if expect is bytes else _parse(request, reply, expect or {})
-                    return body, _aged(reply_headers, time.monotonic() - sent)
+                    return _parse(request, reply, expect or {}), _aged(reply_headers, time.monotonic() - sent)
                 raise _refusal(request, status, reply)
             except DepotError as error:
                 if error.status == 412 and "revision" in error.problem and revisions < _MAX_REVISIONS_TRIED:

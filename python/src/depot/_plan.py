@@ -28,7 +28,6 @@ class Plan:
         self.radius = json["radius"]
         self.lower_bound = json.get("lowerBound")
         self.factor = json.get("factor")
-        self.objective = json.get("objective")
         self.drops = json["drops"]
         self.weight = json.get("weight")
         self.complete = json["complete"]
@@ -48,10 +47,9 @@ class Plan:
 
     def __repr__(self):
         partial = "" if self.complete else f", PARTIAL: without the partitions {self.missing}"
-        goal = self.objective or {"kind": "radius", "value": self.radius, "factor": self.factor}
         return (
             f"<Plan {self.id}: {len(self.json['sites'])} sites for {self.drops} drops,"
-            f" {goal['kind']} {goal['value']:.6g}, factor {goal.get('factor')}{partial}>"
+            f" radius {self.radius:.6g}, factor {self.factor}{partial}>"
         )
 
 

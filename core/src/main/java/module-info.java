@@ -8,7 +8,6 @@ module depot.core {
   requires static org.jspecify;
 
   exports depot;
-  exports depot.assign;
   exports depot.geometry;
   exports depot.plan;
 }

@@ -32,7 +32,6 @@ import depot.geometry.Polygon;
 import depot.geometry.RoadGraph;
 import depot.geometry.Space;
 import depot.geometry.Weights;
-import depot.plan.BasePlan;
 import depot.plan.ByRoad;
 import depot.plan.Capacity;
 import depot.plan.Certificate;
@@ -41,7 +40,6 @@ import depot.plan.DateWindow;
 import depot.plan.DiscKernel;
 import depot.plan.Distances;
 import depot.plan.Goal;
-import depot.plan.Objective;
 import depot.plan.PartialCover;
 import depot.plan.Plan;
 import depot.plan.PricedBoxes;
@@ -51,9 +49,7 @@ import depot.plan.RowBoxes;
 import depot.plan.Scope;
 import depot.plan.ServiceRule;
 import depot.plan.ServiceRules;
-import depot.plan.Settings;
 import depot.plan.ShardId;
-import depot.plan.SiteIds;
 import depot.plan.Siting;
 import depot.plan.SolidDiscs;
 import depot.plan.SuspectSite;
@@ -83,7 +79,6 @@ class LayersTest {
           "cli",
           "server",
           "web",
-          "territory",
           "cluster",
           "legacy",
           "raft",
@@ -160,9 +155,7 @@ class LayersTest {
         "solver",
         "capacity",
         "partial",
-        "median",
         "trips",
-        "table",
         "hull",
         "repair",
         "anneal",
@@ -402,9 +395,6 @@ class LayersTest {
                 RoadMap.class,
                 ServiceRules.class,
                 Goal.class,
-                BasePlan.class,
-                Settings.class,
-                SiteIds.class,
                 Space.class)
             .or(RULES);
     noClasses()
@@ -422,28 +412,11 @@ class LayersTest {
         .check(SHIPPED);
   }
 
-  /// With these a record would make the planner's mistakes for the verifier too.
-  @Test
-  void theVerifierWorksOutCostsItself() {
-    noClasses()
-        .that()
-        .resideInAPackage("depot.verify..")
-        .should()
-        .callMethod(Goal.MinCost.class, "ofCandidate", int.class)
-        .orShould()
-        .callMethod(Goal.MinCost.class, "cheapestAt", Points.class, Points.class)
-        .orShould()
-        .callMethod(Goal.MinCost.class, "perUnitOfLength", Space.class)
-        .orShould()
-        .callMethod(Objective.class, "weightsThatCount", List.class)
-        .check(SHIPPED);
-  }
-
-  /// The verifier shares the rules and these records, so none may bring the planner's geometry.
+  /// The verifier may share any rule, so none may bring the planner's geometry with it.
   @Test
   void aServiceRuleComputesNoDistance() {
     noClasses()
-        .that(belongToAnyOf(BasePlan.class, Settings.class, SiteIds.class).or(RULES))
+        .that(RULES)
         .should()
         .dependOnClassesThat(
             resideInAPackage("depot..")

@@ -305,8 +305,7 @@ public final class PlanClient {
     }
   }
 
-  /// Under a cover or a capacity, the read token gets no certificate's rows and no assignment. Nor
-  /// does it for a mean or a cost, or the prices.
+  /// Under a cover or a capacity, the read token gets no certificate's rows and no assignment.
   private static Plan withPermittedFiles(byte[] json, Function<String, byte[]> files) {
     try {
       return PlanJson.read(json, files);

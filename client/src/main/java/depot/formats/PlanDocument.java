@@ -5,7 +5,7 @@ import static depot.formats.BadInputException.quote;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Weights;
-import depot.plan.BasePlan;
+import depot.plan.Capacity;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Demand;
@@ -15,7 +15,6 @@ import depot.plan.OpenLoad;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
-import depot.plan.Settings;
 import depot.plan.ShardId;
 import depot.plan.SiteLabel;
 import depot.plan.SuspectSite;
@@ -37,7 +36,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -70,16 +68,12 @@ record PlanDocument(
     Optional<Double> lowerBound,
     Optional<Double> factor,
     Optional<Integer> leastSites,
-    Optional<ObjectiveEntry> objective,
-    Optional<Boolean> factorGuaranteed,
     Optional<CertificateEntry> certificate,
     Optional<FarthestDropEntry> farthestDrop,
     Optional<Demand> demand,
     Optional<Distances> distances,
     Optional<JsonNode> question,
     Optional<Plan.Movement> movement,
-    Optional<Long> basePlan,
-    Optional<ClosedEntry> closed,
     Optional<Long> nextSiteId,
     Optional<List<Plan.Step>> steps,
     Optional<List<SuspectEntry>> suspects,
@@ -120,16 +114,6 @@ record PlanDocument(
   }
 
   record FarthestDropEntry(List<Double> at, int partition) {}
-
-  /// @param at in the order of the question's ids
-  record ClosedEntry(List<List<Double>> at, double clearance) {
-    static Optional<ClosedEntry> of(BasePlan base) {
-      Points places = base.closed();
-      List<List<Double>> at =
-          IntStream.range(0, places.size()).mapToObj(site -> boxed(places.at(site))).toList();
-      return onlyIf(!at.isEmpty(), new ClosedEntry(at, base.clearance()));
-    }
-  }
 
   record SuspectEntry(int site, List<Double> at, long drops, double isolation) {}
 
@@ -205,8 +189,6 @@ record PlanDocument(
       Optional<Boolean> fixed,
       Optional<BigDecimal> weight,
       Optional<Double> nearestDrop,
-      Optional<Double> meanDistance,
-      Optional<Double> cost,
       Optional<String> town,
       Optional<Long> townDistance,
       Optional<Map<String, String>> columns) {
@@ -231,8 +213,6 @@ record PlanDocument(
               .filter(all -> all.serves(site))
               .map(Plan.SiteStatistics::nearest)
               .map(nearest -> nearest[site]),
-          plan.objective().map(all -> all.meanDistances()[site]),
-          plan.objective().filter(all -> all.costs().length > 0).map(all -> all.costs()[site]),
           town.map(Gazetteer.NearestTown::name),
           town.map(it -> Math.round(it.distance())),
           onlyIf(!columns.isEmpty(), columns));
@@ -276,14 +256,9 @@ record PlanDocument(
         onlyIf(leavesDropsOut(asked), plan.dropsLeftOut()),
         plan.rejectedRows().stream().boxed().findAny(),
         plan.radius(),
-        onlyIf(asked.kind().boundsRadius(), plan.lowerBound()),
-        onlyIf(
-            asked.kind() == Question.Kind.PLAN
-                || (asked.kind().hasObjective() && Double.isFinite(plan.factor())),
-            plan.factor()),
+        onlyIf(asked.kind() == Question.Kind.PLAN, plan.lowerBound()),
+        onlyIf(asked.kind() == Question.Kind.PLAN, plan.factor()),
         onlyIf(asked.kind() == Question.Kind.FEWEST, plan.leastSites()),
-        ObjectiveEntry.of(plan),
-        onlyIf(asked.kind().hasObjective() || asked.settings().has(Settings.CLOSE), false),
         Optional.of(CertificateEntry.of(plan.certificate())),
         Optional.ofNullable(plan.statistics())
             .map(all -> new FarthestDropEntry(boxed(all.farthestDrop()), all.farthestPartition())),
@@ -291,8 +266,6 @@ record PlanDocument(
         Optional.ofNullable(plan.statistics()).map(Plan.SiteStatistics::distances),
         Optional.of(QuestionJson.toTree(asked)),
         Optional.ofNullable(plan.movement()),
-        Optional.ofNullable(plan.base()).map(BasePlan::id),
-        Optional.ofNullable(plan.base()).flatMap(ClosedEntry::of),
         onlyIf(plan.nextSiteId() > SiteLabel.idAfter(plan.labels()), plan.nextSiteId()),
         Optional.of(plan.steps()),
         Optional.of(SuspectSite.of(plan).stream().map(site -> entryOf(plan, site)).toList()),
@@ -330,12 +303,10 @@ record PlanDocument(
     Question asked =
         question
             .map(json -> JsonValue.field("question", json))
-            .map(json ->
-                QuestionJson.read(
-                    json, points::space, _ -> candidates.apply(standIns(points, json))))
+            .map(json -> QuestionJson.read(json, points::space, _ -> candidates.apply(points)))
             .orElseGet(() -> Question.sites(k));
     asked.requireCompatible(points.space(), Set.copyOf(asked.scope().only()));
-    double bound = asked.kind().boundsRadius() ? required("lowerBound", lowerBound) : 0;
+    double bound = asked.kind() == Question.Kind.PLAN ? required("lowerBound", lowerBound) : 0;
     var plan =
         Plan.builder(asked, points, radius)
             .id(id)
@@ -350,9 +321,7 @@ record PlanDocument(
                         .orElse(CertificateEntry.DEFAULT)
                         .toHeader(points.space(), bound, smallerK)))
             .statistics(exact.orElse(true) ? statistics(points.space()) : null)
-            .addDetails(List.copyOf(ObjectiveEntry.read(this, asked.kind()).stream().toList()))
             .movement(movement.orElse(null))
-            .base(base(points.space()))
             .steps(steps.orElse(List.of()))
             .leftOut(leftOutByPartition())
             .rejectedRows(rejectedRows.stream().mapToLong(rows -> rows).findAny())
@@ -369,14 +338,6 @@ record PlanDocument(
     compareDerivedFields(plan);
     compareFieldsOfTheQuestion(plan);
     return plan;
-  }
-
-  /// The sites, repeated if each candidate has its own cost: there must be one for each of those.
-  private static Points standIns(Points sites, JsonValue question) {
-    int costs = LeastTotalJson.countOwnCosts(question);
-    return costs == 0 || sites.isEmpty()
-        ? sites
-        : sites.select(IntStream.range(0, costs).map(it -> it % sites.size()).toArray());
   }
 
   /// @throws IllegalArgumentException if a suspect's coordinates are not those of its site
@@ -407,9 +368,6 @@ record PlanDocument(
         faults);
     if (plan.weighsOtherThanItsDrops()) {
       compare("weighted", weighted, Optional.of(true), faults);
-    }
-    if (plan.question().settings().has(Settings.CLOSE)) {
-      compare("factorGuaranteed", factorGuaranteed, Optional.of(false), faults);
     }
     compare("nextSiteId", nextSiteId, Optional.of(plan.nextSiteId()), faults);
     compare("misplaced", misplaced, actual.misplaced, faults);
@@ -475,20 +433,6 @@ record PlanDocument(
     return points.build();
   }
 
-  private @Nullable BasePlan base(Space parsed) {
-    if (basePlan.isEmpty() && closed.isEmpty()) {
-      return null;
-    }
-    var places = new Points.Builder(parsed);
-    closed.stream()
-        .flatMap(entry -> entry.at().stream())
-        .forEach(at -> places.add(point(parsed, at, () -> "closed.at"), 0));
-    return new BasePlan(
-        required("basePlan", basePlan),
-        places.build(),
-        closed.map(ClosedEntry::clearance).orElse(0.0));
-  }
-
   private Coverage coverage() {
     return new Coverage(
         IntStream.range(0, partitions.size())
@@ -540,12 +484,7 @@ record PlanDocument(
     }
   }
 
-  /// @param plan with the details of its rules, which have the weight that no site serves
   void compareWeight(Plan plan) {
-    for (int i = 0; i < plan.smallerPlans().size(); i++) {
-      smallerDocument((ObjectNode) smallerPlans.orElseThrow().get(i))
-          .compareWeight(plan.smallerPlans().get(i));
-    }
     Plan.SiteStatistics served = plan.statistics();
     if (weight.isPresent() || plan.weight().isPresent()) {
       long total = served == null ? 0 : Arrays.stream(served.weightsInThousandths()).sum();
@@ -560,6 +499,10 @@ record PlanDocument(
   private void compareDerivedFields(Plan plan) {
     requireEqual("k", k, plan.k(), "the question's ");
     requireEqual("drops", drops, plan.coverage().drops(), "the partitions' total of ");
+    // Under a capacity, it depends on details that are read later.
+    if (plan.question().rules().find(Capacity.class).isEmpty()) {
+      compareWeight(plan);
+    }
     if (complete != plan.complete()) {
       String expected = "%s when %s partitions are missing".formatted(!complete, missing.size());
       throw mustBe("complete", expected, complete);
@@ -577,25 +520,14 @@ record PlanDocument(
       throw new IllegalArgumentException("demand does not agree with the sites' drops");
     }
     if (plan.question().kind() == Question.Kind.PLAN) {
-      var _ = required("factor", factor);
-    }
-    if (plan.question().kind().boundsRadius()) {
-      requireFactor("factor", factor, "radius", radius, plan.lowerBound());
+      double ratio = radius == 0 ? 1 : radius / plan.lowerBound();
+      double stated = required("factor", factor);
+      if (!(stated - ratio >= 0 && stated - ratio <= Math.max(FACTOR_ROUNDING, Math.ulp(ratio)))) {
+        throw mustBe("factor", "radius / lowerBound = %s, rounded up".formatted(ratio), stated);
+      }
     } else if (lowerBound.isPresent() || factor.isPresent()) {
       throw new IllegalArgumentException(
           "lowerBound or factor is given, but the question has no k");
-    }
-  }
-
-  /// An infinite factor is left out.
-  static void requireFactor(
-      String path, Optional<Double> factor, String name, double value, double bound) {
-    double ratio = value == 0 ? 1 : value / bound;
-    if (factor.isPresent() || Double.isFinite(ratio)) {
-      double stated = required(path, factor);
-      if (!(stated - ratio >= 0 && stated - ratio <= Math.max(FACTOR_ROUNDING, Math.ulp(ratio)))) {
-        throw mustBe(path, "%s / lowerBound = %s, rounded up".formatted(name, ratio), stated);
-      }
     }
   }
 
@@ -652,7 +584,7 @@ record PlanDocument(
     }
   }
 
-  static IllegalArgumentException mustBe(String path, String expected, Object stated) {
+  private static IllegalArgumentException mustBe(String path, String expected, Object stated) {
     return new IllegalArgumentException(
         "%s must be %s, not %s".formatted(path, expected, quote(stated.toString())));
   }

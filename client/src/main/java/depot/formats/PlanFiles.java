@@ -28,7 +28,6 @@ public final class PlanFiles {
   public static final String PLAN = "plan.json";
   public static final String CERTIFICATE = "certificate.csv";
   public static final String ASSIGNMENT = "assignment.csv";
-  public static final String PRICES = "prices.bin";
   public static final String DISCS = "discs.csv";
   public static final String KERNELS = "kernels.txt";
   public static final String CANDIDATES = "candidate-sites.csv";
@@ -42,20 +41,10 @@ public final class PlanFiles {
   /// Every file that writing a plan may replace or delete. `plan.json` is the first.
   public static final List<String> NAMES =
       List.of(
-          PLAN,
-          CERTIFICATE,
-          DISCS,
-          KERNELS,
-          CANDIDATES,
-          SITES,
-          GEOJSON,
-          MAP,
-          COLUMNS,
-          ASSIGNMENT,
-          PRICES);
+          PLAN, CERTIFICATE, DISCS, KERNELS, CANDIDATES, SITES, GEOJSON, MAP, COLUMNS, ASSIGNMENT);
 
   private static final List<String> OPTIONAL_NAMES =
-      List.of(GEOJSON, CANDIDATES, DISCS, KERNELS, ASSIGNMENT, PRICES);
+      List.of(GEOJSON, CANDIDATES, DISCS, KERNELS, ASSIGNMENT);
 
   /// A plan of one round counts no drops for its sites.
   private static final Pattern START_OF_SITES =
@@ -129,7 +118,6 @@ public final class PlanFiles {
       case DISCS ->
           json.at("/certificate/discs").asInt(0) > 0 || hasHeader(file, LAST_COLUMNS_OF_DISCS);
 
-      case PRICES -> json.has("objective");
       case KERNELS -> json.at("/certificate/kernels").asBoolean(false);
       case CANDIDATES ->
           json.at("/question/sites").asString("").equals(StreamingQuestionParser.CANDIDATES);
@@ -220,7 +208,6 @@ public final class PlanFiles {
   public static SequencedMap<String, byte[]> contentsOf(Plan plan) {
     SequencedMap<String, byte[]> files = CertificateCsv.files(plan.certificate());
     AssignmentCsv.write(plan).ifPresent(csv -> files.put(ASSIGNMENT, csv));
-    PriceFile.of(plan).ifPresent(prices -> files.put(PRICES, prices));
     if (plan.question().siting() instanceof Siting.Among among) {
       files.put(CANDIDATES, DropCsv.write(among.candidates()));
     }

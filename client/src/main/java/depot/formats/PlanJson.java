@@ -7,10 +7,8 @@ import depot.geometry.Points;
 import depot.plan.Capacity;
 import depot.plan.Certificate;
 import depot.plan.Plan;
-import depot.plan.ServiceRule;
 import depot.plan.SuspectSite;
 import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -75,38 +73,22 @@ public final class PlanJson {
                         files.apply(
                             header.smallerK() == 0 ? name : header.smallerK() + "/" + name)),
             _ -> DropCsv.read(PlanFiles.CANDIDATES, files.apply(PlanFiles.CANDIDATES)));
-    if (plan.question().rules().find(Capacity.class).isPresent()) {
-      plan = with(plan, PlanFiles.ASSIGNMENT, it -> AssignmentCsv.read(it, files));
-    }
-    if (!plan.question().kind().hasObjective()) {
+    if (plan.question().rules().find(Capacity.class).isEmpty()) {
       return plan;
     }
-    List<Plan> smaller =
-        plan.smallerPlans().stream()
-            .map(one -> withPrices(one, one.k() + "/" + PlanFiles.PRICES, files))
-            .toList();
-    return withPrices(plan, PlanFiles.PRICES, files).toBuilder().smallerPlans(smaller).build();
-  }
-
-  private static Plan withPrices(Plan plan, String file, Function<String, byte[]> files) {
-    ByteBuffer prices = ByteBuffer.wrap(files.apply(file));
-    return with(plan, file, it -> PriceFile.read(prices, it.space()));
-  }
-
-  private static Plan with(Plan plan, String file, Function<Plan, ServiceRule.Details> reader) {
     try {
-      return plan.toBuilder().addDetails(List.of(reader.apply(plan))).build();
+      return plan.toBuilder().addDetails(List.of(AssignmentCsv.read(plan, files))).build();
     } catch (BadInputException e) {
       throw e;
     } catch (IllegalArgumentException | ArithmeticException e) {
-      throw new BadInputException(file, String.valueOf(e.getMessage()));
+      throw new BadInputException(PlanFiles.ASSIGNMENT, String.valueOf(e.getMessage()));
     }
   }
 
   /// Reads a plan whose certificate and candidates are kept in some other form.
   ///
   /// @param certificate makes it, given what the plan says of it
-  /// @param candidates makes them, given some of the plan's sites that can stand in for them
+  /// @param candidates makes them, given the plan's sites
   public static Plan read(
       byte[] planJson,
       Function<CertificateHeader, Certificate> certificate,

@@ -3,7 +3,6 @@ package depot.formats;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.plan.Capacity;
-import depot.plan.Goal;
 import depot.plan.Question;
 import depot.plan.SiteCodes;
 import depot.plan.SiteColumns;
@@ -32,12 +31,6 @@ public final class PlanSize {
   /// The most that an assignment and a certificate with prices take, beyond the room that is left
   /// anyway.
   private static final long CAPACITY_BYTES = 34 << 20;
-
-  /// The same for `prices.bin`.
-  private static final long PRICES_BYTES = 20 << 20;
-
-  /// A site's mean distance and cost.
-  private static final int OBJECTIVE_SITE_BYTES = 60;
 
   private PlanSize() {}
 
@@ -83,21 +76,13 @@ public final class PlanSize {
                 CAPACITY_BYTES
                     + COORDINATE_BYTES * (rule.fixed().size() + rule.candidates().size()))
             .orElse(0L);
-    int figureBytes = 0;
-    if (question.kind().hasObjective()) {
-      figureBytes = OBJECTIVE_SITE_BYTES;
-      bytes += PRICES_BYTES + (long) figureBytes * depots;
-    }
-    if (question.goal() instanceof Goal.MinCost cost) {
-      bytes += cost.candidateCosts().stream().mapToLong(own -> 1L + own.toString().length()).sum();
-    }
     for (Question one : question.forEachK()) {
-      int wanted = one.k() == 0 && one.kind() != Question.Kind.SCORE ? Question.MAX_SITES : one.k();
+      int wanted = one.kind() == Question.Kind.FEWEST ? Question.MAX_SITES : one.k();
       int sites = candidates == null ? wanted : Math.min(wanted, candidates.size());
       int longestFrom = Math.max(0, candidateRows.length - sites);
       bytes +=
           repeatedBytes
-              + sites * (SITE_BYTES + figureBytes + pointBytes)
+              + sites * (SITE_BYTES + pointBytes)
               + Arrays.stream(candidateRows, longestFrom, candidateRows.length).sum();
     }
     return bytes;

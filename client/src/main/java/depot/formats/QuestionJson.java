@@ -5,15 +5,15 @@ import static depot.formats.BadInputException.quote;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
+import depot.plan.Effort;
 import depot.plan.Goal;
+import depot.plan.Naming;
 import depot.plan.Question;
 import depot.plan.Scope;
-import depot.plan.Setting;
-import depot.plan.Settings;
 import depot.plan.SiteColumns;
 import depot.plan.SiteConstraints;
 import depot.plan.Siting;
-import java.util.HashMap;
+import depot.plan.StartingSites;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -27,15 +27,29 @@ import tools.jackson.databind.node.ObjectNode;
 /// A question as the body of `POST /v1/plans`. It needs one of `k`, `radius` and `score`.
 public final class QuestionJson {
   private static final List<String> FIELDS =
-      Stream.of(
-              List.of(
-                  "k", "radius", "score", "fixed", "sites", "only", "within", "exclude", "space"),
-              SettingsJson.fields(),
-              List.of("columns"),
-              WindowJson.FIELDS,
-              RuleJson.fields(),
-              LeastTotalJson.FIELDS)
-          .flatMap(List::stream)
+      Stream.concat(
+              Stream.of(
+                  "k",
+                  "radius",
+                  "score",
+                  "fixed",
+                  "sites",
+                  "only",
+                  "within",
+                  "exclude",
+                  "space",
+                  "seconds",
+                  "factor",
+                  "epsilon",
+                  "allowPartial",
+                  "fresh",
+                  "from",
+                  "maxMoved",
+                  "oneRound",
+                  "threads",
+                  "name",
+                  "columns"),
+              Stream.concat(WindowJson.FIELDS.stream(), RuleJson.fields().stream()))
           .toList();
 
   private QuestionJson() {}
@@ -96,7 +110,6 @@ public final class QuestionJson {
   static ObjectNode toTree(Question question) {
     ObjectNode tree = JsonValue.JSON.createObjectNode();
     switch (question.goal()) {
-      case Goal.MinRadius goal when goal.k() == 0 -> {}
       case Goal.MinRadius goal when goal.smallerKs().isEmpty() -> tree.put("k", goal.k());
       case Goal.MinRadius goal -> {
         ArrayNode ks = tree.putArray("k");
@@ -104,15 +117,23 @@ public final class QuestionJson {
         ks.add(goal.k());
       }
       case Goal.MinSites goal -> tree.put("radius", goal.radius());
-      case Goal.LeastTotal goal -> LeastTotalJson.write(goal, tree);
       case Goal.Score _ -> {}
     }
-    for (Setting<?> setting : Settings.declared()) {
-      // Request ids hash these bytes, so the order stays.
-      if (setting.equals(Settings.ALLOW_PARTIAL)) {
-        tree.put("sites", word(question.siting()));
-      }
-      SettingsJson.write(setting, question.settings(), tree);
+    tree.put("seconds", question.seconds())
+        .put("factor", question.factor())
+        .put("epsilon", question.epsilon())
+        .put("sites", word(question.siting()))
+        .put("allowPartial", question.allowPartial())
+        .put("fresh", question.fresh())
+        .put("oneRound", question.oneRound());
+    if (question.threads() > 0) {
+      tree.put("threads", question.threads());
+    }
+    if (question.name() != null) {
+      tree.put("name", question.name());
+    }
+    if (question.maxMoved() < Question.MAX_SITES) {
+      tree.put("maxMoved", question.maxMoved());
     }
     putPlaces(tree, question);
     putScope(tree, question.scope());
@@ -136,9 +157,12 @@ public final class QuestionJson {
             "unknown field %s; expected some of %s".formatted(quote(name), FIELDS));
       }
     }
+    if (Stream.of("k", "radius", "score").filter(json::has).count() > 1) {
+      throw new IllegalArgumentException("give only one of k, radius and score");
+    }
     Goal goal = goal(json, space);
     Optional<GivenSitesJson> fixed = fixed(json, space);
-    var given = new HashMap<String, GivenSitesJson>();
+    Optional<GivenSitesJson> from = givenSites(json, "from", space);
     return new Question(
         goal,
         RuleJson.read(json, space),
@@ -150,26 +174,20 @@ public final class QuestionJson {
         new SiteConstraints(
             siting(json, () -> candidates.apply(space.get())),
             fixed.map(GivenSitesJson::points).orElse(null)),
-        SettingsJson.read(
-            json,
-            name ->
-                given
-                    .computeIfAbsent(name, _ -> GivenSitesJson.read(space.get(), json.get(name)))
-                    .points()),
-        new SiteColumns.Given(
-            columns(json, "fixed", fixed),
-            columns(json, "sites", Optional.empty()),
-            columns(json, "from", Optional.ofNullable(given.get("from")))));
+        new StartingSites(
+            json.has("fresh") && json.get("fresh").flag(),
+            from.map(GivenSitesJson::points).orElse(null),
+            json.has("maxMoved") ? json.get("maxMoved").integer() : Question.MAX_SITES),
+        effort(json),
+        new Naming(
+            json.has("name") ? json.get("name").text() : null,
+            new SiteColumns.Given(
+                columns(json, "fixed", fixed),
+                columns(json, "sites", Optional.empty()),
+                columns(json, "from", from))));
   }
 
   private static Goal goal(JsonValue json, Supplier<Space> space) {
-    if (LeastTotalJson.FIELDS.stream().anyMatch(json::has)) {
-      Goal.LeastTotal goal = LeastTotalJson.read(json, json.has("k") ? ks(json) : List.of());
-      return json.has("radius") ? goal.within(radius(json.get("radius"), space)) : goal;
-    }
-    if (Stream.of("k", "radius", "score").filter(json::has).count() > 1) {
-      throw new IllegalArgumentException("give only one of k, radius and score");
-    }
     if (json.has("score")) {
       return new Goal.Score();
     }
@@ -180,16 +198,19 @@ public final class QuestionJson {
               ? TimeLiteral.seconds("radius", radius.text())
               : radius(radius, space));
     }
-    if (json.has(Settings.CLOSE.name()) && !json.has("k")) {
-      return new Goal.MinRadius(0, List.of());
-    }
-    return Goal.MinRadius.of(ks(json));
-  }
-
-  private static List<Integer> ks(JsonValue json) {
     JsonValue k = json.get("k");
     List<JsonValue> values = k.node().isArray() && !k.node().isEmpty() ? k.list() : List.of(k);
-    return values.stream().map(QuestionJson::k).toList();
+    return Goal.MinRadius.of(values.stream().map(QuestionJson::k).toList());
+  }
+
+  private static Effort effort(JsonValue json) {
+    return new Effort(
+        json.has("seconds") ? json.get("seconds").number() : Question.DEFAULT_SECONDS,
+        json.has("factor") ? json.get("factor").number() : 1,
+        json.has("epsilon") ? json.get("epsilon").number() : Question.DEFAULT_EPSILON,
+        json.has("threads") ? json.get("threads").integer() : 0,
+        json.has("oneRound") && json.get("oneRound").flag(),
+        json.has("allowPartial") && json.get("allowPartial").flag());
   }
 
   private static SiteColumns columns(JsonValue json, String kind, Optional<GivenSitesJson> sites) {
@@ -227,6 +248,11 @@ public final class QuestionJson {
   private static void putPlaces(ObjectNode tree, Question question) {
     if (question.siting() instanceof Siting.Among among) {
       tree.put("space", among.candidates().space().toString());
+    }
+    Points from = question.from();
+    if (from != null) {
+      tree.put("space", from.space().toString());
+      tree.set("from", PointJson.toTree(from));
     }
     Points fixed = question.fixed();
     if (fixed != null) {

@@ -27,10 +27,7 @@ import tools.jackson.databind.node.ObjectNode;
 /// A plan's sites for spreadsheets and maps, in the order of `plan.json`, with each one's drops and
 /// radius if the plan is exact.
 public final class SiteFormats {
-  private static final String CURVE_HEADER = "k,radius,lowerBound,factor";
-
-  private static final String OBJECTIVE_CURVE_HEADER =
-      CURVE_HEADER + ",sites,mean,cost,objectiveLowerBound,objectiveFactor";
+  public static final String CURVE_HEADER = "k,radius,lowerBound,factor";
 
   /// Only a plan with weights has this column. In any other, a user's column may have the name.
   private static final String WEIGHT = "weight";
@@ -44,14 +41,9 @@ public final class SiteFormats {
           "name",
           WEIGHT,
           "nearestDrop",
-          "meanDistance",
-          "cost",
           "town",
           "townDistance",
           "unit");
-
-  /// Only a plan for a mean or a cost keeps these names for itself.
-  private static final List<String> OBJECTIVE_COLUMNS = List.of("meanDistance", "cost");
 
   /// Only a plan by road has these. `radius` is then in seconds, and `unit` is that of
   /// `townDistance`.
@@ -70,16 +62,12 @@ public final class SiteFormats {
   }
 
   private static List<String> ownColumns(Plan plan) {
-    return ownColumns(
-        plan.weight().isPresent(),
-        plan.details(ByRoad.MapUse.class).isPresent(),
-        plan.objective().isPresent());
+    return ownColumns(plan.weight().isPresent(), plan.details(ByRoad.MapUse.class).isPresent());
   }
 
-  private static List<String> ownColumns(boolean weighted, boolean byRoad, boolean hasObjective) {
+  private static List<String> ownColumns(boolean weighted, boolean byRoad) {
     return Stream.concat(OWN_COLUMNS.stream(), byRoad ? ROAD_COLUMNS.stream() : Stream.empty())
         .filter(name -> weighted || !name.equals(WEIGHT))
-        .filter(name -> hasObjective || !OBJECTIVE_COLUMNS.contains(name))
         .toList();
   }
 
@@ -110,7 +98,7 @@ public final class SiteFormats {
 
   /// Each site's fields but its coordinates, and the user's columns beside them. A column whose
   /// name is taken gets a prefix.
-  public static List<ObjectNode> properties(Plan plan) {
+  private static List<ObjectNode> properties(Plan plan) {
     List<PlanDocument.SiteEntry> entries =
         IntStream.range(0, plan.sites().size())
             .mapToObj(site -> PlanDocument.SiteEntry.of(plan, site))
@@ -162,37 +150,18 @@ public final class SiteFormats {
     boolean weighted =
         names.contains(WEIGHT)
             && names.indexOf(WEIGHT) < names.indexOf(byRoad ? "unit" : "nearestDrop");
-    boolean hasObjective =
-        Collections.indexOfSubList(names, List.of("nearestDrop", "meanDistance")) >= 0;
     return header.containsAll(List.of("drops", "radius", "id"))
-        ? ownColumns(weighted, byRoad, hasObjective).stream()
+        ? ownColumns(weighted, byRoad).stream()
             .filter(name -> !name.equals("id") && !name.equals("name"))
             .toList()
         : List.of();
   }
 
-  public static boolean isCurveHeader(String line) {
-    return line.equals(CURVE_HEADER) || line.equals(OBJECTIVE_CURVE_HEADER);
-  }
-
   /// `curve.csv`: a row for each k.
   public static byte[] curve(Plan plan) {
-    var text =
-        new StringBuilder(plan.objective().isPresent() ? OBJECTIVE_CURVE_HEADER : CURVE_HEADER)
-            .append('\n');
+    var text = new StringBuilder(CURVE_HEADER + "\n");
     for (Plan one : plan.forEachK()) {
-      text.append("%s,%s,%s,%s".formatted(one.k(), one.radius(), one.lowerBound(), one.factor()));
-      one.objective()
-          .ifPresent(it ->
-              text.append(
-                  ",%s,%s,%s,%s,%s"
-                      .formatted(
-                          one.newSites().size(),
-                          one.meanTrip(),
-                          it.costs().length == 0 ? "" : it.value(),
-                          it.lowerBound(),
-                          it.factor())));
-      text.append('\n');
+      text.append("%s,%s,%s,%s\n".formatted(one.k(), one.radius(), one.lowerBound(), one.factor()));
     }
     return text.toString().getBytes(UTF_8);
   }

@@ -2,10 +2,8 @@ package depot.assign;
 
 import depot.geometry.Points;
 import depot.plan.Assignment;
-import depot.plan.ByRoad;
-import depot.plan.Plan;
+import depot.spatial.CellBoxes;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /// Finds the box of an [Assignment] that has a place, and that box's rows.
 public final class AssignmentBoxes {
@@ -13,20 +11,17 @@ public final class AssignmentBoxes {
   private final int[] rowSites;
   private final int[] starts;
   private final int[] mainRows;
-  private final BoxFinder finder;
+  private final double[] corners;
 
-  /// @param withMap a plan on the same roads, if the first is by road
-  AssignmentBoxes(Plan plan, Assignment assignment, Plan withMap, int threads) {
+  AssignmentBoxes(Assignment assignment) {
     rowWeights = assignment.weights();
     rowSites = assignment.sites();
     starts = assignment.boxStarts();
-    finder =
-        plan.question()
-            .rules()
-            .find(ByRoad.class)
-            .flatMap(_ -> withMap.question().rules().find(ByRoad.class))
-            .<BoxFinder>map(rule -> new RoadBoxFinder(plan, assignment, rule, threads))
-            .orElseGet(() -> new BoxFinder.Straight(plan.sites(), assignment));
+    corners = CellBoxes.between(assignment.boxLows(), assignment.boxHighs()).corners();
+    if (!CellBoxes.areInOrder(corners)) {
+      throw new IllegalArgumentException(
+          "assignment.csv: its rows are not in the order in which the plan had them; use the file as it was written");
+    }
     mainRows = Arrays.copyOf(starts, size());
     for (int box = 0; box < size(); box++) {
       for (int row = start(box); row < end(box); row++) {
@@ -66,23 +61,10 @@ public final class AssignmentBoxes {
     return box < 0 ? Trips.NO_SITE : rowSites[mainRows[box]];
   }
 
-  /// The sites that share the box which has a place; none if there is no such box.
-  public IntStream sitesAt(Points places, int place) {
-    int box = boxOf(places, place);
-    return box < 0 ? IntStream.empty() : Arrays.stream(rowSites, start(box), end(box));
-  }
-
-  long bytes() {
-    return 12L * rowSites.length + 8L * size() + finder.bytes();
-  }
-
   /// -1 if none has the place.
   public int boxOf(Points places, int place) {
-    return finder.boxOf(places, place);
-  }
-
-  /// From a place to a site of its box, in the unit of the plan's radius.
-  public double distance(Points places, int place, int site) {
-    return finder.distance(places, place, site);
+    int offset = places.offset(place);
+    int box = CellBoxes.firstEndingAtOrAfter(corners, places.coordinates(), offset, 0, size());
+    return box < size() && CellBoxes.holds(corners, box, places.coordinates(), offset) ? box : -1;
   }
 }

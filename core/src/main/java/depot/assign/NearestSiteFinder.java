@@ -13,9 +13,6 @@ final class NearestSiteFinder implements SiteFinder {
   private static final int SLOT_BITS = 18;
   private static final int CELLS_PER_RADIUS = 2;
 
-  /// Mostly for its list of neighbours.
-  private static final int BYTES_PER_SITE = 512;
-
   private final Points sites;
   private final AuditRequest audit;
   private final double cellsPerUnit;
@@ -35,22 +32,6 @@ final class NearestSiteFinder implements SiteFinder {
       int site = siteOf(places, place);
       trips.set(place, site, places.distance(place, sites, site));
     };
-  }
-
-  @Override
-  public IntConsumer filling(Trips trips, double[] secondDistances, Points places) {
-    return filling(trips, places)
-        .andThen(place -> {
-          int second = audit.nearestSiteBut(trips.sites()[place], places, place);
-          if (second >= 0) {
-            secondDistances[place] = places.distance(place, sites, second);
-          }
-        });
-  }
-
-  @Override
-  public long bytes() {
-    return (long) Integer.BYTES * lastSiteBySlot.length + (long) BYTES_PER_SITE * sites.size();
   }
 
   private int siteOf(Points places, int place) {

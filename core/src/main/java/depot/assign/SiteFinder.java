@@ -7,10 +7,4 @@ import java.util.function.IntConsumer;
 interface SiteFinder {
   /// For one thread. It enters the trip of each place that it is given, if a site is in reach.
   IntConsumer filling(Trips trips, Points places);
-
-  /// The same, and it enters the distance to the second nearest site, if there is one in reach.
-  IntConsumer filling(Trips trips, double[] secondDistances, Points places);
-
-  /// Roughly, on the heap.
-  long bytes();
 }

@@ -130,13 +130,6 @@ public final class AuditRequest {
     return neighbours().least(vector, nearest, 4 * space.embeddingError(), accurateSquare);
   }
 
-  /// The nearest site to a drop other than one, by chords; or -1 if there is no other.
-  public int nearestSiteBut(int excluded, Points drops, int drop) {
-    var vector = new double[sites.space().components()];
-    sites.space().embed(drops.coordinates(), drops.offset(drop), vector, 0);
-    return neighbours().nearestBut(excluded, vector);
-  }
-
   /// No less than the squared chord from a site to a place, without the cost of its vector.
   ///
   /// On the sphere it measures the path that is straight in latitude and longitude, on which the

@@ -149,6 +149,8 @@ public record ByRoad(String hash, Direction direction, boolean skipsOffMap, @Nul
     Arguments.refuse(
         question.siting() instanceof Siting.AtDrops,
         "roads cannot be combined with sites at drops; sites stand on the roads, or at candidates");
+    Arguments.refuse(
+        question.maxMoved() < Question.MAX_SITES, "roads cannot be combined with a limit on moves");
   }
 
   @Override

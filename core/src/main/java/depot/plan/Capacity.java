@@ -168,9 +168,15 @@ public record Capacity(
   }
 
   @Override
+  public boolean combinesWith(ServiceRule other) {
+    return other instanceof PartialCover;
+  }
+
+  @Override
   public void requireBuiltFor(Question question) {
     Arguments.refuse(question.oneRound(), "capacity cannot be combined with one round");
-
+    Arguments.refuse(
+        question.maxMoved() < Question.MAX_SITES, "capacity cannot be combined with maxMoved");
     Arguments.refuse(
         !question.smallerKs().isEmpty(), "capacity cannot be combined with several values of k");
     Arguments.refuse(

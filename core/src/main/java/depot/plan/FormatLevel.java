@@ -12,5 +12,8 @@ public final class FormatLevel {
   /// It was added in release 0.4.0.
   public static final int RELEASE_0_4 = 7;
 
+  /// It was added in release 0.5.0.
+  public static final int RELEASE_0_5 = 8;
+
   private FormatLevel() {}
 }

@@ -18,6 +18,11 @@ public record NearestSite() implements ServiceRule {
     return true;
   }
 
+  @Override
+  public boolean combinesWith(ServiceRule other) {
+    return !other.definesRadius();
+  }
+
   /// It has been built for every question.
   @Override
   public void requireBuiltFor(Question question) {}

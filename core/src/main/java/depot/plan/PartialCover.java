@@ -85,5 +85,8 @@ public record PartialCover(double share, long leaveOut) implements ServiceRule {
   @Override
   public void requireBuiltFor(Question question) {
     Arguments.refuse(question.oneRound(), "cover and leaveOut cannot be combined with one round");
+    Arguments.refuse(
+        question.maxMoved() < Question.MAX_SITES,
+        "cover and leaveOut cannot be combined with maxMoved");
   }
 }

@@ -78,11 +78,7 @@ public record Plan(
   public record Proof(Certificate certificate, int leastSites) {}
 
   /// How a plan's sites relate to those of the plans that led to it.
-  public record SiteHistory(
-      List<SiteLabel> labels,
-      long nextSiteId,
-      @Nullable Movement movement,
-      @Nullable BasePlan base) {
+  public record SiteHistory(List<SiteLabel> labels, long nextSiteId, @Nullable Movement movement) {
     /// Raises `nextSiteId` to above the ids of the labels.
     public SiteHistory {
       labels = List.copyOf(labels);
@@ -155,20 +151,6 @@ public record Plan(
     /// Whether a site has drops, or under a [Capacity] a part of one.
     public boolean serves(int site) {
       return drops[site] > 0 || (thousandths != null && thousandths[site] > 0);
-    }
-
-    /// The figures of only some of the sites.
-    public SiteStatistics of(int[] sites) {
-      long[] weights = weightsInThousandths();
-      double[] gaps = nearest;
-      return new SiteStatistics(
-          farthestDrop,
-          farthestPartition,
-          Arrays.stream(sites).mapToLong(site -> drops[site]).toArray(),
-          Arrays.stream(sites).mapToDouble(site -> radii[site]).toArray(),
-          gaps == null ? null : Arrays.stream(sites).mapToDouble(site -> gaps[site]).toArray(),
-          distances,
-          Arrays.stream(sites).mapToLong(site -> weights[site]).toArray());
     }
 
     private static long[] atUnitWeight(long[] drops) {
@@ -330,19 +312,6 @@ public record Plan(
     return history.movement();
   }
 
-  /// Null unless it is a what-if that started from the plan of another question.
-  public @Nullable BasePlan base() {
-    return history.base();
-  }
-
-  /// For a plan with an [#objective()], the mean distance from a drop to its site, by weight.
-  public double meanTrip() {
-    long[] weights = Objective.weightsThatCount(layout.details());
-    double[] means = objective().orElseThrow().meanDistances();
-    return IntStream.range(0, means.length).mapToDouble(site -> weights[site] * means[site]).sum()
-        / Arrays.stream(weights).sum();
-  }
-
   /// What was found for one of the question's [ServiceRule]s, if the plan says.
   public <D extends ServiceRule.Details> Optional<D> details(Class<D> type) {
     for (ServiceRule.Details found : layout.details()) {
@@ -364,33 +333,23 @@ public record Plan(
     return sites().select(IntStream.range(fixedSites(), sites().size()).toArray());
   }
 
-  /// The number of new sites that was asked for, or for a cost allowed, or else that was found.
+  /// The number of new sites that was asked for, or else that was found.
   public int k() {
-    return question.k() > 0 ? question.k() : sites().size() - fixedSites();
-  }
-
-  /// The mean or the cost, if the question asked for the least. [#lowerBound()] and [#factor()] are
-  /// then those of the radius, for as many sites as it has.
-  public Optional<Objective> objective() {
-    return details(Objective.class);
+    return question.goal() instanceof Goal.MinRadius goal
+        ? goal.k()
+        : sites().size() - fixedSites();
   }
 
   /// What the covered drops weigh. Empty if each site's drops weigh as much as they number, and for
   /// a one-round plan.
   public Optional<BigDecimal> weight() {
-    // What a cover leaves out belongs to no site under a capacity, or if no road leads there.
-    long rest =
-        details(PartialCover.Outcome.class)
+    // Only under a capacity do the drops that a cover leaves out belong to no site.
+    PartialCover.Beyond unserved =
+        details(Capacity.Outcome.class)
+            .flatMap(_ -> details(PartialCover.Outcome.class))
             .map(PartialCover.Outcome::beyond)
-            .map(beyond ->
-                beyond.sites().stream()
-                    .map(PartialCover.NearSite::weight)
-                    .reduce(beyond.weight(), BigDecimal::subtract))
-            .filter(_ ->
-                details(Capacity.Outcome.class).isPresent()
-                    || details(ByRoad.MapUse.class).isPresent())
-            .map(unserved -> unserved.scaleByPowerOfTen(3).longValueExact())
-            .orElse(0L);
+            .orElse(null);
+    long rest = unserved == null ? 0 : unserved.weight().scaleByPowerOfTen(3).longValueExact();
     return weights().map(all -> Weights.decimal(Arrays.stream(all).sum() + rest));
   }
 

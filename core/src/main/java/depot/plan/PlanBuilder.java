@@ -33,7 +33,6 @@ public final class PlanBuilder {
   private @Nullable List<SiteLabel> labels;
   private long nextSiteId;
   private Plan.@Nullable Movement movement;
-  private @Nullable BasePlan base;
   private List<Plan> smallerPlans = List.of();
 
   PlanBuilder(Question question, Points sites, double radius) {
@@ -61,7 +60,6 @@ public final class PlanBuilder {
         .labels(plan.labels())
         .nextSiteId(plan.nextSiteId())
         .movement(plan.movement())
-        .base(plan.base())
         .smallerPlans(plan.smallerPlans());
   }
 
@@ -74,7 +72,7 @@ public final class PlanBuilder {
         new Plan.SiteLayout(sites, radius, details),
         new Plan.Proof(certificate, leastSites),
         new Plan.SiteHistory(
-            labels == null ? SiteLabel.numbered(sites.size()) : labels, nextSiteId, movement, base),
+            labels == null ? SiteLabel.numbered(sites.size()) : labels, nextSiteId, movement),
         smallerPlans);
   }
 
@@ -180,11 +178,6 @@ public final class PlanBuilder {
 
   public PlanBuilder movement(Plan.@Nullable Movement value) {
     movement = value;
-    return this;
-  }
-
-  public PlanBuilder base(@Nullable BasePlan value) {
-    base = value;
     return this;
   }
 

@@ -28,16 +28,18 @@ import org.jspecify.annotations.Nullable;
 /// @param rules what it means to serve the drops
 /// @param scope the drops that are to be served
 /// @param constraints where sites may stand, and which stand already
-/// @param settings its other fields, such as the time limit
-/// @param columns names and other columns of the given sites, which the plan passes on
+/// @param start the sites from which the search starts
+/// @param effort how much it may spend, and what it settles for
+/// @param naming what the plan and its sites are to be called
 @SuppressWarnings("exports") // Users need not have the nullness annotations.
 public record Question(
     Goal goal,
     ServiceRules rules,
     Scope scope,
     SiteConstraints constraints,
-    Settings settings,
-    SiteColumns.Given columns) {
+    StartingSites start,
+    Effort effort,
+    Naming naming) {
   /// The most values of k in one question.
   public static final int MAX_VALUES_OF_K = 8;
 
@@ -63,26 +65,12 @@ public record Question(
     /// The fewest new sites that reach a radius.
     FEWEST("fewest"),
     /// The radius that the fixed depots reach by themselves.
-    SCORE("score"),
-    /// The least mean distance that k new sites reach.
-    MEAN("mean"),
-    /// The least cost of new depots and trips.
-    COST("cost");
+    SCORE("score");
 
     private final String label;
 
     Kind(String label) {
       this.label = label;
-    }
-
-    /// Whether its plans have an [Objective].
-    public boolean hasObjective() {
-      return this == MEAN || this == COST;
-    }
-
-    /// Whether its plans have a lower bound on the radius.
-    public boolean boundsRadius() {
-      return this == PLAN || hasObjective();
     }
 
     /// The name under which it is stored and transmitted.
@@ -98,15 +86,20 @@ public record Question(
       ServiceRules rules,
       Scope scope,
       SiteConstraints constraints,
-      Settings settings,
-      SiteColumns.Given columns) {
-    this.goal = goal instanceof Goal.MinCost cost ? cost.withColumn(columns.candidates()) : goal;
+      StartingSites start,
+      Effort effort,
+      Naming naming) {
+    this.goal = goal;
     this.rules =
-        rules.find(Capacity.class).map(rule -> rules.with(rule.withColumns(columns))).orElse(rules);
+        rules
+            .find(Capacity.class)
+            .map(rule -> rules.with(rule.withColumns(naming.columns())))
+            .orElse(rules);
     this.scope = scope;
     this.constraints = constraints;
-    this.settings = settings;
-    this.columns = columns;
+    this.start = start;
+    this.effort = effort;
+    this.naming = naming;
     requireCombinable();
   }
 
@@ -127,38 +120,10 @@ public record Question(
     return withDefaults(new Goal.MinSites(radius), SiteConstraints.NONE);
   }
 
-  /// Asks for the least weighted mean distance that `k` new sites reach. See [Plan#objective()].
-  public static Question leastMean(int k) {
-    return of(new Goal.MinMean(k));
-  }
-
-  /// Asks for the least sum of `depotCost` for each new depot, and of `kmCost` for each kilometre
-  /// (in a Euclidean space, each unit of length) times the weight that goes it. A [Goal.MinCost]
-  /// can also limit the depots, or give each candidate its own cost.
-  public static Question leastCost(double depotCost, double kmCost) {
-    return of(Goal.MinCost.of(0, depotCost, kmCost));
-  }
-
-  /// Asks for a goal, with no option set.
-  public static Question of(Goal goal) {
-    return withDefaults(goal, SiteConstraints.NONE);
-  }
-
   /// Asks for the radius that existing depots reach. It chooses no sites, and so needs no time.
   public static Question score(Points depots) {
     return withDefaults(new Goal.Score(), new SiteConstraints(Siting.ANYWHERE, depots))
         .withSeconds(0);
-  }
-
-  /// Asks for the smallest radius without some sites of the base plan, and so with fewer than it
-  /// has, unless [#withK] says otherwise.
-  public static Question closing(List<Long> ids) {
-    return sites(1).withSetting(Settings.CLOSE, new SiteIds(ids)).withK(0);
-  }
-
-  /// Asks for this many new sites, in place of its own goal; or with 0, as [#closing] does.
-  public Question withK(int sites) {
-    return with(copy -> copy.goal = new Goal.MinRadius(sites, List.of()));
   }
 
   /// Short for `sites(k).withSeconds(seconds)`.
@@ -174,25 +139,17 @@ public record Question(
 
   /// Sets the time limit as [#within(Duration)] does.
   public Question withSeconds(double limit) {
-    return withSetting(Settings.SECONDS, limit);
+    return with(copy -> copy.effort = effort.withSeconds(limit));
   }
 
   /// Stops the search as soon as the radius is proved to be within this factor of the optimum.
   public Question withFactor(double target) {
-    return withSetting(Settings.FACTOR, target);
+    return with(copy -> copy.effort = effort.withFactor(target));
   }
 
   /// Sets the ε of the [guaranteed factor][#guaranteedFactor()], which is 0.1 by default.
   public Question withEpsilon(double tolerance) {
-    return withSetting(Settings.EPSILON, tolerance);
-  }
-
-  /// Limits the longest trip of a plan for the least mean or cost, in the unit of a radius.
-  public Question withLongestTrip(double radius) {
-    if (!(goal instanceof Goal.LeastTotal total)) {
-      throw new IllegalArgumentException("only the least mean or cost takes a longest trip");
-    }
-    return with(copy -> copy.goal = total.within(radius));
+    return with(copy -> copy.effort = effort.withEpsilon(tolerance));
   }
 
   /// Says where a new site may stand, which is anywhere by default.
@@ -269,54 +226,44 @@ public record Question(
 
   /// Sets the number of threads. The default of 0 leaves it to the planner.
   public Question withThreads(int count) {
-    return withSetting(Settings.THREADS, count);
+    return with(copy -> copy.effort = effort.withThreads(count));
   }
 
   /// Says whether to ignore earlier plans, which a cluster starts from by default.
   public Question withFresh(boolean ignoreEarlier) {
-    return withSetting(Settings.FRESH, ignoreEarlier);
+    return with(copy -> copy.start = start.withFresh(ignoreEarlier));
   }
 
   /// Starts from these sites, or as usual if null. They may be more or fewer than k, and are moved
   /// to where sites may stand.
   public Question withFrom(@Nullable Points sites) {
-    return withSetting(Settings.FROM, sites);
+    return with(copy -> copy.start = start.withFrom(sites));
   }
 
   /// Limits how many sites may end over a tenth of the radius from every site that the plan starts
   /// from. If no such plan is found that keeps the guaranteed factor, the question is refused.
   public Question withMaxMoved(int sites) {
-    return withSetting(Settings.MAX_MOVED, sites);
+    return with(copy -> copy.start = start.withMaxMoved(sites));
   }
 
   /// Says whether to use the coreset alone. The plan's radius is then only an upper bound.
   public Question withOneRound(boolean coresetOnly) {
-    return withSetting(Settings.ONE_ROUND, coresetOnly);
+    return with(copy -> copy.effort = effort.withOneRound(coresetOnly));
   }
 
   /// Says whether a cluster may leave out the partitions that it cannot reach.
   public Question withAllowPartial(boolean allowed) {
-    return withSetting(Settings.ALLOW_PARTIAL, allowed);
+    return with(copy -> copy.effort = effort.withAllowPartial(allowed));
   }
 
   /// Names the plan, or not if null. A cluster keeps a named plan until it is deleted.
   public Question withName(@Nullable String planName) {
-    return withSetting(Settings.NAME, planName);
-  }
-
-  /// Gives a setting a value, or its default for null.
-  public <T> Question withSetting(Setting<T> setting, @Nullable T value) {
-    return withSettings(settings.with(setting, value));
-  }
-
-  /// Replaces all its settings at once, as those that depend on each other need.
-  public Question withSettings(Settings all) {
-    return with(copy -> copy.settings = all);
+    return with(copy -> copy.naming = new Naming(planName, columns()));
   }
 
   /// Sets the columns of the fixed depots, candidates and starting sites, after those are set.
   public Question withColumns(SiteColumns.Given given) {
-    return with(copy -> copy.columns = given);
+    return with(copy -> copy.naming = new Naming(name(), given));
   }
 
   /// This question for each of its values of k alone, ascending.
@@ -324,12 +271,7 @@ public record Question(
     return smallerKs().isEmpty()
         ? List.of(this)
         : Stream.concat(smallerKs().stream(), Stream.of(k()))
-            .map(one ->
-                with(copy ->
-                    copy.goal =
-                        goal instanceof Goal.LeastTotal total
-                            ? total.forK(one)
-                            : new Goal.MinRadius(one, List.of())))
+            .map(one -> with(copy -> copy.goal = new Goal.MinRadius(one, List.of())))
             .toList();
   }
 
@@ -340,20 +282,12 @@ public record Question(
 
   /// How many new sites; 0 if the goal does not say.
   public int k() {
-    return switch (goal) {
-      case Goal.MinRadius given -> given.k();
-      case Goal.LeastTotal given -> given.k();
-      case Goal.MinSites _, Goal.Score _ -> 0;
-    };
+    return goal instanceof Goal.MinRadius given ? given.k() : 0;
   }
 
   /// More values of k to plan for on the same drops, ascending and all below [#k()].
   public List<Integer> smallerKs() {
-    return switch (goal) {
-      case Goal.MinRadius given -> given.smallerKs();
-      case Goal.LeastTotal given -> given.limits().smallerKs();
-      case Goal.MinSites _, Goal.Score _ -> List.of();
-    };
+    return goal instanceof Goal.MinRadius given ? given.smallerKs() : List.of();
   }
 
   /// The radius that the fewest new sites are to reach; 0 if the goal does not say.
@@ -371,73 +305,66 @@ public record Question(
     return constraints.fixed();
   }
 
-  /// See [Settings#FRESH].
+  /// See [StartingSites].
   public boolean fresh() {
-    return settings.get(Settings.FRESH);
+    return start.fresh();
   }
 
-  /// See [Settings#FROM].
+  /// See [StartingSites].
   public @Nullable Points from() {
-    return settings.find(Settings.FROM).orElse(null);
+    return start.from();
   }
 
-  /// See [Settings#MAX_MOVED].
+  /// See [StartingSites].
   public int maxMoved() {
-    return settings.get(Settings.MAX_MOVED);
+    return start.maxMoved();
   }
 
-  /// Whether its limit on moves could forbid a plan.
-  public boolean limitsMoves() {
-    return maxMoved() < (k() > 0 ? k() : MAX_SITES);
-  }
-
-  /// See [Settings#SECONDS].
+  /// See [Effort].
   public double seconds() {
-    return settings.get(Settings.SECONDS);
+    return effort.seconds();
   }
 
-  /// See [Settings#FACTOR].
+  /// See [Effort].
   public double factor() {
-    return settings.get(Settings.FACTOR);
+    return effort.factor();
   }
 
-  /// See [Settings#EPSILON].
+  /// See [Effort].
   public double epsilon() {
-    return settings.get(Settings.EPSILON);
+    return effort.epsilon();
   }
 
-  /// See [Settings#THREADS].
+  /// See [Effort].
   public int threads() {
-    return settings.get(Settings.THREADS);
+    return effort.threads();
   }
 
-  /// See [Settings#ONE_ROUND].
+  /// See [Effort].
   public boolean oneRound() {
-    return settings.get(Settings.ONE_ROUND);
+    return effort.oneRound();
   }
 
-  /// See [Settings#ALLOW_PARTIAL].
+  /// See [Effort].
   public boolean allowPartial() {
-    return settings.get(Settings.ALLOW_PARTIAL);
+    return effort.allowPartial();
   }
 
-  /// See [Settings#NAME].
+  /// See [Naming].
   public @Nullable String name() {
-    return settings.find(Settings.NAME).orElse(null);
+    return naming.name();
+  }
+
+  /// See [Naming].
+  public SiteColumns.Given columns() {
+    return naming.columns();
   }
 
   /// The least [FormatLevel] at which a cluster can answer it: the greatest that any part needs.
   public int formatLevel() {
-    if (mixesAnew()) {
-      return FormatLevel.RELEASE_0_4;
-    }
-    int level = Math.max(rules.formatLevel(), settings.formatLevel());
-    if (goal instanceof Goal.LeastTotal) {
-      level = Math.max(level, FormatLevel.RELEASE_0_4);
-    }
     return scope.window().equals(DateWindow.ALL_TIME)
-        ? level
-        : Math.max(level, FormatLevel.RELEASE_0_2);
+        ? rules.formatLevel()
+        : Math.max(rules.formatLevel(), FormatLevel.RELEASE_0_2);
   }
 
   /// The factor that every plan of k sites keeps, however little time it had: 2 + ε, or 3 + ε among
@@ -448,43 +375,19 @@ public record Question(
 
   /// Whether an earlier plan's sites and certificate could be of use.
   public boolean startsWarm() {
-    return kind() != Kind.SCORE
-        && !kind().hasObjective()
+    return kind() == Kind.PLAN
         && !fresh()
         && !oneRound()
         && from() == null
         && smallerKs().isEmpty();
   }
 
-  /// Whether it has no answer without a base plan, and so starts from no plan of its own series.
-  public boolean needsBase() {
-    return settings.has(Settings.BASE_PLAN) || settings.has(Settings.CLOSE);
-  }
-
-  /// Whether it can start from the plan of another question.
-  public boolean allowsBase() {
-    return startsWarm() && kind() == Kind.PLAN;
-  }
-
-  /// Checks that it can start from a base plan.
-  ///
-  /// @throws IllegalArgumentException unless it [#allowsBase]
-  public void requireBaseAllowed() {
-    refuse(
-        !allowsBase(),
-        "a base plan, and sites to close, cannot be combined with fresh, sites to start from, one round, several values of k, a radius, a score, a mean or a cost");
-  }
-
   /// Whether the sites of a plan for one, and their ids, carry over to a plan for the other: both
-  /// have the same k or radius, rules, siting, fixed depots, partitions, polygons and months of the
-  /// year.
+  /// have the same k, rules, siting, fixed depots, partitions, polygons and months of the year.
   public boolean isOfSameSeries(Question other) {
     return k() == other.k()
-        && (kind() == other.kind() || !(kind().hasObjective() || other.kind().hasObjective()))
-        && radius() == other.radius()
         && rules.equals(other.rules)
         && constraints.equals(other.constraints)
-        && settings.ofSeries().equals(other.settings.ofSeries())
         && scope.isOfSameSeries(other.scope);
   }
 
@@ -499,6 +402,7 @@ public record Question(
   /// @throws IllegalArgumentException if it has points of another space, or names another partition
   public void requireCompatible(Space space, Set<Integer> partitions) {
     Points fixed = fixed();
+    Points from = from();
     if (fixed != null) {
       require(fixed.space() == space, "the given depots", fixed.space(), "of space " + space);
     }
@@ -506,7 +410,9 @@ public record Question(
       Space theirs = among.candidates().space();
       require(theirs == space, "the candidate sites", theirs, "of space " + space);
     }
-    settings.requireIn(space);
+    if (from != null) {
+      require(from.space() == space, "the sites to start from", from.space(), "of space " + space);
+    }
     refuse(
         space.axes() > 2 && rules.find(ShorterTrips.class).isPresent(),
         "shortenTrips is for the plane and the sphere, and cannot be combined with " + space);
@@ -518,16 +424,6 @@ public record Question(
         space != Space.GEO && rules.find(ByRoad.class).isPresent(),
         "roads need drops with a latitude and a longitude, and cannot be combined with " + space);
     rules.find(Capacity.class).ifPresent(capacity -> capacity.requireComplete(this, space));
-    refuse(
-        space.axes() > 2 && goal instanceof Goal.LeastTotal,
-        "the least mean and the least cost are for the plane and the sphere, and cannot be combined with "
-            + space);
-    refuse(
-        goal instanceof Goal.MinCost cost
-            && cost.depotCost() == 0
-            && !(siting() instanceof Siting.Among among
-                && among.candidates().size() == cost.candidateCosts().size()),
-        "the depotCost 'column' needs candidate sites with a cost each, in a column named cost");
     scope.requireAmong(partitions);
     scope.requireIn(space);
   }
@@ -542,43 +438,10 @@ public record Question(
     return Objects.requireNonNullElse(fixed(), Points.of(space));
   }
 
-  /// Whether it has two parts that releases before 0.4.0 refuse together.
-  private boolean mixesAnew() {
-    boolean isPlain = rules.find(NearestSite.class).isPresent();
-    boolean shortens = rules.find(ShorterTrips.class).isPresent();
-    return (kind() == Kind.FEWEST && (from() != null || maxMoved() < MAX_SITES || shortens))
-        || (!isPlain && (shortens || maxMoved() < MAX_SITES))
-        || (rules.find(ByRoad.class).isPresent() && rules.all().size() > 1);
-  }
-
   private void requireCombinable() {
     Points fixed = fixed();
     Points from = from();
-    boolean constrainsStart = from != null || settings.has(Settings.MAX_MOVED);
     int candidates = siting() instanceof Siting.Among among ? among.candidates().size() : 0;
-    boolean closes = settings.has(Settings.CLOSE);
-    require(
-        !(goal instanceof Goal.MinRadius) || k() > 0 || closes, "k", 0, "from 1 to " + MAX_SITES);
-    if (needsBase()) {
-      requireBaseAllowed();
-    }
-    refuse(
-        closes
-            && !(rules.equals(ServiceRules.DEFAULT)
-                && settings.ofSeries().with(Settings.CLOSE, null).equals(Settings.DEFAULT)),
-        "close is for the smallest radius with no other rule; give the other sites as candidates instead");
-    for (ServiceRule rule : rules.all()) {
-      refuse(
-          goal instanceof Goal.LeastTotal total
-              && !(rule instanceof NearestSite
-                  || (rule instanceof PartialCover && Double.isInfinite(total.longestTrip()))),
-          "the least mean and the least cost cannot be combined with "
-              + (rule instanceof PartialCover ? "both a cover and a radius" : rule.name()));
-    }
-    refuse(
-        goal instanceof Goal.LeastTotal
-            && (oneRound() || constrainsStart || siting() instanceof Siting.AtDrops),
-        "the least mean and the least cost cannot be combined with one round, sites to start from, a limit on moves or sites at drops");
     refuse(goal instanceof Goal.Score && fixed == null, "a score needs depots");
     refuse(
         goal instanceof Goal.Score && !(siting() instanceof Siting.Anywhere),
@@ -587,10 +450,10 @@ public record Question(
         oneRound() && (fixed != null || kind() != Kind.PLAN || candidates > 0),
         "one round cannot be combined with fixed depots, candidate sites, a radius or a score");
     refuse(
-        constrainsStart && (kind() == Kind.SCORE || fresh() || oneRound()),
-        "sites to start from, and a limit on moves, cannot be combined with fresh, one round or a score");
+        start.constrains() && (kind() != Kind.PLAN || fresh() || oneRound()),
+        "sites to start from, and a limit on moves, cannot be combined with fresh, one round, a radius or a score");
     refuse(
-        !smallerKs().isEmpty() && (oneRound() || constrainsStart),
+        !smallerKs().isEmpty() && (oneRound() || start.constrains()),
         "several values of k cannot be combined with one round, sites to start from or a limit on moves");
     refuse(
         !columns().fixed().fits(fixed == null ? 0 : fixed.size())
@@ -606,15 +469,16 @@ public record Question(
         ServiceRules.DEFAULT,
         Scope.EVERYTHING,
         constraints,
-        Settings.DEFAULT,
-        SiteColumns.Given.NONE);
+        StartingSites.DEFAULT,
+        Effort.DEFAULT,
+        Naming.NONE);
   }
 
   private Question with(Consumer<Parts> change) {
     var copy = new Parts(this);
     change.accept(copy);
     return new Question(
-        copy.goal, copy.rules, copy.scope, copy.constraints, copy.settings, copy.columns);
+        copy.goal, copy.rules, copy.scope, copy.constraints, copy.start, copy.effort, copy.naming);
   }
 
   /// A question's parts, while one of them is being changed.
@@ -623,16 +487,18 @@ public record Question(
     ServiceRules rules;
     Scope scope;
     SiteConstraints constraints;
-    Settings settings;
-    SiteColumns.Given columns;
+    StartingSites start;
+    Effort effort;
+    Naming naming;
 
     Parts(Question question) {
       goal = question.goal;
       rules = question.rules;
       scope = question.scope;
       constraints = question.constraints;
-      settings = question.settings;
-      columns = question.columns;
+      start = question.start;
+      effort = question.effort;
+      naming = question.naming;
     }
   }
 }

@@ -12,10 +12,8 @@ public sealed interface ServiceRule
       permits Assignment,
           ByRoad.MapUse,
           Capacity.Outcome,
-          Objective,
           Plan.SiteStatistics,
-          PartialCover.Outcome,
-          PriceCertificate {}
+          PartialCover.Outcome {}
 
   /// Its name in messages, in camel case. A plan's document has its details under this name.
   String name();
@@ -26,6 +24,12 @@ public sealed interface ServiceRule
   /// Whether it says which site serves a drop, how far that is, or which drops count for the
   /// radius. Such a rule takes the place of [NearestSite]. Any other adds to the rules beside it.
   boolean definesRadius();
+
+  /// Whether the planner and the verifier have been built for the two together. It is enough that
+  /// one of them says so.
+  default boolean combinesWith(ServiceRule other) {
+    return false;
+  }
 
   /// Refuses the goals and options for which this rule has not been built.
   ///

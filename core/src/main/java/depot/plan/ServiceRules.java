@@ -13,7 +13,7 @@ public record ServiceRules(List<ServiceRule> all) {
   /// [NearestSite] alone.
   public static final ServiceRules DEFAULT = new ServiceRules(List.of(new NearestSite()));
 
-  /// Sorts the rules, and refuses two that say different things of the same.
+  /// Sorts the rules, and refuses a pair that has not been built.
   public ServiceRules {
     all =
         all.stream()
@@ -28,8 +28,7 @@ public record ServiceRules(List<ServiceRule> all) {
       for (ServiceRule other : all.subList(i + 1, all.size())) {
         Arguments.refuse(
             rule.getClass() == other.getClass()
-                || (other.definesRadius()
-                    && (rule instanceof NearestSite || other instanceof NearestSite)),
+                || !(rule.combinesWith(other) || other.combinesWith(rule)),
             "%s cannot be combined with %s".formatted(rule.name(), other.name()));
       }
     }

@@ -2,8 +2,7 @@ package depot.plan;
 
 /// Lets the radius exceed the best that was found by a share, to lower the mean distance from a
 /// drop to its nearest site. The guaranteed factor still holds, and a plan's radius and factor are
-/// those of the sites that it returns. Where the radius is given, the share is one of further
-/// sites.
+/// those of the sites that it returns.
 ///
 /// @param share 0.05 for 5%
 public record ShorterTrips(double share) implements ServiceRule {
@@ -40,7 +39,7 @@ public record ShorterTrips(double share) implements ServiceRule {
   @Override
   public void requireBuiltFor(Question question) {
     Arguments.refuse(
-        question.kind() == Question.Kind.SCORE || question.oneRound(),
-        "shortenTrips chooses sites; it cannot be combined with a score or one round");
+        question.kind() != Question.Kind.PLAN || question.oneRound(),
+        "shortenTrips needs a number of sites; it cannot be combined with a radius, a score or one round");
   }
 }

@@ -33,18 +33,6 @@ record AssignedCut(CapacityCells on, CellAssignment assigned) {
         .orElse(this);
   }
 
-  Swappable.Trial asTrial(Runnable keep) {
-    return new Swappable.Trial(
-        solution(),
-        on.context().model().trips().isEmpty() ? 0 : ShortCellTrips.of(this).mean(),
-        keep);
-  }
-
-  /// With about the shortest trips that its chord allows, if the question asks for those.
-  CellAssignment toPublish() {
-    return on.context().model().trips().isEmpty() ? assigned : ShortCellTrips.of(this).assigned();
-  }
-
   /// The same for a later cut that has all these drops. It keeps as much as still fits.
   ///
   /// @param completion assigns the rest, or is empty if it cannot

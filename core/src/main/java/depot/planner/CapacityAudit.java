@@ -128,7 +128,7 @@ record CapacityAudit(CapacityCells on, CellAssignment assigned) {
   }
 
   /// A box's drops go to its sites in proportion to their weights.
-  static long dropsIn(long part, long whole, long drops) {
+  private static long dropsIn(long part, long whole, long drops) {
     return part == 0
         ? 0
         : part == whole

@@ -77,6 +77,7 @@ record CapacityCells(
     return of(context, later, CountedDrops.of(later, counted), counted, limits, places);
   }
 
+  /// A multiple of the mean keeps its figure, as long as that stands and holds the drops.
   private static CapacityCells of(
       SearchContext context,
       Cut cut,
@@ -85,8 +86,16 @@ record CapacityCells(
       @Nullable CapacityLimits earlier,
       @Nullable AllowedPlaces known) {
     Question question = context.question();
+    long total = drops.weight();
+    long needed = context.model().allowance(total).needed();
+    int newSites = question.kind() == Question.Kind.FEWEST ? Question.MAX_SITES : question.k();
     CapacityLimits limits =
-        CapacityLimits.following(earlier, context, cut, drops.weight(), cut.inArea().drops());
+        earlier != null
+                && earlier.standFor(total, cut.inArea().drops())
+                && earlier.sitesToHold(needed) <= newSites
+            ? earlier
+            : CapacityLimits.of(question, context.model(), cut, total);
+    limits.requireRoom(needed, newSites);
     AllowedPlaces places =
         known == null || question.siting() instanceof Siting.AtDrops
             ? AllowedPlaces.of(question.siting(), cells, drops.refiner())

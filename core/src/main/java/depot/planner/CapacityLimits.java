@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /// The figures that a question's [Capacity] comes to, in thousandths.
 ///
@@ -31,27 +30,10 @@ record CapacityLimits(
     SortedMap<Long, Long> supply,
     Capacity.Outcome outcome,
     boolean wholeDrops) {
-  /// Those for a cut. A multiple of the mean keeps its figure, as long as that stands and holds the
-  /// drops.
-  ///
-  /// @param earlier those of an earlier cut, if there was one
   /// @param total the weight of the drops in scope
-  /// @throws UnanswerableException if the depots cannot hold that
-  static CapacityLimits following(
-      @Nullable CapacityLimits earlier, SearchContext context, Cut cut, long total, long drops) {
-    Question question = context.question();
-    long needed = context.model().allowance(total).needed();
-    int newSites = question.kind() == Question.Kind.FEWEST ? Question.MAX_SITES : question.k();
-    CapacityLimits limits =
-        earlier != null && earlier.standFor(total, drops) && earlier.sitesToHold(needed) <= newSites
-            ? earlier
-            : of(question, context.model(), cut, total, drops);
-    limits.requireRoom(needed, newSites);
-    return limits;
-  }
+  static CapacityLimits of(Question question, Model model, Cut cut, long total) {
 
-  private static CapacityLimits of(
-      Question question, Model model, Cut cut, long total, long drops) {
+    long drops = cut.inArea().drops();
     Capacity rule = model.capacity().orElseThrow();
     int fixed = model.fixed().size();
     boolean ofMean = rule.unit() == Capacity.Unit.TIMES_MEAN;
@@ -147,16 +129,7 @@ record CapacityLimits(
     return left > 0 ? Long.MAX_VALUE : sites;
   }
 
-  /// Whether some new sites and the fixed depots have room for a weight.
-  boolean hold(Siting siting, Points sites, long weight) {
-    return new Openings(siting, capacities)
-            .takeFor(sites).stream()
-                .mapToLong(Openings.Opening::capacity)
-                .reduce(capacities.beyondFixed(weight), (left, own) -> Math.max(0, left - own))
-        == 0;
-  }
-
-  private void requireRoom(long weight, int newSites) {
+  void requireRoom(long weight, int newSites) {
     if (sitesToHold(weight) <= newSites) {
       return;
     }
@@ -196,7 +169,7 @@ record CapacityLimits(
     return amount * factor;
   }
 
-  static long days(Question question, Capacity rule) {
+  private static long days(Question question, Capacity rule) {
     if (rule.unit() != Capacity.Unit.PER_DAY) {
       return 1;
     }

@@ -14,7 +14,6 @@ import depot.solver.capacity.CapacitySearch;
 import depot.solver.capacity.CellAssignment;
 import depot.solver.capacity.SwapSearch;
 import depot.solver.partial.PartialCoverSearch;
-import depot.spatial.Slack;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -22,7 +21,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// Finds the smallest radius at which k sites serve enough within their capacities.
-final class CapacityRadiusEngine implements Swappable {
+final class CapacityRadiusEngine implements Engine {
   private static final int FIRST_SITE_ROUNDS = CapacitySearch.MIN_ROUNDS;
   private static final double BOUND_THREAD_SHARE = 0.5;
 
@@ -154,7 +153,7 @@ final class CapacityRadiusEngine implements Swappable {
   public SiteEvaluation audit(Cut cut, boolean inHaste) {
     // A repair on this cut may have searched the fine cells of an earlier one.
     AssignedCut found = moved(Objects.requireNonNull(assignment), cut).orElseThrow();
-    SiteEvaluation evaluation = new CapacityAudit(found.on(), found.toPublish()).run();
+    SiteEvaluation evaluation = new CapacityAudit(found.on(), found.assigned()).run();
     finalSteps.end();
     if (evaluation.radius() > 0) {
       requireBound(found.on());
@@ -162,49 +161,13 @@ final class CapacityRadiusEngine implements Swappable {
     return best.proving(evaluation, found.on().allowance().uncovered());
   }
 
-  @Override
-  public Optional<TripSource> trips(Cut cut) {
-    return Optional.of(CellTrips.of(Objects.requireNonNull(assignment)));
-  }
-
-  @Override
-  public Optional<Trial> trial(Points sites, Cut cut, double slack) {
-    CapacityCells on = cellsOf(cut);
-    AssignedCut own = Objects.requireNonNull(assignment);
-    double chord = context.space().toChord(slack) * (1 - Slack.CHECKABLE);
-    Optional<AssignedCut> found =
-        own.newSites().equals(sites) && slack <= own.solution().radius()
-            ? Optional.of(own)
-            : context
-                .untimedScheduler()
-                .compute(loop ->
-                    !on.limits().hold(context.model().siting(), sites, on.allowance().needed())
-                        ? Optional.<CellAssignment>empty()
-                        : on.assignment(on.cells(), sites, chord, loop)
-                            .dueBy(overtime)
-                            .byLengthening(sites.size()))
-                .map(assigned -> new AssignedCut(on, assigned));
-    return found.map(it -> it.asTrial(() -> keep(it, on, false)));
-  }
-
-  private CapacityCells cellsOf(Cut cut) {
-    CapacityCells searched = Objects.requireNonNull(provedOn);
-    return searched.cut().coverage().entries().equals(cut.coverage().entries())
-        ? searched
-        : Objects.requireNonNull(assignment).on();
-  }
-
   private Optional<AssignedCut> moved(AssignedCut searched, Cut cut) {
     double content =
         searched.on().drops().fine().isEmpty() ? 0 : GROWTH_TO_SPLIT * searched.assigned().chord();
-    // A site that opened for late drops would be one more move.
-    int sites = context.question().limitsMoves() ? searched.newSites().size() : k;
     return searched.movedTo(
         cut,
         flow ->
-            flow.dueBy(context.scheduler(LATE_FLOW_SECONDS))
-                .contentWith(content)
-                .byLengthening(sites));
+            flow.dueBy(context.scheduler(LATE_FLOW_SECONDS)).contentWith(content).byLengthening(k));
   }
 
   /// Replaces the best assignment, with another or with none.

@@ -14,7 +14,6 @@ import depot.solver.capacity.CapacitySearch;
 import depot.solver.capacity.CellAssignment;
 import depot.spatial.Slack;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Finds the fewest new sites that serve enough within a radius and their capacities, and proves a
 /// lower bound on their number.
-final class CapacitySitesEngine implements Swappable {
+final class CapacitySitesEngine implements Engine {
   private static final int FIRST_SITE_ROUNDS = CapacitySearch.MIN_ROUNDS;
   private static final int FIRST_BOUND_ROUNDS = 60;
   private static final int QUICK_BOUND_ROUNDS = 8;
@@ -121,33 +120,6 @@ final class CapacitySitesEngine implements Swappable {
         new CapacityAudit(found.on(), shortened(found)).run(), found.on().allowance().uncovered());
   }
 
-  @Override
-  public Optional<TripSource> trips(Cut cut) {
-    return Optional.of(CellTrips.of(Objects.requireNonNull(assigned)));
-  }
-
-  @Override
-  public Optional<Trial> trial(Points sites, Cut cut, double slack) {
-    CapacityCells on = cellsOf(cut);
-    AssignedCut own = Objects.requireNonNull(assigned);
-    Optional<AssignedCut> found =
-        own.newSites().equals(sites)
-            ? Optional.of(own)
-            : context
-                .untimedScheduler()
-                .compute(loop ->
-                    on.assignment(on.cells(), sites, chord, loop).byOpening(Question.MAX_SITES))
-                .map(flow -> new AssignedCut(on, flow));
-    return found.map(it -> it.asTrial(() -> keep(it)));
-  }
-
-  private CapacityCells cellsOf(Cut cut) {
-    CapacityCells searched = Objects.requireNonNull(cells);
-    return searched.cut().coverage().entries().equals(cut.coverage().entries())
-        ? searched
-        : Objects.requireNonNull(assigned).on();
-  }
-
   private void keep(AssignedCut found) {
     assigned = found;
     best.replace(found.solution(), found.on().cut().coverage());
@@ -156,8 +128,7 @@ final class CapacitySitesEngine implements Swappable {
   /// Sites are opened at the radius that was asked for, and may then do with a shorter one.
   private CellAssignment shortened(AssignedCut found) {
     return found.assigned().sites().size() > MAX_SITES_FOR_SEVERAL_RUNS
-            || context.model().trips().isPresent()
-        ? found.toPublish()
+        ? found.assigned()
         : found.shortened(context.untimedScheduler()).assigned();
   }
 

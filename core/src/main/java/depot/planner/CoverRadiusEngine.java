@@ -14,12 +14,11 @@ import depot.search.schedule.Scheduler;
 import depot.solver.partial.PartialCoverSearch;
 import java.util.ArrayList;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 
 /// Finds the smallest radius at which k sites cover enough, under [PartialCover].
-final class CoverRadiusEngine implements Swappable {
+final class CoverRadiusEngine implements Engine {
   private static final int FIRST_SITE_ROUNDS = 20;
   private static final int FIRST_BOUND_ROUNDS = 60;
   private static final int QUICK_BOUND_ROUNDS = 4;
@@ -61,6 +60,7 @@ final class CoverRadiusEngine implements Swappable {
   private @Nullable Solution firstRun;
 
   private boolean warm;
+  private double reserveSeconds;
 
   CoverRadiusEngine(SearchContext context) {
     this.context = context;
@@ -83,7 +83,7 @@ final class CoverRadiusEngine implements Swappable {
     if (start.isFinal()) {
       return SearchTerms.NO_SEARCH;
     }
-    double reserveSeconds =
+    reserveSeconds =
         finalSteps.expectedSeconds(on.drops(), AUDITS_RESERVED * context.timer().charge("audit"))
             + context.secondsToPublish(start, PUBLISHING_SHARE);
     return SearchTerms.reserving(reserveSeconds)
@@ -111,31 +111,23 @@ final class CoverRadiusEngine implements Swappable {
     requireBound(on);
   }
 
+  /// A search that has proved its sites optimal leaves time, and often sites and slack too.
   @Override
-  public Optional<TripSource> trips(Cut cut) {
-    return CellTrips.of(context, cut);
-  }
-
-  @Override
-  public Optional<Trial> trial(Points sites, Cut cut, double slack) {
-    Points all = context.fixed().concat(sites);
-    if (all.isEmpty()) {
-      return Optional.empty();
-    }
+  public void polish() {
     CoverCells on = Objects.requireNonNull(cells);
-    Solution found =
-        on.cut().coverage().entries().equals(cut.coverage().entries())
-            ? on.audited(sites, best.radius())
-            : new Solution(
-                sites,
-                CoverAudit.of(context.model(), cut, sites, best.radius()).evaluation().radius());
-    return Optional.of(
-        new Trial(
-            found,
-            () -> {
-              best.replace(found, cut.coverage());
-              audited = null;
-            }));
+    double seconds =
+        Math.min(
+            TripShortening.MAX_LEFT_OVER_SECONDS,
+            context.deadline().secondsLeft() - reserveSeconds);
+    if (seconds > 0
+        && !warm
+        && best.radius() > 0
+        && best.isGoodEnough()
+        && context.question().factor() == 1
+        && on.drops().fine().isEmpty()) {
+      CoverTrips.shorten(on, best.solution(), k, context.deadline().fromNow(seconds))
+          .ifPresent(shorter -> best.replace(shorter, on.cut().coverage()));
+    }
   }
 
   /// The sites stay as they are, and leave out other drops.

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Finds the fewest new sites that cover enough within a radius, under [PartialCover], and proves a
 /// lower bound on their number.
-final class CoverSitesEngine implements Swappable {
+final class CoverSitesEngine implements Engine {
   private static final int FIRST_SITE_ROUNDS = 20;
   private static final int FIRST_BOUND_ROUNDS = 60;
   private static final int QUICK_BOUND_ROUNDS = 4;
@@ -108,23 +108,6 @@ final class CoverSitesEngine implements Swappable {
   public SiteEvaluation audit(Cut cut, boolean inHaste) {
     CoverAudit found = Objects.requireNonNull(audited);
     return best.proving(found.evaluation(), found.allowance().uncovered());
-  }
-
-  @Override
-  public Optional<TripSource> trips(Cut cut) {
-    return CellTrips.of(context, cut);
-  }
-
-  @Override
-  public Optional<Trial> trial(Points sites, Cut cut, double slack) {
-    CoverCells known = Objects.requireNonNull(cells);
-    CoverCells on =
-        known.cut().coverage().entries().equals(cut.coverage().entries()) ? known : cellsOf(cut);
-    return completed(on, sites)
-        .map(all ->
-            new Trial(
-                on.audited(all, radius),
-                () -> best.replace(new Solution(all, radius), cut.coverage())));
   }
 
   private CoverCells cellsOf(Cut cut) {

@@ -70,17 +70,15 @@ final class CurveSearch implements PlanSearch {
       begin(0, 0);
     }
     var curve = new ArrayList<SiteEvaluation>();
-    // The sites and the certificate of a mean or a cost are for its own k alone.
-    boolean shares = !questions.getFirst().kind().hasObjective();
     for (SearchLoop loop : begun) {
       double start = deadline.secondsElapsed();
       SiteEvaluation own =
           loop.evaluate(cut, inHaste || secondsEvaluating > PlanExecution.MAX_CUT_AGE_SECONDS);
       secondsEvaluating += deadline.secondsElapsed() - start;
-      boolean beaten = shares && !curve.isEmpty() && curve.getLast().radius() < own.radius();
+      boolean beaten = !curve.isEmpty() && curve.getLast().radius() < own.radius();
       curve.add(beaten ? curve.getLast().withCertificate(own.certificate()) : own);
     }
-    for (int point = curve.size() - 2; shares && point >= 0; point--) {
+    for (int point = curve.size() - 2; point >= 0; point--) {
       Certificate ofGreaterK = curve.get(point + 1).certificate();
       if (ofGreaterK.lowerBound() > curve.get(point).certificate().lowerBound()) {
         curve.set(point, curve.get(point).withCertificate(ofGreaterK));

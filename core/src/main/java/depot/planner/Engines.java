@@ -11,15 +11,12 @@ final class Engines {
   static Engine of(SearchContext context) {
     Model model = context.model();
     if (model.roads().isPresent()) {
-      return model.cover().isPresent() || model.capacity().isPresent()
-          ? new RoadTableEngine(context, model.roads().get())
-          : new RoadEngine(context, model.roads().get());
+      return new RoadEngine(context, model.roads().get());
     }
     if (model.capacity().isPresent()) {
       return switch (model.goal()) {
         case Goal.MinRadius _ -> new CapacityRadiusEngine(context);
         case Goal.MinSites _ -> new CapacitySitesEngine(context);
-        case Goal.LeastTotal goal -> new LeastTotalEngine(context, goal);
         case Goal.Score _ -> new CapacityScoreEngine(context);
       };
     }
@@ -28,7 +25,6 @@ final class Engines {
       return switch (model.goal()) {
         case Goal.MinRadius _ -> new CoverRadiusEngine(context);
         case Goal.MinSites _ -> new CoverSitesEngine(context);
-        case Goal.LeastTotal goal -> new LeastTotalEngine(context, goal);
         case Goal.Score _ ->
             (cut, _) -> CoverAudit.of(model, cut, none, Double.POSITIVE_INFINITY).evaluation();
       };
@@ -36,11 +32,8 @@ final class Engines {
     return switch (model.goal()) {
       case Goal.MinRadius _ when context.question().oneRound() ->
           new OneRoundEngine(context.question(), context.planner().heapBytes());
-      case Goal.MinRadius _ when context.origin().whatIf().isPresent() ->
-          new WhatIfEngine(context, context.origin().whatIf().get());
       case Goal.MinRadius _ -> new NearestRadiusEngine(context);
       case Goal.MinSites _ -> new NearestSitesEngine(context);
-      case Goal.LeastTotal goal -> new LeastTotalEngine(context, goal);
       case Goal.Score _ ->
           (cut, _) ->
               SiteEvaluation.exact(

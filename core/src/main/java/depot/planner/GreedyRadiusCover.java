@@ -24,30 +24,23 @@ final class GreedyRadiusCover {
   private final Cut cut;
   private final Points fixed;
 
-  private final double goal;
-
   GreedyRadiusCover(Question question, Cut cut) {
-    this(question, question.radius(), cut);
-  }
-
-  GreedyRadiusCover(Question question, double radius, Cut cut) {
-    this.goal = radius;
     this.question = question;
     this.cut = cut;
     this.fixed = question.fixedIn(cut.drops().space());
   }
 
   boolean isMetBy(double radius) {
-    return radius <= goal;
+    return radius <= question.radius();
   }
 
   /// A bound of at least this rules the question's radius out.
   double radiusWithMargin() {
-    return goal * (1 + Slack.CHECKABLE);
+    return question.radius() * (1 + Slack.CHECKABLE);
   }
 
   Points net(NetSource nets) {
-    return nets.fetch(goal / 4, NetSizes.FOR_GREEDY_COVER).points();
+    return nets.fetch(question.radius() / 4, NetSizes.FOR_GREEDY_COVER).points();
   }
 
   /// Sites that, with the fixed depots, reach most of some drops. No audit has seen them.
@@ -76,7 +69,7 @@ final class GreedyRadiusCover {
       if (sites.size() > Question.MAX_SITES) {
         throw new UnanswerableException(
             "no %s sites were found to reach a radius of %s"
-                .formatted(Question.MAX_SITES, format(goal)));
+                .formatted(Question.MAX_SITES, format(question.radius())));
       }
       Points violators = cut.audit(fixed.concat(sites), coverRadius()).violators();
       Points unreached = unreachedBy(fixed.concat(sites), violators.select(ZOrder.of(violators)));
@@ -114,7 +107,7 @@ final class GreedyRadiusCover {
   }
 
   private double coverRadius() {
-    return goal * (1 - Slack.CHECKABLE);
+    return question.radius() * (1 - Slack.CHECKABLE);
   }
 
   /// A site for each of some drops, which reaches it.
@@ -131,13 +124,14 @@ final class GreedyRadiusCover {
       if (!isMetBy(gap)) {
         throw new UnanswerableException(
             "no choice of sites reaches a radius of %s: the drop at %s is %s from the nearest"
-                .formatted(format(goal), Arrays.toString(drops.at(drop)), format(gap)));
+                .formatted(
+                    format(question.radius()), Arrays.toString(drops.at(drop)), format(gap)));
       }
     }
     return GreedySolution.candidatesFor(drops, among);
   }
 
-  String format(double length) {
+  private String format(double length) {
     String digits = new BigDecimal(length, new MathContext(7)).stripTrailingZeros().toPlainString();
     return fixed.space() == Space.GEO ? digits + " m" : digits;
   }

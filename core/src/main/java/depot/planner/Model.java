@@ -12,7 +12,6 @@ import depot.plan.PartialCover;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.ServiceRule;
-import depot.plan.Settings;
 import depot.plan.ShorterTrips;
 import depot.plan.Siting;
 import depot.search.Problem;
@@ -116,10 +115,8 @@ record Model(
       return factor;
     }
     // By road, only the search itself can bring the guarantee about.
-    double wanted =
-        roads.isPresent() && isGuaranteed() ? Math.min(factor, guaranteedFactor) : factor;
-    return Math.max(
-        wanted, isGuaranteed() || roads.isPresent() ? OPTIMAL_FACTOR : OPTIMAL_FACTOR_ON_CELLS);
+    double wanted = roads.isPresent() ? Math.min(factor, guaranteedFactor) : factor;
+    return Math.max(wanted, isGuaranteed() ? OPTIMAL_FACTOR : OPTIMAL_FACTOR_ON_CELLS);
   }
 
   /// A measured radius as a plan states it. Drive times are exact.
@@ -133,24 +130,17 @@ record Model(
     int added = plan.sites().size() - plan.fixedSites();
     return switch (goal) {
       case Goal.MinRadius given ->
-          ((isGuaranteed() && !plan.question().settings().has(Settings.CLOSE))
-                  ? plan.factor() <= guaranteedFactor
-                  : Double.isFinite(plan.factor()))
+          (isGuaranteed() ? plan.factor() <= guaranteedFactor : Double.isFinite(plan.factor()))
               && plan.lowerBound() <= plan.radius()
               && added <= given.k();
       case Goal.MinSites given ->
           plan.radius() <= given.radius() * (1 + 1e-6) && plan.leastSites() <= added;
-      case Goal.LeastTotal given ->
-          plan.objective().filter(it -> it.lowerBound() <= it.value()).isPresent()
-              && plan.lowerBound() <= plan.radius()
-              && (given.k() == 0 || added <= given.k())
-              && plan.radius() <= given.longestTrip() * (1 + 1e-6);
       case Goal.Score _ -> added == 0;
     };
   }
 
   /// A factor can be promised only where each drop goes to its nearest site.
-  boolean isGuaranteed() {
+  private boolean isGuaranteed() {
     return cover.isEmpty() && capacity.isEmpty();
   }
 }

@@ -5,17 +5,14 @@ import depot.cut.Cut;
 import depot.geometry.Points;
 import depot.plan.Certificate;
 import depot.plan.Question;
-import depot.plan.Siting;
 import depot.search.Solution;
 import depot.search.schedule.Scheduler;
-import depot.solver.repair.SiteNudging;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /// The fewest new sites that reach a radius, each drop being served by the nearest.
-final class NearestSitesEngine implements Swappable {
+final class NearestSitesEngine implements Engine {
   private static final double MAX_FINAL_PIN_SECONDS = 0.2;
 
   private final SearchContext context;
@@ -84,30 +81,6 @@ final class NearestSitesEngine implements Swappable {
     }
     best.replace(new Solution(sites, question.radius()), cut.coverage());
     return Fit.GOOD;
-  }
-
-  @Override
-  public Optional<TripSource> trips(Cut cut) {
-    return CellTrips.of(context, cut);
-  }
-
-  @Override
-  public Optional<Trial> trial(Points sites, Cut cut, double slack) {
-    var cover = new GreedyRadiusCover(question, cut);
-    Points all = context.fixed().concat(sites).isEmpty() ? best.sites() : cover.completed(sites);
-    double radius = cut.audit(context.fixed().concat(all), 0).radius();
-    return Optional.of(
-        new Trial(
-            new Solution(all, radius),
-            () -> best.replace(new Solution(all, question.radius()), cut.coverage())));
-  }
-
-  @Override
-  public Points nudged(Points given, double maxShift, Cut cut, Scheduler time) {
-    return question.siting() instanceof Siting.Anywhere
-        ? new SiteNudging(context.fixed(), question.radius(), maxShift)
-            .nudge(given, cut.withFixed(context.fixed()), time)
-        : given;
   }
 
   @Override

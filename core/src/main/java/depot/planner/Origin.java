@@ -21,25 +21,17 @@ import org.jspecify.annotations.Nullable;
 /// @param given the question's own sites to start from, or none
 /// @param inherited the last draft of a planner that was lost while it worked on this question
 /// @param prepared see [DraftHandover#prepared]
-/// @param whatIf if it starts from a base plan. `earlier` is then made of that plan's sites
 record Origin(
     @Nullable Plan earlier,
     Points given,
     Optional<SearchDraft> inherited,
-    Optional<SearchDraft> prepared,
-    Optional<WhatIf> whatIf) {
-  static Origin of(
-      Question question,
-      Space space,
-      @Nullable Plan earlier,
-      Optional<WhatIf> whatIf,
-      DraftHandover handover) {
+    Optional<SearchDraft> prepared) {
+  static Origin of(Question question, Space space, @Nullable Plan earlier, DraftHandover handover) {
     return new Origin(
-        whatIf.flatMap(WhatIf::asEarlier).orElse(earlier),
+        earlier,
         Objects.requireNonNullElse(question.from(), Points.of(space)),
         handover.inherited(),
-        handover.prepared(),
-        whatIf);
+        handover.prepared());
   }
 
   long earlierId() {
@@ -59,14 +51,6 @@ record Origin(
   /// The radius that those had on their own drops, or 0 if that is not known.
   double radius() {
     return inherited.map(SearchDraft::radius).orElse(earlier == null ? 0 : earlier.radius());
-  }
-
-  /// The longest radius that is no worse than the earlier plan's, or than its factor over a bound.
-  /// Infinite without that plan's factor, as when only its sites carry over.
-  double radiusAsBefore(double bound) {
-    return earlier == null || Double.isInfinite(earlier.factor())
-        ? Double.POSITIVE_INFINITY
-        : Math.max(earlier.radius(), earlier.factor() * bound);
   }
 
   /// The certificate that came with them.

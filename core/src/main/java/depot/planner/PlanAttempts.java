@@ -1,7 +1,6 @@
 package depot.planner;
 
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /// The attempts to publish a plan for one question. They share one search, so a later attempt only
 /// pins again and audits what has changed. The question's deadline limits their number.
@@ -10,11 +9,6 @@ public interface PlanAttempts {
   /// Makes an attempt. Empty if a partition failed or the plan was not published, and there is time
   /// for another.
   Optional<PlanOutcome> next();
-
-  /// Makes attempts until one has an outcome.
-  default PlanOutcome toEnd() {
-    return Stream.generate(this::next).flatMap(Optional::stream).findFirst().orElseThrow();
-  }
 
   /// For the log: when each step so far has ended, and when each planner's results came.
   default String timeline() {

@@ -10,7 +10,6 @@ import depot.plan.Plan;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.plan.Scope;
-import depot.plan.Settings;
 import depot.query.DropSource;
 import depot.query.NetQuery;
 import depot.search.Deadline;
@@ -20,6 +19,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Answers a question in five steps: pin, summarise, solve, audit, issue.
@@ -40,12 +40,6 @@ public record Planner(
 
   /// Longer than a change of leader takes.
   private static final double HELPERS_QUERY_TIMEOUT_SECONDS = 5;
-
-  /// No cut descends from it.
-  static final Coverage OF_OTHER_DROPS = Coverage.of(new Coverage.Entry(0, Long.MAX_VALUE, 0));
-
-  private static final String NO_SITES_TO_START_FROM =
-      "moves are limited, but no earlier plan for the same question was found; give the sites to start from";
 
   /// A planner that caches nothing from other plans.
   public Planner(DropSource drops, PlanPublisher publisher, InstantSource wallClock, long seed) {
@@ -76,7 +70,8 @@ public record Planner(
       @Nullable Plan earlier,
       Consumer<PlanProgress> progress,
       DraftHandover handover) {
-    return begin(question, deadline, earlier, progress, handover).toEnd();
+    PlanAttempts attempts = begin(question, deadline, earlier, progress, handover);
+    return Stream.generate(attempts::next).flatMap(Optional::stream).findFirst().orElseThrow();
   }
 
   /// The same, for a caller that makes the attempts itself.
@@ -86,63 +81,17 @@ public record Planner(
       @Nullable Plan earlier,
       Consumer<PlanProgress> progress,
       DraftHandover handover) {
-    Question question = dated(asked);
-    Plan start = earlier == null ? null : usablePart(earlier, question);
-    if (question.needsBase()) {
-      return refusing(
-          question
-              .settings()
-              .find(Settings.BASE_PLAN)
-              .map(id ->
-                  "there is no plan %s to start from; it may have expired, or been deleted"
-                      .formatted(id))
-              .orElse("no base plan was found whose sites could be closed; name one"));
-    }
-    if (question.limitsMoves() && start == null && question.from() == null) {
-      return refusing(NO_SITES_TO_START_FROM);
-    }
-    return new PlanExecution(
-        within(question.scope()), question, deadline, start, Optional.empty(), progress, handover);
-  }
-
-  /// The same for a what-if, which starts from the plan of another question.
-  ///
-  /// @throws IllegalArgumentException unless the question [allows one][Question#allowsBase]
-  public PlanAttempts beginFrom(
-      Basis basis,
-      Question asked,
-      Deadline deadline,
-      Consumer<PlanProgress> progress,
-      DraftHandover handover) {
-    asked.requireBaseAllowed();
-    WhatIf whatIf;
-    try {
-      whatIf = WhatIf.of(dated(asked), basis, this);
-    } catch (UnanswerableException unfit) {
-      return refusing(String.valueOf(unfit.getMessage()));
-    }
-    Question question = whatIf.question();
-    if (question.limitsMoves() && whatIf.asEarlier().isEmpty()) {
-      return refusing(NO_SITES_TO_START_FROM);
-    }
-    return new PlanExecution(
-        within(question.scope()),
-        question,
-        deadline,
-        null,
-        Optional.of(whatIf),
-        progress,
-        handover);
-  }
-
-  private Question dated(Question asked) {
     Question question = asked.askedOn(LocalDate.ofInstant(wallClock.instant(), ZoneOffset.UTC));
     question.requireCompatible(drops.space(), drops.partitionsExpecting(question.scope().only()));
-    return question;
-  }
-
-  private static PlanAttempts refusing(String reason) {
-    return () -> Optional.of(new PlanOutcome.Unanswerable(reason));
+    Plan start = earlier == null ? null : usablePart(earlier, question);
+    if (question.maxMoved() < question.k() && start == null && question.from() == null) {
+      return () ->
+          Optional.of(
+              new PlanOutcome.Unanswerable(
+                  "moves are limited, but no earlier plan for the same question was found; give the sites to start from"));
+    }
+    return new PlanExecution(
+        within(question.scope()), question, deadline, start, progress, handover);
   }
 
   /// Runs the search of another planner's question, and gives the handover each better draft.
@@ -162,8 +111,7 @@ public record Planner(
     var timer = new StepTimer(scoped.drops, deadline);
     Plan start = earlier == null ? null : usablePart(earlier, question);
     if ((start == null ? 0 : start.id()) != task.earlierId()
-        || !(PlanSearch.of(
-                scoped, question, start, Optional.empty(), deadline, timer, _ -> {}, handover)
+        || !(PlanSearch.of(scoped, question, start, deadline, timer, _ -> {}, handover)
             instanceof SearchLoop loop)) {
       return HelpingPlanners.Ending.GIVEN_UP;
     }
@@ -190,14 +138,14 @@ public record Planner(
   /// used.
   static Plan ofOtherDrops(Plan earlier) {
     return earlier.toBuilder()
-        .coverage(OF_OTHER_DROPS)
+        .coverage(Coverage.of(new Coverage.Entry(0, Long.MAX_VALUE, 0)))
         .certificate(Certificate.none(earlier.space()))
         .smallerPlans(List.of())
         .build();
   }
 
   /// The cached nets are of all the drops, so a narrower scope neither reads nor adds to them.
-  Planner within(Scope scope) {
+  private Planner within(Scope scope) {
     return scope.equals(Scope.EVERYTHING)
         ? this
         : new Planner(

@@ -3,7 +3,6 @@ package depot.planner;
 import static depot.geometry.RoadGraph.UNREACHABLE;
 
 import depot.cut.Cut;
-import depot.geometry.Points;
 import depot.plan.ByRoad;
 import depot.plan.Certificate;
 import depot.plan.Question;
@@ -15,20 +14,19 @@ import depot.roadsearch.RoadSearch;
 import depot.roadsearch.RoadSolution;
 import depot.search.Bound;
 import depot.search.Solution;
-import depot.search.cells.Allowance;
 import depot.search.schedule.Scheduler;
 import depot.spatial.Rounding;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.concurrent.CancellationException;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/// Every kind of question [ByRoad] that serves each drop from its nearest site. It asks a cut only
-/// for the [SnappedDrops], which say exactly how any sites serve it.
-final class RoadEngine implements Swappable {
+/// Every kind of question [ByRoad]. It asks a cut only for the [SnappedDrops], which say exactly
+/// how any sites serve it.
+final class RoadEngine implements Engine {
   /// The final tally takes about this long for each stop with drops, on one thread.
   private static final double TALLY_SECONDS_PER_CLIENT = 1e-8;
 
@@ -95,12 +93,7 @@ final class RoadEngine implements Swappable {
     } else {
       drops =
           SnappedDrops.of(
-              start.cut(),
-              context.planner().cache(),
-              rule,
-              false,
-              expectedSites(places),
-              untimed());
+              start.cut(), context.planner().cache(), rule, expectedSites(places), untimed());
       context.timer().charge("summarise");
     }
     Draft first = last == null ? first(drops, places) : last.with(drops, last.sites);
@@ -182,59 +175,8 @@ final class RoadEngine implements Swappable {
             context.fixed().concat(last.places.places(last.sites)),
             last.places.fixed().size(),
             last.certificate,
-            OptionalInt.empty(),
             untimed())
         .withLeastSites(last.leastSites);
-  }
-
-  @Override
-  public Optional<TripSource> trips(Cut cut) {
-    Draft last = merged();
-    long total = Arrays.stream(last.drops.searched().demand().weights()).sum();
-    return Optional.of(
-        new RoadTrips(
-            new RoadDemand(
-                context,
-                last.drops,
-                last.places,
-                RoadDemand.networkOf(rule),
-                new Allowance(0, total),
-                Optional.empty())));
-  }
-
-  @Override
-  public Optional<Trial> trial(Points sites, Cut cut, double slack) {
-    Draft last = merged();
-    SnappedDrops.Part drops = last.drops.searched();
-    int[] vertices = last.places.near(sites);
-    int radius = drops.radius(withFixed(vertices, last.places), untimed());
-    if (question.kind() == Question.Kind.FEWEST && radius > radiusMillis()) {
-      vertices = completed(vertices, last.places, drops);
-      radius = drops.radius(withFixed(vertices, last.places), untimed());
-    }
-    var found =
-        new Draft(
-            last.drops, last.places, vertices, radius / 1000.0, last.certificate, last.leastSites);
-    return radius >= UNREACHABLE
-        ? Optional.empty()
-        : Optional.of(
-            new Trial(new Solution(last.places.places(vertices), found.radius), () -> keep(found)));
-  }
-
-  @Override
-  public Points standing(Points allowed) {
-    SnappedSites places = Objects.requireNonNull(draft).places;
-    return places.places(places.near(allowed));
-  }
-
-  /// The draft, with any late drops among the others.
-  private Draft merged() {
-    Draft last = Objects.requireNonNull(draft);
-    if (last.drops.arrived().demand().size() > 0) {
-      last = last.with(last.drops.merged(expectedSites(last.places), untimed()), last.sites);
-      draft = last;
-    }
-    return last;
   }
 
   private void keep(Draft found) {
@@ -259,12 +201,28 @@ final class RoadEngine implements Swappable {
       return Optional.of(last);
     }
     SnappedDrops.Part arrived = last.drops.arrived();
-    int radius = arrived.radius(withFixed(last.sites, last.places), untimed());
+    SnappedPlaces standing =
+        rule.requireMap()
+            .stopIndex()
+            .snapWithLegs(last.places.places(last.sites))
+            .concat(last.places.fixed());
+    int radius = arrived.radius(standing, untimed());
     if (question.kind() == Question.Kind.FEWEST) {
       if (radius <= radiusMillis()) {
         return Optional.of(last);
       }
-      int[] sites = completed(last.sites, last.places, arrived);
+      RoadProblem late = problem(arrived, last.places, standing);
+      RoadSolution more =
+          RoadSearch.run(
+              late,
+              goalWithinReach(late, arrived),
+              RoadSolution.NONE,
+              context.scheduler(0),
+              untimed(),
+              _ -> {});
+      requireGuarantee(more);
+      int[] sites =
+          IntStream.concat(Arrays.stream(last.sites), Arrays.stream(more.sites())).toArray();
       if (sites.length <= Question.MAX_SITES) {
         return Optional.of(last.with(last.drops, sites));
       }
@@ -274,25 +232,6 @@ final class RoadEngine implements Swappable {
       return Optional.of(last);
     }
     return Optional.empty();
-  }
-
-  private SnappedPlaces withFixed(int[] sites, SnappedSites places) {
-    return rule.requireMap().stopIndex().snapWithLegs(places.places(sites)).concat(places.fixed());
-  }
-
-  /// Some sites, and as many more as it takes to bring some drops within the radius.
-  private int[] completed(int[] sites, SnappedSites places, SnappedDrops.Part drops) {
-    RoadProblem rest = problem(drops, places, withFixed(sites, places));
-    RoadSolution more =
-        RoadSearch.run(
-            rest,
-            goalWithinReach(rest, drops),
-            RoadSolution.NONE,
-            context.scheduler(0),
-            untimed(),
-            _ -> {});
-    requireGuarantee(more);
-    return IntStream.concat(Arrays.stream(sites), Arrays.stream(more.sites())).toArray();
   }
 
   private Draft first(SnappedDrops drops, SnappedSites places) {
@@ -360,7 +299,10 @@ final class RoadEngine implements Swappable {
   }
 
   private int radiusMillis() {
-    return RoadDemand.millisWithin(question.radius());
+    return BigDecimal.valueOf(question.radius())
+        .movePointRight(3)
+        .min(BigDecimal.valueOf(UNREACHABLE - 1))
+        .intValue();
   }
 
   private void requireGuarantee(RoadSolution solution) {

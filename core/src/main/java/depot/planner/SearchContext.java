@@ -30,11 +30,6 @@ record SearchContext(
     return model.space();
   }
 
-  SearchContext withOrigin(Origin other) {
-    return new SearchContext(
-        planner, question, model, other, best, reports, deadline, timer, valuesOfK);
-  }
-
   Points fixed() {
     return model.fixed();
   }

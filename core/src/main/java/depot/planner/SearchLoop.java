@@ -27,7 +27,6 @@ final class SearchLoop implements PlanSearch {
   private final SearchContext context;
   private final BestSoFar best;
   private final Engine engine;
-  private final Optional<SiteSwaps> swaps;
 
   private final Optional<HelpingPlanners> helpers;
   private Optional<HelperResults> help = Optional.empty();
@@ -39,10 +38,6 @@ final class SearchLoop implements PlanSearch {
     this.context = context;
     this.best = context.best();
     this.engine = Engines.of(context);
-    this.swaps =
-        engine instanceof Swappable open
-            ? Optional.of(new SiteSwaps(context, open))
-            : Optional.empty();
   }
 
   @Override
@@ -60,10 +55,8 @@ final class SearchLoop implements PlanSearch {
       listener.endsIn(Math.max(seconds, helpedSeconds), start.cut().coverage());
     }
     boolean searches = !terms.equals(SearchTerms.NO_SEARCH);
-    Deadline end = context.deadline().fromNow(seconds);
     if (searches) {
-      double own = seconds * (1 - swaps.map(it -> it.timeShare(start.cut())).orElse(0.0));
-      run(start.cut(), terms, seconds > 0 ? own - engine.polishSeconds(seconds) : 0);
+      run(start.cut(), terms, seconds > 0 ? seconds - engine.polishSeconds(seconds) : 0);
     }
     boolean adopted = help.isPresent() && adopt(help.get().await(), start.cut());
     if (isPunctual && (searches || adopted)) {
@@ -71,7 +64,6 @@ final class SearchLoop implements PlanSearch {
     }
     if (searches) {
       engine.polish();
-      swaps.ifPresent(it -> it.run(start.cut(), end));
     }
   }
 
@@ -186,15 +178,7 @@ final class SearchLoop implements PlanSearch {
       improveOnFinalCut(
           engine.start(start(cut, SearchStart.Reason.LATE_DROPS, searched, 0)), mayRepair(inHaste));
     }
-    SiteEvaluation audited = engine.audit(cut, inHaste);
-    if (swaps.isPresent()) {
-      if (swaps.get().repairs(audited, cut)) {
-        var _ = engine.absorb(cut, inHaste);
-        audited = engine.audit(cut, inHaste);
-      }
-      swaps.get().requireKept(audited, cut);
-    }
-    return audited;
+    return engine.audit(cut, inHaste);
   }
 
   /// The first attempt goes on where a lost planner stopped, and on its cut, so that the drops
@@ -214,11 +198,6 @@ final class SearchLoop implements PlanSearch {
   /// @param radius that of the best sites, before any late drops lengthened it
   private SearchStart start(Cut cut, SearchStart.Reason reason, double radius, double pinSeconds) {
     Origin origin = context.origin();
-    if (!best.hasSites() && context.model().goal() instanceof Goal.MinSites) {
-      // The search for the fewest is a free one. SiteSwaps weighs it against the sites of the
-      // origin.
-      return new SearchStart(cut, reason, () -> Points.of(context.space()), 0, false, pinSeconds);
-    }
     if (!best.hasSites()) {
       return new SearchStart(
           cut, reason, () -> origin.sitesOn(cut), origin.radius(), false, pinSeconds);

@@ -85,7 +85,7 @@ final class SearchReports implements BestSoFar.Observer {
       case Goal.MinSites goal ->
           progress.accept(
               new PlanProgress(seconds, goal.radius(), 0, best.sites().size(), best.leastSites()));
-      case Goal.LeastTotal _, Goal.Score _ -> {}
+      case Goal.Score _ -> {}
     }
   }
 

@@ -7,12 +7,10 @@ import depot.cut.Cut;
 import depot.cut.NetCache;
 import depot.cut.StopDemandFetcher;
 import depot.geometry.Points;
-import depot.geometry.Weights;
 import depot.plan.ByRoad;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Distances;
-import depot.plan.PartialCover;
 import depot.plan.Plan;
 import depot.plan.RoadMap;
 import depot.plan.ShardId;
@@ -22,13 +20,11 @@ import depot.roads.StopDemand;
 import depot.roadsearch.DriveTimes;
 import depot.search.schedule.Scheduler;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.stream.DoubleStream;
@@ -84,16 +80,8 @@ record SnappedDrops(
 
   /// @throws UnanswerableException if drops are off the map, unless some remain and the rule allows
   static SnappedDrops of(
-      Cut cut, NetCache cache, ByRoad rule, boolean byLeg, int expectedSites, Scheduler threads) {
-    StopDemand demand =
-        new StopDemandFetcher(cut, rule.requireMap(), byLeg)
-            .all(cache)
-            .orElseThrow(() ->
-                new UnanswerableException(
-                    String.format(
-                        Locale.ROOT,
-                        "a cover or a capacity by road takes drops at up to %,d pairs of a stop and a leg, and these may have more. Narrow the question with --within, --only or a window",
-                        StopDemandFetcher.MAX_LEGS)));
+      Cut cut, NetCache cache, ByRoad rule, int expectedSites, Scheduler threads) {
+    StopDemand demand = new StopDemandFetcher(cut, rule.requireMap()).all(cache);
     Coverage onMap = onMap(cut, rule, demand.offMap());
     return new SnappedDrops(
         rule,
@@ -107,7 +95,7 @@ record SnappedDrops(
   /// The drops of a later cut, with the same searched part. Empty if they must be fetched anew, as
   /// after a removal.
   Optional<SnappedDrops> raisedTo(Cut cut, int expectedSites, Scheduler threads) {
-    return new StopDemandFetcher(cut, rule.requireMap(), searched.demand.byLeg())
+    return new StopDemandFetcher(cut, rule.requireMap())
         .since(coverage, onMap.drops() + dropsOffMap(), sampleStride)
         .map(arrived.demand::merge)
         .map(late -> {
@@ -196,12 +184,7 @@ record SnappedDrops(
   /// The figures of some sites, without the new ones that serve no drop.
   ///
   /// @param fixed how many of them, from the first, are fixed depots
-  /// @param cover under one, the least time within which they serve enough
-  SiteEvaluation evaluate(
-      Points sites, int fixed, Certificate certificate, OptionalInt cover, Scheduler threads) {
-    // By site, and last for the drops that no site reaches.
-    var dropsBeyond = new long[sites.size() + 1];
-    var weightsBeyond = new long[dropsBeyond.length];
+  SiteEvaluation evaluate(Points sites, int fixed, Certificate certificate, Scheduler threads) {
     SnappedPlaces snapped = rule.requireMap().stopIndex().snapWithLegs(sites);
     var drops = new long[sites.size()];
     var weights = new long[sites.size()];
@@ -211,23 +194,16 @@ record SnappedDrops(
     var random = new SplittableRandom(onMap.drops());
     StopDemand farthestAmong = searched.demand;
     int farthest = 0;
-    int radius = -1;
+    int radius = 0;
     for (Part part : List.of(searched, arrived)) {
       StopDemand demand = part.demand;
       DriveTimes.Nearest nearest = part.nearest(snapped, threads);
       for (int client = 0; client < demand.size(); client++) {
         int millis = nearest.millis()[client] + demand.legMillis()[client];
-        if (millis >= UNREACHABLE && cover.isEmpty()) {
+        if (millis >= UNREACHABLE) {
           throw new UnanswerableException(part.unreachable(client));
         }
-        int site = millis >= UNREACHABLE ? sites.size() : nearest.sites()[client];
-        if (millis > cover.orElse(UNREACHABLE)) {
-          dropsBeyond[site] += demand.drops()[client];
-          weightsBeyond[site] += demand.weights()[client];
-        }
-        if (site == sites.size()) {
-          continue;
-        }
+        int site = nearest.sites()[client];
         drops[site] += demand.drops()[client];
         weights[site] += demand.weights()[client];
         radii[site] = Math.max(radii[site], millis);
@@ -240,8 +216,7 @@ record SnappedDrops(
       Arrays.stream(demand.thinned(thinning, random).sampledSeconds(nearest.millis()))
           .forEach(sampled);
     }
-    long unreached = dropsBeyond[sites.size()];
-    if (Arrays.stream(drops).sum() + unreached != onMap.drops()) {
+    if (Arrays.stream(drops).sum() != onMap.drops()) {
       throw new IllegalStateException(
           "the sites serve %s drops, but %s are on the map"
               .formatted(Arrays.stream(drops).sum(), onMap.drops()));
@@ -256,42 +231,19 @@ record SnappedDrops(
             Arrays.stream(kept).mapToLong(site -> drops[site]).toArray(),
             Arrays.stream(kept).mapToDouble(site -> radii[site] / 1000.0).toArray(),
             null,
-            sample.length == 0 || unreached > 0
-                ? null
-                : Distances.of(sample, onMap.drops(), radius / 1000.0),
+            sample.length == 0 ? null : Distances.of(sample, onMap.drops(), radius / 1000.0),
             Arrays.stream(kept).mapToLong(site -> weights[site]).toArray());
-    var evaluation =
-        new SiteEvaluation(
-            coverage,
-            onMap,
-            sites.select(kept),
-            cover.orElse(radius) / 1000.0,
-            certificate,
-            List.of(statistics, mapUse()),
-            0,
-            List.of());
-    return cover.isEmpty()
-        ? evaluation
-        : evaluation.withDetails(beyond(kept, dropsBeyond, weightsBeyond));
-  }
-
-  private static PartialCover.Outcome beyond(int[] kept, long[] drops, long[] weights) {
-    return new PartialCover.Outcome(
-        false,
-        new PartialCover.Beyond(
-            Arrays.stream(drops).sum(),
-            Weights.decimal(Arrays.stream(weights).sum()),
-            IntStream.range(0, kept.length)
-                .filter(site -> drops[kept[site]] > 0)
-                .mapToObj(site ->
-                    new PartialCover.NearSite(
-                        site, drops[kept[site]], Weights.decimal(weights[kept[site]])))
-                .sorted(Comparator.comparing(PartialCover.NearSite::weight).reversed())
-                .toList()));
-  }
-
-  ByRoad.MapUse mapUse() {
-    return new ByRoad.MapUse(
-        rule.hash(), rule.direction().toString(), dropsOffMap(), rule.requireMap().credit());
+    var use =
+        new ByRoad.MapUse(
+            rule.hash(), rule.direction().toString(), dropsOffMap(), rule.requireMap().credit());
+    return new SiteEvaluation(
+        coverage,
+        onMap,
+        sites.select(kept),
+        radius / 1000.0,
+        certificate,
+        List.of(statistics, use),
+        0,
+        List.of());
   }
 }

@@ -197,7 +197,8 @@ final class TripShortening {
       Plan earlier = context.origin().earlier();
       if (earlier != null) {
         // The search began from sites that have had their share. A second one would compound it.
-        double asBefore = context.origin().radiusAsBefore(found.certificate().lowerBound());
+        double asBefore =
+            Math.max(earlier.radius(), earlier.factor() * found.certificate().lowerBound());
         limit = Math.max(far.radius(), best != null ? radius : Math.min(limit, asBefore));
       }
       if (limit == 0 || deadline.passed()) {

@@ -40,7 +40,7 @@ public interface DropSource {
 
   /// The greatest [FormatLevel] of a query that may be asked. It never falls.
   default int formatLevel() {
-    return FormatLevel.RELEASE_0_4;
+    return FormatLevel.RELEASE_0_5;
   }
 
   /// A cut: each partition's version, including every batch acknowledged before this call. Returns

@@ -88,7 +88,7 @@ public record OutermostDropsQuery(Points sites, int level, byte[] directions)
 
   @Override
   public int formatLevel() {
-    return sites.space() == Space.GEO ? FormatLevel.RELEASE_0_4 : type().formatLevel();
+    return sites.space() == Space.GEO ? FormatLevel.RELEASE_0_5 : type().formatLevel();
   }
 
   /// `level:4 points direction:1*`

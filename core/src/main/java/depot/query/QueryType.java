@@ -37,13 +37,7 @@ public enum QueryType {
   PIVOT_CELLS(30, FormatLevel.RELEASE_0_2, PivotCellsQuery::decode),
   TRIPS(31, FormatLevel.RELEASE_0_2, TripQuery::decode),
   STOP_DEMAND(25, FormatLevel.RELEASE_0_2, StopDemandQuery::decode),
-  STOP_LEGS(
-      44,
-      FormatLevel.RELEASE_0_4,
-      (bytes, space) -> StopDemandQuery.decode(bytes, space).withLegs(true)),
   WEIGHTED(26, FormatLevel.RELEASE_0_4, (_, space) -> new WeightedQuery(space)),
-  MOMENTS(50, FormatLevel.RELEASE_0_4, MomentsQuery::decode),
-  DISTANCE_SUMS(51, FormatLevel.RELEASE_0_4, DistanceSumsQuery::decode),
   PACKED(32, FormatLevel.RELEASE_0_4, PackedQuery::decode);
 
   /// The types of [FilteredQuery], from the innermost to the outermost.

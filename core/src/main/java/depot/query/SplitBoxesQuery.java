@@ -57,11 +57,7 @@ public record SplitBoxesQuery(Points corners, byte[] halvings) implements BoxQue
   /// `(halvings:1)* (low:points high:points)*`, with one of each for each box
   @Override
   public byte[] encode() {
-    return encodeAs(type());
-  }
-
-  byte[] encodeAs(QueryType type) {
-    ByteBuffer bytes = type.header(corners.space(), halvings.length * (1 + BOX_BYTES));
+    ByteBuffer bytes = type().header(corners.space(), halvings.length * (1 + BOX_BYTES));
     return QueryFields.endWith(bytes.put(halvings), corners);
   }
 
@@ -72,7 +68,7 @@ public record SplitBoxesQuery(Points corners, byte[] halvings) implements BoxQue
         QueryFields.points(bytes, space, halvings.length * BOX_BYTES), halvings);
   }
 
-  int level(int box) {
+  private int level(int box) {
     double[] all = corners.coordinates();
     int at = CellBoxes.STRIDE * box;
     int own = NestedGrid.splitLevel(all, at, all, at + CellBoxes.HIGH, 2) - 1;

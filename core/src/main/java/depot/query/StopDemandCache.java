@@ -28,12 +28,12 @@ import org.jspecify.annotations.Nullable;
 /// All of it is in memory, and is made again when it is missing. Safe for threads.
 public final class StopDemandCache {
   /// A map, and the filters through which its drops are seen, the outermost first.
-  public record Subject(String mapHash, List<DropFilter> filters, boolean byLeg) {
+  public record Subject(String mapHash, List<DropFilter> filters) {
     /// Empty unless the query is for stops.
     public static Optional<Subject> of(PartitionQuery<?> query) {
       var filters = new ArrayList<DropFilter>();
       return innermost(query, filters) instanceof StopDemandQuery asked
-          ? Optional.of(new Subject(asked.mapHash(), filters, asked.byLeg()))
+          ? Optional.of(new Subject(asked.mapHash(), filters))
           : Optional.empty();
     }
 
@@ -43,8 +43,7 @@ public final class StopDemandCache {
     }
 
     private PartitionQuery<StopDemand> query(@Nullable StopPages stops, long sampleStride) {
-      PartitionQuery<StopDemand> query =
-          new StopDemandQuery(mapHash, stops, sampleStride).withLegs(byLeg);
+      PartitionQuery<StopDemand> query = new StopDemandQuery(mapHash, stops, sampleStride);
       for (DropFilter filter : filters.reversed()) {
         query = filter.around(query);
       }
@@ -89,7 +88,7 @@ public final class StopDemandCache {
   public <R> R answer(PartitionQuery<R> query, PartitionSnapshot snapshot, History history) {
     var filters = new ArrayList<DropFilter>();
     var asked = (StopDemandQuery) innermost(query, filters);
-    var subject = new Subject(asked.mapHash(), filters, asked.byLeg());
+    var subject = new Subject(asked.mapHash(), filters);
     Coverage.Entry known = asked.since().entryOf(snapshot.shard()).orElse(null);
     StopDemand demand = asked.emptyResult();
     if (known == null) {
@@ -182,7 +181,6 @@ public final class StopDemandCache {
             new Snapped(
                 stride,
                 new StopDemandQuery(subject.mapHash, maps.apply(subject.mapHash), stride)
-                    .withLegs(subject.byLeg)
                     .answer(inScope));
         keep(key, own, batches, snapped);
       }

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 /// @param fromStop and `toStop` bound the [slice][StopDemand#slice] that is wanted
 /// @param since unless it is empty, only the drops that have arrived since these versions are
 ///   wanted. A partition that cannot tell which they are answers with none, so count them
-/// @param byLeg see [StopDemand]. Whoever asks must keep a slice to [#MAX_CLIENTS_PER_REPLY]
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
 public record StopDemandQuery(
     String mapHash,
@@ -29,12 +28,8 @@ public record StopDemandQuery(
     long sampleStride,
     int fromStop,
     int toStop,
-    Coverage since,
-    boolean byLeg)
+    Coverage since)
     implements PartitionQuery<StopDemand> {
-  /// So many fill about a third of the longest message.
-  public static final int MAX_CLIENTS_PER_REPLY = 1 << 19;
-
   static final int CLIENT_BYTES = 44;
   private static final int OFF_MAP_BYTES = 28;
   private static final int HASH_BYTES = 32;
@@ -48,18 +43,13 @@ public record StopDemandQuery(
 
   /// Asks for all the drops.
   public StopDemandQuery(String mapHash, @Nullable StopPages stops, long sampleStride) {
-    this(mapHash, stops, sampleStride, 0, Integer.MAX_VALUE, Coverage.NONE, false);
-  }
-
-  /// The same, by leg or not.
-  StopDemandQuery withLegs(boolean wanted) {
-    return new StopDemandQuery(mapHash, stops, sampleStride, fromStop, toStop, since, wanted);
+    this(mapHash, stops, sampleStride, 0, Integer.MAX_VALUE, Coverage.NONE);
   }
 
   @Override
   public StopDemandQuery restrictedTo(Set<ShardId> shards) {
     return new StopDemandQuery(
-        mapHash, stops, sampleStride, fromStop, toStop, since.restrictedToShards(shards), byLeg);
+        mapHash, stops, sampleStride, fromStop, toStop, since.restrictedToShards(shards));
   }
 
   @Override
@@ -71,8 +61,7 @@ public record StopDemandQuery(
     if (!since.entries().isEmpty()) {
       return emptyResult();
     }
-    var demand =
-        new StopDemand.Builder(stops, snapshot.partition(), snapshot.shard().code(), byLeg);
+    var demand = new StopDemand.Builder(stops, snapshot.partition(), snapshot.shard().code());
     SplittableRandom random = randomFor(snapshot);
     long counted = 0;
     long sampled = random.nextLong(sampleStride);
@@ -98,7 +87,7 @@ public record StopDemandQuery(
 
   @Override
   public StopDemand emptyResult() {
-    return StopDemand.ofSize(0, 0, byLeg);
+    return StopDemand.ofSize(0, 0);
   }
 
   @Override
@@ -108,12 +97,12 @@ public record StopDemandQuery(
 
   @Override
   public QueryType type() {
-    return byLeg ? QueryType.STOP_LEGS : QueryType.STOP_DEMAND;
+    return QueryType.STOP_DEMAND;
   }
 
   @Override
   public long maxResultBytes() {
-    return isBulk() ? 2L * CLIENT_BYTES * (byLeg ? MAX_CLIENTS_PER_REPLY : toStop - fromStop) : 0;
+    return isBulk() ? 2L * CLIENT_BYTES * (toStop - fromStop) : 0;
   }
 
   @Override
@@ -150,8 +139,7 @@ public record StopDemandQuery(
         bytes.getLong(),
         bytes.getInt(),
         bytes.getInt(),
-        QueryFields.coverage(bytes),
-        false);
+        QueryFields.coverage(bytes));
   }
 
   /// ```
@@ -193,10 +181,10 @@ public record StopDemandQuery(
 
   @Override
   public StopDemand decodeResult(ByteBuffer source) {
-    return QueryFields.read(source, this::readResult);
+    return QueryFields.read(source, StopDemandQuery::readResult);
   }
 
-  private StopDemand readResult(ByteBuffer bytes) {
+  private static StopDemand readResult(ByteBuffer bytes) {
     int clients = bytes.getInt();
     int sampled = bytes.getInt();
     QueryFields.require(
@@ -206,17 +194,14 @@ public record StopDemandQuery(
         "%s stops and %s sampled drops",
         clients,
         sampled);
-    StopDemand demand = StopDemand.ofSize(clients, sampled, byLeg);
+    StopDemand demand = StopDemand.ofSize(clients, sampled);
     for (int client = 0, last = -1; client < clients; last = demand.stops()[client++]) {
       demand.stops()[client] = bytes.getInt();
+      QueryFields.require(
+          demand.stops()[client] > last, "stop %s after %s", demand.stops()[client], last);
       demand.drops()[client] = bytes.getLong();
       demand.weights()[client] = bytes.getLong();
       demand.legMillis()[client] = bytes.getInt();
-      QueryFields.require(
-          demand.keyAt(client) > (client == 0 ? -1 : demand.keyAt(client - 1)),
-          "stop %s after %s",
-          demand.stops()[client],
-          last);
       demand.farthest().coordinates()[2 * client] = bytes.getDouble();
       demand.farthest().coordinates()[2 * client + 1] = bytes.getDouble();
       demand.partitions()[client] = bytes.getInt();

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /// Drops, summarised by the stop to which they snap. Sums and maxima merge in any order without
@@ -24,8 +23,6 @@ import java.util.stream.LongStream;
 /// @param sample the stop and then the leg of some random drops, as [MinHeap#entry] packs them,
 ///   ascending
 /// @param offMap by the code of their shard, the drops that snap to no stop
-/// @param byLeg whether a stop has a client for each leg of its drops, the shortest first. The time
-///   of every drop then follows
 public record StopDemand(
     int[] stops,
     long[] drops,
@@ -34,8 +31,7 @@ public record StopDemand(
     Points farthest,
     int[] partitions,
     long[] sample,
-    SortedMap<Integer, OffMap> offMap,
-    boolean byLeg) {
+    SortedMap<Integer, OffMap> offMap) {
   /// How many drops are off the map, and the least of them by latitude and longitude.
   public record OffMap(long drops, double latitude, double longitude) {
     OffMap plus(OffMap other) {
@@ -47,11 +43,6 @@ public record StopDemand(
 
   /// With room for some clients and sampled drops, which the caller fills in.
   public static StopDemand ofSize(int size, int sampled) {
-    return ofSize(size, sampled, false);
-  }
-
-  /// The same, by leg or not.
-  public static StopDemand ofSize(int size, int sampled, boolean byLeg) {
     return new StopDemand(
         new int[size],
         new long[size],
@@ -60,8 +51,7 @@ public record StopDemand(
         new Points(Space.GEO, new double[2 * size]),
         new int[size],
         new long[sampled],
-        new TreeMap<>(),
-        byLeg);
+        new TreeMap<>());
   }
 
   public int size() {
@@ -79,8 +69,8 @@ public record StopDemand(
 
   /// The part at the stops in a range. The drops that are off the map go with the stop 0.
   public StopDemand slice(int fromStop, int toStop) {
-    int first = firstAtOrAfter(fromStop);
-    int end = firstAtOrAfter(toStop);
+    int first = rank(Arrays.binarySearch(stops, fromStop));
+    int end = rank(Arrays.binarySearch(stops, toStop));
     return new StopDemand(
         Arrays.copyOfRange(stops, first, end),
         Arrays.copyOfRange(drops, first, end),
@@ -91,17 +81,11 @@ public record StopDemand(
         Arrays.stream(sample)
             .filter(drop -> MinHeap.key(drop) >= fromStop && MinHeap.key(drop) < toStop)
             .toArray(),
-        fromStop == 0 ? offMap : new TreeMap<>(),
-        byLeg);
+        fromStop == 0 ? offMap : new TreeMap<>());
   }
 
-  private int firstAtOrAfter(int stop) {
-    int found = Arrays.binarySearch(stops, stop);
-    int first = found < 0 ? -found - 1 : found;
-    while (first > 0 && stops[first - 1] == stop) {
-      first--;
-    }
-    return first;
+  private static int rank(int found) {
+    return found < 0 ? -found - 1 : found;
   }
 
   /// Joins [slices][#slice] that are in order.
@@ -109,11 +93,7 @@ public record StopDemand(
     if (slices.size() == 1) {
       return slices.getFirst();
     }
-    StopDemand all =
-        ofSize(
-            slices.stream().mapToInt(StopDemand::size).sum(),
-            0,
-            slices.stream().anyMatch(StopDemand::byLeg));
+    StopDemand all = ofSize(slices.stream().mapToInt(StopDemand::size).sum(), 0);
     int at = 0;
     for (StopDemand slice : slices) {
       System.arraycopy(slice.stops, 0, all.stops, at, slice.size());
@@ -141,8 +121,7 @@ public record StopDemand(
   }
 
   private StopDemand withSample(long[] other) {
-    return new StopDemand(
-        stops, drops, weights, legMillis, farthest, partitions, other, offMap, byLeg);
+    return new StopDemand(stops, drops, weights, legMillis, farthest, partitions, other, offMap);
   }
 
   /// The times of the sampled drops, ascending.
@@ -163,20 +142,20 @@ public record StopDemand(
     }
     int distinct = 0;
     for (int own = 0, theirs = 0; own < size() || theirs < other.size(); distinct++) {
-      long key = Math.min(keyAt(own), other.keyAt(theirs));
-      own += keyAt(own) == key ? 1 : 0;
-      theirs += other.keyAt(theirs) == key ? 1 : 0;
+      int stop = Math.min(stopAt(own), other.stopAt(theirs));
+      own += stopAt(own) == stop ? 1 : 0;
+      theirs += other.stopAt(theirs) == stop ? 1 : 0;
     }
-    StopDemand merged = ofSize(distinct, sample.length + other.sample.length, byLeg || other.byLeg);
+    StopDemand merged = ofSize(distinct, sample.length + other.sample.length);
     System.arraycopy(sample, 0, merged.sample, 0, sample.length);
     System.arraycopy(other.sample, 0, merged.sample, sample.length, other.sample.length);
     Arrays.sort(merged.sample);
     for (int client = 0, own = 0, theirs = 0; client < distinct; client++) {
-      long key = Math.min(keyAt(own), other.keyAt(theirs));
-      if (keyAt(own) == key) {
+      int stop = Math.min(stopAt(own), other.stopAt(theirs));
+      if (stopAt(own) == stop) {
         merged.add(client, this, own++);
       }
-      if (other.keyAt(theirs) == key) {
+      if (other.stopAt(theirs) == stop) {
         merged.add(client, other, theirs++);
       }
     }
@@ -185,11 +164,8 @@ public record StopDemand(
     return merged;
   }
 
-  /// Clients ascend by this.
-  public long keyAt(int client) {
-    return client < stops.length
-        ? MinHeap.entry(stops[client], byLeg ? legMillis[client] : 0)
-        : Long.MAX_VALUE;
+  private int stopAt(int client) {
+    return client < stops.length ? stops[client] : Integer.MAX_VALUE;
   }
 
   private void add(int client, StopDemand source, int from) {
@@ -224,18 +200,7 @@ public record StopDemand(
 
     private final int shardCode;
 
-    /// For each entry, the one before it at the same stop, or -1. There is one only by leg.
-    private int[] earlier = new int[16];
-
-    private final boolean byLeg;
-    private int size;
-
     public Builder(StopPages index, int partition, int shardCode) {
-      this(index, partition, shardCode, false);
-    }
-
-    public Builder(StopPages index, int partition, int shardCode, boolean byLeg) {
-      this.byLeg = byLeg;
       this.shardCode = shardCode;
       snapper = index.new Snapper();
       place.partitions[0] = partition;
@@ -254,29 +219,15 @@ public record StopDemand(
       place.weights[0] = weight;
       place.legMillis[0] = snapper.legMillis();
       Points.copy(coordinates, offset, place.farthest.coordinates(), 0, 2);
-      int last = entries.entry(stop, -1);
-      int entry = entries.value(last);
-      while (byLeg && entry >= 0 && unsorted.legMillis[entry] != place.legMillis[0]) {
-        entry = earlier[entry];
-      }
-      if (entry < 0) {
-        entry = size++;
-        makeRoom();
-        earlier[entry] = entries.value(last);
-        entries.setValue(last, entry);
-      }
-      unsorted.add(entry, place, 0);
-    }
-
-    private void makeRoom() {
-      if (size > unsorted.size()) {
+      int entry = entries.entry(stop, 0);
+      if (entry == unsorted.size()) {
         StopDemand full = unsorted;
-        unsorted = ofSize(2 * full.size(), 0);
-        earlier = Arrays.copyOf(earlier, unsorted.size());
-        for (int i = 0; i < full.size(); i++) {
+        unsorted = ofSize(2 * entry, 0);
+        for (int i = 0; i < entry; i++) {
           unsorted.add(i, full, i);
         }
       }
+      unsorted.add(entry, place, 0);
     }
 
     /// Samples a drop of the place that was added last, if that is on the map.
@@ -287,20 +238,12 @@ public record StopDemand(
     }
 
     public StopDemand build() {
+      int[] stops = Arrays.stream(unsorted.stops, 0, entries.size()).sorted().toArray();
       long[] sampled = sample.build().sorted().toArray();
-      StopDemand sorted = ofSize(size, sampled.length, byLeg);
+      StopDemand sorted = ofSize(stops.length, sampled.length);
       System.arraycopy(sampled, 0, sorted.sample, 0, sampled.length);
-      var legs = new long[size];
-      int client = 0;
-      for (int stop : IntStream.range(0, entries.size()).map(entries::key).sorted().toArray()) {
-        int end = client;
-        for (int entry = entries.get(stop, -1); entry >= 0; entry = earlier[entry]) {
-          legs[end++] = MinHeap.entry(unsorted.legMillis[entry], entry);
-        }
-        Arrays.sort(legs, client, end);
-        for (; client < end; client++) {
-          sorted.add(client, unsorted, MinHeap.item(legs[client]));
-        }
+      for (int client = 0; client < stops.length; client++) {
+        sorted.add(client, unsorted, entries.find(stops[client]));
       }
       sorted.offMap.putAll(place.offMap);
       return sorted;

@@ -3,7 +3,6 @@ package depot.spatial;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
-import depot.geometry.Sphere;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -198,29 +197,6 @@ public final class Area implements Region {
           };
     }
     return in;
-  }
-
-  /// The same for the closed ball about a point.
-  public Overlap overlapWithBall(Points centres, int centre, double radius) {
-    if (within.isEmpty() && exclude.isEmpty()) {
-      return Overlap.ALL;
-    }
-    int axes = space.axes();
-    var reach = new double[axes];
-    Arrays.fill(reach, radius * (1 + Slack.CHECKABLE));
-    if (space == Space.GEO) {
-      reach[0] /= Sphere.METRES_PER_DEGREE;
-      double latitude = Math.abs(centres.coordinate(centre, 0)) + reach[0];
-      // Past a pole or the date line, the ball has every longitude.
-      reach[1] = latitude < 90 ? reach[0] / Sphere.cos(latitude) : 360;
-      reach[1] = Math.abs(centres.coordinate(centre, 1)) + reach[1] < 180 ? reach[1] : 360;
-    }
-    var box = new double[2 * axes];
-    for (int axis = 0; axis < axes; axis++) {
-      box[axis] = Math.nextDown(centres.coordinate(centre, axis) - reach[axis]);
-      box[axes + axis] = Math.nextUp(centres.coordinate(centre, axis) + reach[axis]);
-    }
-    return overlapWith(box);
   }
 
   private Overlap overlapWith(double[] box, PolygonEdgeIndex edges) {

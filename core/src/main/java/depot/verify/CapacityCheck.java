@@ -1,17 +1,23 @@
 package depot.verify;
 
 import depot.geometry.Points;
+import depot.geometry.Weights;
 import depot.plan.Assignment;
 import depot.plan.Capacity;
+import depot.plan.PartialCover;
 import depot.plan.Plan;
 import depot.plan.Siting;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Optional;
 import java.util.concurrent.atomic.DoubleAccumulator;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /// Checks a plan under a [Capacity], and under any [PartialCover] beside it: that its assignment
@@ -49,7 +55,11 @@ final class CapacityCheck implements RuleCheck {
     capacities = new ReferenceCapacities(rule, plan);
     certificate = new BoxCertificateCheck(plan, capacities);
     Points none = Points.of(plan.space());
-    assignment = AssignedLoads.statedIn(plan);
+    assignment =
+        plan.details(Assignment.class)
+            .filter(it -> it.lows().space() == plan.space())
+            .filter(it -> Arrays.stream(it.sites()).allMatch(site -> site < plan.sites().size()))
+            .orElseGet(() -> new Assignment(none, none, new int[0], new long[0]));
     boxStarts = assignment.boxStarts();
 
     weights = new BoxDemands(assignment.boxLows(), assignment.boxHighs());
@@ -151,19 +161,41 @@ final class CapacityCheck implements RuleCheck {
 
   @Override
   public void report(VerificationErrors errors) {
+    capacities.report(totalDrops.sum(), totalWeight.sum(), errors);
+    Optional<PartialCover> cover = plan.question().rules().find(PartialCover.class);
+    long allowed = cover.map(rule -> PartialCoverCheck.allowed(rule, totalWeight.sum())).orElse(0L);
+    errors.require(
+        assignment.sites().length > 0, "the plan has no assignment of drops to its sites");
     errors.require(
         dropsInTwoBoxes.sum() == 0,
         "the boxes of the assignment share %s drops",
         dropsInTwoBoxes.sum());
-    var loads = new AssignedLoads(plan, assignment, weights::seen, counts::seen, errors);
-    long allowed = loads.report(capacities, totalDrops.sum(), totalWeight.sum(), errors);
+    var served = new long[longest.length];
+    var servedDrops = new long[longest.length];
+    divideBoxes(served, servedDrops, errors);
+    long unserved = totalWeight.sum() - Arrays.stream(served).sum();
+    errors.require(
+        unserved <= allowed,
+        "the assignment gives no depot to drops that weigh %s, but only %s may have none",
+        Weights.decimal(unserved),
+        Weights.decimal(allowed));
+    for (int site = 0; site < served.length; site++) {
+      errors.require(
+          served[site] <= capacities.ofSite(site),
+          "site %s serves %s, which is over its capacity of %s",
+          site,
+          Weights.decimal(served[site]),
+          Weights.decimal(capacities.ofSite(site)));
+    }
     errors.require(
         isRoundedUp(plan.radius(), radius()),
         "the radius is %s, but the longest trip that the assignment allows is %s",
         plan.radius(),
         radius());
-    if (loads.reportStatistics(errors)) {
-      checkTrips(loads, errors);
+    checkStatistics(served, servedDrops, errors);
+    if (cover.isPresent()) {
+      checkUnserved(
+          totalDrops.sum() - Arrays.stream(servedDrops).sum(), Weights.decimal(unserved), errors);
     }
     certificate.report(allowed, errors);
   }
@@ -173,21 +205,66 @@ final class CapacityCheck implements RuleCheck {
     capacities.reportUnconfirmed(totalWeight.sum(), errors);
   }
 
-  private void checkTrips(AssignedLoads loads, VerificationErrors errors) {
+  /// The first so many rows of a box get the same share of its drops as of its weight, rounded
+  /// down.
+  private void divideBoxes(long[] served, long[] servedDrops, VerificationErrors errors) {
+    for (int box = 0; box + 1 < boxStarts.length; box++) {
+      long given = 0;
+      long dropsGiven = 0;
+      for (int row = boxStarts[box]; row < boxStarts[box + 1]; row++) {
+        if (assignment.weights()[row] > weights.seen(box) - given) {
+          errors.require(
+              false,
+              "the assignment gives out more than the %s that the drops in its box at %s weigh",
+              Weights.decimal(weights.seen(box)),
+              Verifier.text(assignment.lows(), row));
+          break;
+        }
+        given += assignment.weights()[row];
+        long drops =
+            BigInteger.valueOf(given)
+                .multiply(BigInteger.valueOf(counts.seen(box)))
+                .divide(BigInteger.valueOf(weights.seen(box)))
+                .longValue();
+        served[assignment.sites()[row]] += assignment.weights()[row];
+        servedDrops[assignment.sites()[row]] += drops - dropsGiven;
+        dropsGiven = drops;
+      }
+    }
+  }
+
+  private void checkStatistics(long[] served, long[] servedDrops, VerificationErrors errors) {
     Plan.SiteStatistics stated = plan.statistics();
-    if (stated == null || stated.nearest() == null || stated.nearest().length != longest.length) {
+    if (stated == null
+        || stated.nearest() == null
+        || IntStream.of(
+                stated.drops().length,
+                stated.radii().length,
+                stated.nearest().length,
+                stated.weightsInThousandths().length)
+            .anyMatch(length -> length != served.length)) {
       errors.require(
-          false, "the plan does not have figures for each of its %s sites", longest.length);
+          false, "the plan does not have figures for each of its %s sites", served.length);
       return;
     }
+    errors.require(
+        stated.distances() == null,
+        "the plan gives distances, which an assignment of boxes does not determine");
     var byTheirBoxes = new BitSet();
     byTheirBoxes.set(
-        0,
-        plan.question().siting() instanceof Siting.Anywhere ? plan.fixedSites() : longest.length);
+        0, plan.question().siting() instanceof Siting.Anywhere ? plan.fixedSites() : served.length);
     dropsUnderSites.unmatched().forEach(byTheirBoxes::set);
-    for (int site = 0; site < longest.length; site++) {
-      double nearest =
-          loads.weight(site) == 0 || !byTheirBoxes.get(site) ? 0 : shortest[site].get();
+    long[] statedWeights = stated.weightsInThousandths();
+    for (int site = 0; site < served.length; site++) {
+      errors.require(
+          stated.drops()[site] == servedDrops[site] && statedWeights[site] == served[site],
+          "site %s is assigned %s drops of weight %s, not %s of weight %s",
+          site,
+          servedDrops[site],
+          Weights.decimal(served[site]),
+          stated.drops()[site],
+          Weights.decimal(statedWeights[site]));
+      double nearest = served[site] == 0 || !byTheirBoxes.get(site) ? 0 : shortest[site].get();
       errors.require(
           isRoundedUp(stated.radii()[site], longest[site].get())
               && Math.abs(stated.nearest()[site] - nearest)
@@ -210,6 +287,19 @@ final class CapacityCheck implements RuleCheck {
         "the farthest drop %s is not a covered drop of partition %s with the longest trip",
         Verifier.text(drop, 0),
         stated.farthestPartition());
+  }
+
+  private void checkUnserved(long drops, BigDecimal weight, VerificationErrors errors) {
+    errors.require(
+        plan.details(PartialCover.Outcome.class)
+            .filter(stated -> !stated.factorGuaranteed())
+            .map(PartialCover.Outcome::beyond)
+            .filter(it ->
+                it.drops() == drops && it.weight().compareTo(weight) == 0 && it.sites().isEmpty())
+            .isPresent(),
+        "the plan's cover does not say just that %s drops of weight %s have no depot",
+        drops,
+        weight);
   }
 
   private static boolean isRoundedUp(double stated, double measured) {

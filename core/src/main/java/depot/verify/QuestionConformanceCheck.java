@@ -4,11 +4,9 @@ import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.plan.Capacity;
 import depot.plan.Certificate;
-import depot.plan.Goal;
 import depot.plan.PartialCover;
 import depot.plan.Plan;
 import depot.plan.Question;
-import depot.plan.Settings;
 import depot.plan.Siting;
 import java.util.List;
 import java.util.Objects;
@@ -21,20 +19,18 @@ record QuestionConformanceCheck(Plan plan) {
     checkSites(errors);
     checkSmallerPlans(errors);
     new MovementCheck(plan).report(errors);
-    new BasePlanCheck(plan).report(errors);
     Question.Kind kind = plan.question().kind();
     errors.require(
         kind == Question.Kind.FEWEST ? plan.leastSites() >= 0 : plan.leastSites() == 0,
         "nothing proves that it takes %s sites",
         plan.leastSites());
     errors.require(
-        kind.boundsRadius() || plan.lowerBound() == 0,
+        kind == Question.Kind.PLAN || plan.lowerBound() == 0,
         "the question has no k, so nothing proves the bound %s",
         plan.lowerBound());
     switch (kind) {
       case PLAN -> checkFactor(errors);
       case FEWEST -> checkLeastSites(errors);
-      case MEAN, COST -> {}
       case SCORE ->
           errors.require(plan.k() == 0, "a score has %s sites that were not given", plan.k());
     }
@@ -71,8 +67,7 @@ record QuestionConformanceCheck(Plan plan) {
 
   private void checkFactor(VerificationErrors errors) {
     Question question = plan.question();
-    if (question.settings().has(Settings.CLOSE)
-        || question.rules().find(PartialCover.class).isPresent()
+    if (question.rules().find(PartialCover.class).isPresent()
         || question.rules().find(Capacity.class).isPresent()) {
       errors.require(
           plan.radius() == 0 || plan.lowerBound() > 0,
@@ -111,9 +106,6 @@ record QuestionConformanceCheck(Plan plan) {
               && Objects.equals(asked.fixed(), question.fixed())
               && asked.scope().equals(question.scope())
               && asked.rules().equals(question.rules())
-              && (question.goal() instanceof Goal.LeastTotal total
-                  ? asked.k() > 0 && total.forK(asked.k()).equals(asked.goal())
-                  : asked.kind() == question.kind())
               && one.id() == plan.id()
               && one.issuedAt().equals(plan.issuedAt())
               && one.coverage().equals(plan.coverage())

@@ -109,18 +109,6 @@ record ReferenceGeometry(Space space) {
     return 1 / Math.sqrt(1 - sine * sine);
   }
 
-  /// From one of some vectors to the farthest corner of a box with two axes.
-  double chordToFarthestCorner(double[] low, double[] high, double[] vectors, int from) {
-    double[] corners =
-        vectors(
-            Points.of(space(), low[0], low[1], low[0], high[1], high[0], low[1], high[0], high[1]));
-    double square = 0;
-    for (int corner = 0; corner < 4; corner++) {
-      square = Math.max(square, squaredChord(corners, corner, vectors, from));
-    }
-    return Math.sqrt(square);
-  }
-
   static double squaredChord(double[] these, int a, double[] those, int b) {
     double square = 0;
     for (int component = 0; component < STRIDE; component++) {

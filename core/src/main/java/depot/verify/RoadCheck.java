@@ -3,7 +3,6 @@ package depot.verify;
 import depot.geometry.Points;
 import depot.geometry.RoadGraph;
 import depot.plan.ByRoad;
-import depot.plan.PartialCover;
 import depot.plan.Plan;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -13,15 +12,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /// Snaps every drop, finds its drive time, and checks the radius, the sites' figures and the
 /// certificate against that. It reads the map's graph, and none of its indexes.
 final class RoadCheck implements RuleCheck {
   private final Plan plan;
   private final ByRoad rule;
-  private final ReferenceRoads roads;
-  private final @Nullable RoadCoverCheck cover;
+  private final RoadGraph graph;
+  private final ReferenceStops stops;
+  private final List<ReferenceStops.Snap> siteStops;
 
   /// For each vertex, the time of the drive with its site, and that site.
   private final int[] driveMillis;
@@ -36,20 +36,15 @@ final class RoadCheck implements RuleCheck {
   RoadCheck(ByRoad rule, Plan plan) {
     this.plan = plan;
     this.rule = rule;
-    roads = new ReferenceRoads(rule, plan);
-    cover =
-        plan.question()
-            .rules()
-            .find(PartialCover.class)
-            .map(it -> new RoadCoverCheck(it, plan, roads))
-            .orElse(null);
-    RoadGraph graph = roads.graph;
-    List<ReferenceStops.Snap> siteStops = roads.sites;
+    graph = rule.requireMap().graph();
+    stops = new ReferenceStops(graph);
+    siteStops =
+        IntStream.range(0, plan.sites().size()).mapToObj(site -> snap(plan.sites(), site)).toList();
     driveMillis = new int[graph.vertices()];
     siteOf = new int[graph.vertices()];
     Arrays.fill(driveMillis, RoadGraph.UNREACHABLE);
     if (siteStops.stream().allMatch(site -> site.stop() >= 0)) {
-      new ReferenceDijkstra(roads.arcs(ByRoad.Direction.FROM))
+      new ReferenceDijkstra(arcs(ByRoad.Direction.FROM))
           .run(
               siteStops,
               RoadGraph.UNREACHABLE,
@@ -59,7 +54,7 @@ final class RoadCheck implements RuleCheck {
               });
     }
     served = new NearestSiteCounts(Math.max(1, siteStops.size()));
-    rows = new ClaimedDrops(cover == null ? plan.certificate().rows() : Points.of(plan.space()));
+    rows = new ClaimedDrops(plan.certificate().rows());
     distances = new DistancesCheck(plan);
     Plan.SiteStatistics statistics = plan.statistics();
     farthestDrop =
@@ -70,34 +65,30 @@ final class RoadCheck implements RuleCheck {
 
   @Override
   public OrderedDrops withoutLeftOut(OrderedDrops drops) {
-    return roads.withoutLeftOut(drops, offMap);
+    if (!rule.skipsOffMap()) {
+      return drops;
+    }
+    OrderedDrops kept =
+        drops.select(
+            IntStream.range(0, drops.size())
+                .filter(place -> snap(drops.places, place).stop() >= 0)
+                .toArray());
+    offMap.add(drops.count() - kept.count());
+    return kept;
   }
 
   @Override
   public void accept(DropsInScope drops) {
     var seconds = new double[drops.counts().length];
     var sites = new int[seconds.length];
-    var snaps = new ReferenceStops.Snap[seconds.length];
     for (int place = 0; place < seconds.length; place++) {
       ReferenceStops.Snap snap = snap(drops.places(), place);
-      snaps[place] = snap;
       seconds[place] = secondsOf(snap);
       sites[place] = snap.stop() < 0 ? 0 : siteOf[snap.stop()];
       offMap.add(snap.stop() < 0 ? drops.counts()[place] : 0);
     }
     synchronized (served) {
       for (int place = 0; place < seconds.length; place++) {
-        if (cover != null) {
-          cover.add(
-              snaps[place],
-              sites[place],
-              seconds[place],
-              drops.counts()[place],
-              drops.weights()[place]);
-          if (Double.isInfinite(seconds[place])) {
-            continue;
-          }
-        }
         served.add(
             new int[] {sites[place]},
             seconds[place],
@@ -120,9 +111,6 @@ final class RoadCheck implements RuleCheck {
     farthestDrop.writeShare(out);
     rows.writeShare(out);
     out.writeLong(offMap.sum());
-    if (cover != null) {
-      cover.writeShare(out);
-    }
   }
 
   @Override
@@ -132,9 +120,6 @@ final class RoadCheck implements RuleCheck {
     farthestDrop.readShare(in);
     rows.readShare(in);
     offMap.add(in.readLong());
-    if (cover != null) {
-      cover.readShare(in);
-    }
   }
 
   @Override
@@ -144,18 +129,27 @@ final class RoadCheck implements RuleCheck {
 
   @Override
   public double radius() {
-    return cover == null ? longestTrip() : cover.radius();
-  }
-
-  private double longestTrip() {
     return groups().values().stream().mapToDouble(NearestSiteCounts.Group::radius).max().orElse(0);
   }
 
   @Override
   public void report(VerificationErrors errors) {
-    roads.report(offMap.sum(), errors);
+    for (int site = 0; site < siteStops.size(); site++) {
+      errors.require(
+          siteStops.get(site).stop() >= 0,
+          "the site at %s is off the map",
+          Verifier.text(plan.sites(), site));
+    }
+    var actual =
+        new ByRoad.MapUse(
+            rule.hash(), rule.direction().toString(), offMap.sum(), rule.requireMap().credit());
     errors.require(
-        rule.skipsOffMap() || offMap.sum() == 0, "%s drops are off the map", offMap.sum());
+        plan.details(ByRoad.MapUse.class).filter(actual::equals).isPresent(),
+        "the plan's roads must have the hash %s, the direction %s, %s drops off the map and the credit '%s'",
+        actual.hash(),
+        actual.direction(),
+        actual.offMap(),
+        actual.credit());
     errors.require(
         plan.radius() == radius(),
         "the radius is %s s, but the longest trip takes %s s",
@@ -163,7 +157,7 @@ final class RoadCheck implements RuleCheck {
         radius());
     Plan.SiteStatistics statistics = plan.statistics();
     errors.require(statistics != null, "a plan by road must give the figures of its sites");
-    if (statistics != null && !roads.sites.isEmpty()) {
+    if (statistics != null && siteStops.size() > 0) {
       checkStatistics(statistics, errors);
     }
     rows.unmatched()
@@ -172,28 +166,20 @@ final class RoadCheck implements RuleCheck {
                 false,
                 "the certificate's row %s is not a covered drop",
                 Verifier.text(plan.certificate().rows(), row)));
-    if (cover == null) {
-      new RoadCertificateCheck(plan, roads)
-          .report(Runtime.getRuntime().availableProcessors(), errors);
-    } else {
-      cover.report(errors);
-    }
+    new RoadCertificateCheck(plan, graph, stops, arcs(ByRoad.Direction.TO))
+        .report(Runtime.getRuntime().availableProcessors(), errors);
   }
 
   private void checkStatistics(Plan.SiteStatistics statistics, VerificationErrors errors) {
     Points drop = Points.of(plan.space(), statistics.farthestDrop());
     errors.require(
-        farthestDrop.unmatched().findAny().isEmpty()
-            && secondsOf(snap(drop, 0)) == (cover == null ? plan.radius() : longestTrip()),
+        farthestDrop.unmatched().findAny().isEmpty() && secondsOf(snap(drop, 0)) == plan.radius(),
         "the farthest drop %s is not a drop of partition %s whose trip takes the whole radius",
         Verifier.text(drop, 0),
         statistics.farthestPartition());
     var groups = groups();
     new SiteStatisticsCheck(statistics, groups).report(errors);
     long drops = groups.values().stream().mapToLong(NearestSiteCounts.Group::drops).sum();
-    errors.require(
-        cover == null || !cover.hasUnreachedDrops() || statistics.distances() == null,
-        "the plan gives distances, but no road leads to some of its drops");
     distances.report(drops, errors);
   }
 
@@ -203,8 +189,13 @@ final class RoadCheck implements RuleCheck {
     return groups;
   }
 
+  /// The arcs that lead from the sites' side, or to it.
+  private RoadGraph.Arcs arcs(ByRoad.Direction way) {
+    return way == rule.direction() ? graph.arcs() : ReferenceDijkstra.reversed(graph.arcs());
+  }
+
   private ReferenceStops.Snap snap(Points places, int place) {
-    return roads.snap(places, place);
+    return stops.snap(places.coordinate(place, 0), places.coordinate(place, 1));
   }
 
   private double secondsOf(ReferenceStops.Snap snap) {

@@ -7,7 +7,6 @@ import depot.plan.NearestSite;
 import depot.plan.PartialCover;
 import depot.plan.Plan;
 import depot.plan.ServiceRule;
-import depot.plan.ServiceRules;
 import depot.plan.ShorterTrips;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -57,18 +56,13 @@ interface RuleCheck {
   }
 
   static RuleCheck of(ServiceRule rule, Plan plan) {
-    ServiceRules rules = plan.question().rules();
-    // The check of the first rule includes the others that define the radius.
-    if (!rule.equals(rules.all().getFirst()) && rule.definesRadius()) {
-      return new NoClaim();
-    }
-    ByRoad roads = rules.find(ByRoad.class).orElse(null);
     return switch (rule) {
-      case ByRoad alone -> new RoadCheck(alone, plan);
-      case Capacity capacity when roads != null -> new RoadCapacityCheck(capacity, roads, plan);
+      case ByRoad roads -> new RoadCheck(roads, plan);
       case Capacity capacity -> new CapacityCheck(capacity, plan);
       case NearestSite _ -> new NearestSiteCheck(plan);
-      case PartialCover _ when roads != null -> new RoadCheck(roads, plan);
+      // The check of a capacity includes the cover.
+      case PartialCover _ when plan.question().rules().find(Capacity.class).isPresent() ->
+          new NoClaim();
       case PartialCover cover -> new PartialCoverCheck(cover, plan);
       case ShorterTrips _ -> new NoClaim();
     };

@@ -54,7 +54,23 @@ final class TouchedBoxes {
     if (geometry.space() == Space.GEO && high[1] - low[1] > 180) {
       return 2 * ReferenceGeometry.EARTH_RADIUS_METRES;
     }
-    return geometry.chordToFarthestCorner(low, high, middles, box);
+    double[] four =
+        geometry.vectors(
+            Points.of(
+                geometry.space(),
+                low[0],
+                low[1],
+                low[0],
+                high[1],
+                high[0],
+                low[1],
+                high[0],
+                high[1]));
+    return Math.sqrt(
+        IntStream.range(0, 4)
+            .mapToDouble(corner -> ReferenceGeometry.squaredChord(four, corner, middles, box))
+            .max()
+            .orElseThrow());
   }
 
   /// The coordinates of a centre whose ball touches more than a weight, or could not be shown not

@@ -3,7 +3,6 @@ package depot.verify;
 import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.plan.Certificate;
-import depot.plan.Goal;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Siting;
@@ -14,7 +13,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -40,9 +38,6 @@ public final class Verifier {
 
   /// One for each of the question's rules, in their order.
   private final List<RuleCheck> rules;
-
-  /// Empty unless the question asks for the least mean or cost.
-  private final Optional<ObjectiveCheck> objective;
 
   /// One for each of the plan's smaller values of k.
   private final List<Verifier> smaller;
@@ -79,10 +74,6 @@ public final class Verifier {
 
     scope = new ReferenceScope(plan.question().scope());
     rules = plan.question().rules().all().stream().map(rule -> RuleCheck.of(rule, plan)).toList();
-    objective =
-        plan.question().goal() instanceof Goal.LeastTotal goal
-            ? Optional.of(new ObjectiveCheck(goal, plan))
-            : Optional.empty();
     Points none = Points.of(plan.space());
     boolean checkedByRule = rules.stream().anyMatch(RuleCheck::ownsCertificate);
     certificate =
@@ -124,7 +115,6 @@ public final class Verifier {
     certificate.acceptForDiscs(kept);
     var inScope = new RuleCheck.DropsInScope(partition, kept);
     rules.forEach(rule -> rule.accept(inScope));
-    objective.ifPresent(check -> check.accept(inScope));
     certificateRows.markSeen(kept);
     sitesAtDrops.markSeen(kept);
   }
@@ -170,9 +160,6 @@ public final class Verifier {
       for (RuleCheck rule : one.rules) {
         rule.writeShare(out);
       }
-      if (one.objective.isPresent()) {
-        one.objective.get().writeShare(out);
-      }
     }
   }
 
@@ -186,9 +173,6 @@ public final class Verifier {
       one.certificate.readShare(in);
       for (RuleCheck rule : one.rules) {
         rule.readShare(in);
-      }
-      if (one.objective.isPresent()) {
-        one.objective.get().readShare(in);
       }
     }
   }
@@ -218,7 +202,6 @@ public final class Verifier {
     scope.report(errors);
     coverage.report(partitions, errors);
     rules.forEach(rule -> rule.report(errors));
-    objective.ifPresent(check -> check.report(errors, threads));
     sitesAtDrops
         .unmatched()
         .forEach(site ->
@@ -277,7 +260,7 @@ public final class Verifier {
     Question question = plan.question();
     Certificate stated = plan.certificate();
     return switch (question.kind()) {
-      case PLAN, MEAN, COST -> stated;
+      case PLAN -> stated;
       case FEWEST ->
           stated.withBound(plan.leastSites() > 0 ? question.radius() * OPEN_BALL_FACTOR : 0);
       case SCORE -> stated.withBound(0);
@@ -286,11 +269,9 @@ public final class Verifier {
 
   /// The number of new sites for which it must show that.
   static int sitesRuledOut(Plan plan) {
-    return switch (plan.question().kind()) {
-      case PLAN, SCORE -> plan.question().k();
-      case FEWEST -> plan.leastSites() - 1;
-      case MEAN, COST -> plan.newSites().size();
-    };
+    return plan.question().kind() == Question.Kind.FEWEST
+        ? plan.leastSites() - 1
+        : plan.question().k();
   }
 
   static String text(Points points, int point) {

@@ -4,16 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import depot.KCenter;
-import depot.RoadMaps;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Assignment;
-import depot.plan.ByRoad;
 import depot.plan.Plan;
 import depot.plan.Question;
 import java.util.Comparator;
 import java.util.SplittableRandom;
-import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,57 +66,6 @@ class AssignerTest {
     }
     assertThat(inNoBox).isPositive();
     assertThat(pastTheNearest).isPositive();
-  }
-
-  @ParameterizedTest
-  @EnumSource(Space.class)
-  void aReportGetsTheSecondNearestSite(Space space) {
-    Points places = anywhere(space, 5_000, 6);
-    Plan plan = solve(places, Question.of(60, 0));
-    var seconds = new double[places.size()];
-    var _ = Assigner.measuredAs(plan, plan, 1).nearest(places, seconds);
-    for (int place = 0; place < places.size(); place++) {
-      int own = place;
-      assertThat(seconds[place])
-          .isEqualTo(secondLeast(plan, site -> places.distance(own, plan.sites(), site)));
-    }
-  }
-
-  @ParameterizedTest
-  @EnumSource(ByRoad.Direction.class)
-  void andSoByRoad(ByRoad.Direction direction) {
-    var random = new SplittableRandom(7);
-    var roads = new RoadMaps.Builder();
-    var stops = new Points.Builder(Space.GEO);
-    for (int vertex = 0; vertex < 400; vertex++) {
-      double[] at = {(vertex - vertex % 20) * 0.0005, vertex % 20 * 0.01};
-      stops.add(at, 0);
-      var _ = roads.addVertex(at[0], at[1], true);
-      for (int other : new int[] {vertex - 1, vertex - 20}) {
-        if (other >= 0) {
-          roads.addArc(vertex, other, random.nextInt(99_000));
-          roads.addArc(other, vertex, random.nextInt(99_000));
-        }
-      }
-    }
-    ByRoad rule = ByRoad.on(roads.build(_ -> {})).withDirection(direction);
-    Points places = stops.build();
-    Plan plan = solve(places, Question.of(7, 0).withRoads(rule));
-    double[][] toEach =
-        IntStream.range(0, plan.sites().size())
-            .mapToObj(site -> Question.score(plan.sites().select(site)).withRoads(rule))
-            .map(alone -> Assigner.of(solve(places, alone), 1).assign(places).distances())
-            .toArray(double[][]::new);
-    var seconds = new double[places.size()];
-    var _ = Assigner.measuredAs(plan, plan, 2).nearest(places, seconds);
-    for (int place = 0; place < places.size(); place++) {
-      int own = place;
-      assertThat(seconds[place]).isEqualTo(secondLeast(plan, site -> toEach[site][own]));
-    }
-  }
-
-  private static double secondLeast(Plan plan, IntToDoubleFunction distance) {
-    return IntStream.range(0, plan.sites().size()).mapToDouble(distance).sorted().toArray()[1];
   }
 
   @Test

@@ -89,10 +89,7 @@ class QuestionPartsTest {
             new Plan.SiteLayout(SITE, 3, List.of(statistics)),
             new Plan.Proof(new Certificate(SITE, new long[] {1}, 2), 1),
             new Plan.SiteHistory(
-                List.of(new SiteLabel(8, Map.of())),
-                20,
-                new Plan.Movement(6, 1, 1, 1),
-                new BasePlan(3, Points.of(Space.GEO), 0)),
+                List.of(new SiteLabel(8, Map.of())), 20, new Plan.Movement(6, 1, 1, 1)),
             List.of(Plan.builder(Question.sites(2), SITE, 4).build()));
 
     assertThat(plan.toBuilder().build()).isEqualTo(plan);

@@ -372,7 +372,10 @@ class CapacityTest {
 
     assertThatThrownBy(() -> question.withOneRound(true))
         .hasMessageContainingAll("capacity", "one round");
-
+    assertThatThrownBy(() -> question.withMaxMoved(1))
+        .hasMessageContainingAll("capacity", "maxMoved");
+    assertThatThrownBy(() -> question.withShorterTrips(0.05))
+        .hasMessageContainingAll("capacity", "shortenTrips");
     assertThatThrownBy(() -> Question.sites(List.of(2, 3)).withCapacity("5"))
         .hasMessageContainingAll("capacity", "values of k");
     assertThatThrownBy(() -> Question.fewestSites(1).withCapacity("2x"))

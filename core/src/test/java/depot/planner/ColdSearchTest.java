@@ -36,7 +36,7 @@ class ColdSearchTest {
   private final List<PartitionQuery<?>> events = new CopyOnWriteArrayList<>();
 
   private Runnable onAudit = () -> {};
-  private int level = FormatLevel.RELEASE_0_4;
+  private int level = FormatLevel.RELEASE_0_5;
 
   private final DropSource drops =
       new DropSource() {

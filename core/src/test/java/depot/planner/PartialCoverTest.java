@@ -331,7 +331,9 @@ class PartialCoverTest {
 
     assertThatThrownBy(() -> question.withOneRound(true))
         .hasMessageContainingAll("cover", "one round");
-
+    assertThatThrownBy(() -> question.withMaxMoved(1)).hasMessageContainingAll("cover", "maxMoved");
+    assertThatThrownBy(() -> question.withShorterTrips(0.05))
+        .hasMessageContainingAll("cover", "shortenTrips");
     assertThatThrownBy(() -> solve(question, Points.of(Space.EUCLIDEAN_3, 1, 2, 3)))
         .hasMessageContainingAll("cover", "euclidean:3");
   }

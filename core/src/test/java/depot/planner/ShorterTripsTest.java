@@ -268,7 +268,10 @@ class ShorterTripsTest {
   @Test
   void whatIsNotBuiltIsRefusedByName() {
     for (Question question :
-        List.of(Question.score(Points.of(PLANE, 0, 0)), Question.sites(1).withOneRound(true))) {
+        List.of(
+            Question.fewestSites(1),
+            Question.score(Points.of(PLANE, 0, 0)),
+            Question.sites(1).withOneRound(true))) {
       assertThatIllegalArgumentException()
           .isThrownBy(() -> question.withShorterTrips(0.05))
           .withMessageContaining("shortenTrips");

@@ -96,8 +96,7 @@ class StopDemandCacheTest {
   private StopDemandQuery sent(int from, int to, Coverage since) {
     return (StopDemandQuery)
         PartitionQuery.decode(
-            ByteBuffer.wrap(
-                new StopDemandQuery(map.hash(), null, 1, from, to, since, false).encode()));
+            ByteBuffer.wrap(new StopDemandQuery(map.hash(), null, 1, from, to, since).encode()));
   }
 
   private void assertIsOf(StopDemand demand, Points drops) {

@@ -8,13 +8,12 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
-import java.util.Set;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 
-/// CSV, with its texts [guarded][FormulaGuard]. Gzipped, each block is a member of its own, so that
-/// they are compressed side by side.
-public final class CsvTable implements TableFormat {
+/// Writes CSV in blocks of rows, with its texts [guarded][FormulaGuard]. Any number of threads may
+/// each fill a block. Gzipped, each is a member of its own, so they are compressed side by side.
+public final class CsvTable {
   private static final int USUAL_CHARS_PER_CELL = 13;
 
   private final boolean gzipped;
@@ -24,34 +23,34 @@ public final class CsvTable implements TableFormat {
     this.gzipped = gzipped;
   }
 
-  @Override
-  public void begin(List<Column> all, OutputStream file) throws IOException {
+  /// Writes the header. Call it first, and once.
+  public void begin(List<String> all, OutputStream file) throws IOException {
     columns = all.size();
     Block header = newBlock(1);
-    RowText.distinctNames(all.stream().map(column -> FormulaGuard.cell(column.name())).toList())
-        .forEach(header::text);
+    RowText.distinctNames(all.stream().map(FormulaGuard::cell).toList()).forEach(header::text);
     header.endRow();
-    header.encode().appendTo(file);
+    file.write(header.encode());
   }
 
-  @Override
+  /// @param rows about how many it will get
   public Block newBlock(int rows) {
-    return new Lines(new StringBuilder(rows * Math.min(columns, 16) * USUAL_CHARS_PER_CELL));
+    return new Block(new StringBuilder(rows * Math.min(columns, 16) * USUAL_CHARS_PER_CELL));
   }
 
-  @Override
-  public void end(OutputStream file) {}
-
-  /// Each cell is followed by a comma, and the last of a row then by a line break in its place.
-  private final class Lines implements Block {
+  /// Takes each row's cells in the order of the columns. Each is followed by a comma, and the last
+  /// of a row then by a line break in its place. For one thread.
+  public final class Block {
     private final StringBuilder lines;
     private int rowStart;
 
-    Lines(StringBuilder lines) {
+    private Block(StringBuilder lines) {
       this.lines = lines;
     }
 
-    @Override
+    public void text(String text) {
+      text(text.toCharArray(), 0, text.length());
+    }
+
     public void text(char[] chars, int offset, int length) {
       boolean hasSyntax = false;
       for (int at = offset; at < offset + length; at++) {
@@ -69,43 +68,34 @@ public final class CsvTable implements TableFormat {
       lines.append(',');
     }
 
-    @Override
     public void whole(long value) {
       lines.append(value).append(',');
     }
 
-    @Override
     public void real(double value) {
       lines.append(value).append(',');
     }
 
-    @Override
     public void flag(boolean value) {
       lines.append(value).append(',');
     }
 
-    @Override
     public void endRow() {
       rowStart = lines.length();
       lines.setCharAt(rowStart - 1, '\n');
     }
 
-    @Override
-    public Set<Integer> misfits() {
-      return Set.of();
-    }
-
-    @Override
-    public Encoded encode() throws IOException {
+    /// The bytes to append to the file.
+    public byte[] encode() throws IOException {
       byte[] plain = lines.toString().getBytes(UTF_8);
       if (!gzipped) {
-        return file -> file.write(plain);
+        return plain;
       }
       var packed = new ByteArrayOutputStream(plain.length / 2);
       try (var gzip = new QuickGzip(packed)) {
         gzip.write(plain);
       }
-      return packed::writeTo;
+      return packed.toByteArray();
     }
   }
 

@@ -141,7 +141,7 @@ public final class DropDirectory {
     String name = nameOf(file.path());
     if (name.equals(PlanFiles.CURVE) || name.equals(PlanFiles.CURVE_PLOT)) {
       String header = DropFile.of(directory.resolve(PlanFiles.CURVE)).firstLine();
-      if (SiteFormats.isCurveHeader(header)) {
+      if (header.equals(SiteFormats.CURVE_HEADER)) {
         return true;
       }
     }

@@ -7,7 +7,6 @@ import depot.formats.CsvBlockReader;
 import depot.formats.RowRules;
 import java.io.IOException;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -16,7 +15,12 @@ public record FileColumns(DropFile file, Set<String> names) {
   /// It has no column unless the file, which must be no pipe, has these coordinates.
   public static FileColumns of(DropFile file, String coordinates) {
     var names = new HashSet<String>();
-    ChunkReader.Options options = withText(ColumnMapping.parse(coordinates, Optional.empty()));
+    var options =
+        new ChunkReader.Options(
+            ColumnMapping.parse(coordinates, Optional.empty()),
+            new RowRules(true, RowRules.Edition.CURRENT, () -> false, EpsgCatalog.INSTANCE),
+            _ -> {},
+            true);
     try (ChunkReader reader = ChunkReader.open(file, options)) {
       // GeoJSON has no header, and shows only in its features whether it has the coordinates.
       Optional<ChunkReader.RawChunk> chunk = reader.next(new byte[CsvBlockReader.BLOCK_BYTES]);
@@ -27,24 +31,6 @@ public record FileColumns(DropFile file, Set<String> names) {
       // Only the coordinates were read, so reading the file will say what is wrong with it.
     }
     return new FileColumns(file, Set.copyOf(names));
-  }
-
-  /// The kinds that a file declares for its columns, as only Parquet does.
-  public static Map<String, TableFormat.Kind> kindsOf(DropFile file, ColumnMapping columns) {
-    try (ChunkReader reader = ChunkReader.open(file, withText(columns))) {
-      return reader instanceof ParquetChunkReader parquet ? parquet.kinds() : Map.of();
-    } catch (BadInputException | IOException _) {
-      // Reading the file will say what is wrong with it.
-      return Map.of();
-    }
-  }
-
-  private static ChunkReader.Options withText(ColumnMapping columns) {
-    return new ChunkReader.Options(
-        columns,
-        new RowRules(true, RowRules.Edition.CURRENT, () -> false, EpsgCatalog.INSTANCE),
-        _ -> {},
-        true);
   }
 
   public boolean hasCoordinates() {

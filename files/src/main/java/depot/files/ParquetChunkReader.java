@@ -29,10 +29,8 @@ import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -148,18 +146,6 @@ final class ParquetChunkReader implements ChunkReader {
   @Override
   public ColumnHeader header() {
     return schema.header();
-  }
-
-  /// Of the columns whose text is kept.
-  Map<String, TableFormat.Kind> kinds() {
-    var kinds = new HashMap<String, TableFormat.Kind>();
-    for (int column = 0; column < textNames.size(); column++) {
-      List<ParquetField> fields = schema.textFields();
-      kinds.put(
-          textNames.get(column),
-          column < fields.size() ? fields.get(column).kind() : TableFormat.Kind.WHOLE);
-    }
-    return kinds;
   }
 
   @Override

@@ -82,22 +82,6 @@ record ParquetField(String name, ColumnSchema column, int ordinate) {
         || column.logicalType() instanceof LogicalType.TimestampType;
   }
 
-  /// What holds its values without loss.
-  TableFormat.Kind kind() {
-    return switch (column.logicalType()) {
-      case LogicalType.DateType _ -> TableFormat.Kind.DATE;
-      case LogicalType.IntType _ -> TableFormat.Kind.WHOLE;
-      case null ->
-          switch (column.type()) {
-            case INT32, INT64 -> TableFormat.Kind.WHOLE;
-            case FLOAT, DOUBLE -> TableFormat.Kind.REAL;
-            case BOOLEAN -> TableFormat.Kind.FLAG;
-            default -> ordinate == WHOLE_COLUMN ? TableFormat.Kind.TEXT : TableFormat.Kind.REAL;
-          };
-      default -> ordinate == WHOLE_COLUMN ? TableFormat.Kind.TEXT : TableFormat.Kind.REAL;
-    };
-  }
-
   /// Bytes that are not text stay as they are.
   private static Object textOrBytes(byte[] bytes) {
     var text = new String(bytes, UTF_8);

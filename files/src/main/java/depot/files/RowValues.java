@@ -6,20 +6,16 @@ import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /// A row's values, as texts that are made only when they are wanted. So the one thread that reads a
-/// file need not make them, and a number that goes to Parquet never becomes one.
-public final class RowValues extends AbstractList<String> {
+/// file need not make them.
+final class RowValues extends AbstractList<String> {
   private final @Nullable Object[] values;
 
   /// The array is shared.
-  public RowValues(@Nullable Object[] values) {
+  RowValues(@Nullable Object[] values) {
     this.values = values;
   }
 
-  public @Nullable Object value(int column) {
-    return values[column];
-  }
-
-  static String textOf(@Nullable Object value) {
+  private static String textOf(@Nullable Object value) {
     return switch (value) {
       case null -> "";
       case byte[] bytes -> HexFormat.of().formatHex(bytes);

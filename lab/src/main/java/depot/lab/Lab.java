@@ -9,7 +9,6 @@ import depot.lab.benchmark.FirstPlanBenchmark;
 import depot.lab.benchmark.FleetCommand;
 import depot.lab.benchmark.IdleBenchmark;
 import depot.lab.benchmark.LargePartitionBenchmark;
-import depot.lab.benchmark.LookupBenchmark;
 import depot.lab.benchmark.MainBenchmark;
 import depot.lab.benchmark.OverloadBenchmark;
 import depot.lab.benchmark.PeakTrafficBenchmark;
@@ -79,7 +78,6 @@ import picocli.CommandLine.Command;
       FirstPlanBenchmark.class,
       PlannerMemoryBenchmark.class,
       IdleBenchmark.class,
-      LookupBenchmark.class,
       ConcurrentPlansBenchmark.class,
       FleetCommand.class,
       FaultsCommand.class,

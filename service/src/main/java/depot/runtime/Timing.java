@@ -313,9 +313,6 @@ public final class Timing {
 
   /// Publishing plans, and repairing their copies.
   public static final class Archive {
-    /// For so long a read of the chain waits for an equal one to end, and gathers other readers.
-    public static final Duration WAIT_FOR_LAST_READ = Duration.ofMillis(20);
-
     private Archive() {}
 
     /// Between searches for named plans that have expired: a tenth of their retention, from a

@@ -235,10 +235,6 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     probes.measure(backups);
   }
 
-  void setReadableNames(Set<String> names) {
-    planning.setReadableNames(names);
-  }
-
   Optional<NightlyScheduler> startSchedule(Optional<NightlySchedule> schedule) {
     planning.reserveName(schedule);
     return schedule.map(it -> planning.startSchedule(it, partitions.leaders()));

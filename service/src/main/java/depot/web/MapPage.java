@@ -47,23 +47,9 @@ public final class MapPage {
 
   /// @param density as from [#toJson], or a null node
   public static byte[] standalone(Plan plan, JsonNode density) {
-    return standalone(plan, density, JsonMapper.shared().createArrayNode());
-  }
-
-  /// @param report tables, each with a `title` and `rows` of texts
-  public static byte[] standalone(Plan plan, JsonNode density, JsonNode report) {
-    return assemble(carrying(plan, report).set("density", density), plan.space() == Space.GEO);
-  }
-
-  /// One plan, with what has moved since another.
-  public static byte[] ofComparison(Plan plan, Plan other, JsonNode report) {
-    return assemble(
-        carrying(plan, report).set("other", PlanJson.toTree(other)), plan.space() == Space.GEO);
-  }
-
-  private static ObjectNode carrying(Plan plan, JsonNode report) {
     ObjectNode carried = JsonMapper.shared().createObjectNode();
-    return carried.set("plan", PlanJson.toTree(plan)).set("report", report);
+    carried.set("plan", PlanJson.toTree(plan)).set("density", density);
+    return assemble(carried, plan.space() == Space.GEO);
   }
 
   /// The body of `GET /v1/density`.

@@ -14,16 +14,16 @@ function readAddress() {
   const [plan, from, compare, site] = ['plan', 'from', 'compare', 'site'].map((name) => numbersIn(fields.get(name))[0]);
   const edits = [...fields].filter(([name]) => isInAddress(name)).map(([name, text]) => [name, typeof BLANK_FIELDS[name] === 'string' ? text : text === 'true']);
   return [
-    {plan, from, compare, site, view: view.length === 4 ? view : undefined, territories: fields.has('territories') || undefined, search: fields.get('search') ?? '', sort: fields.get('sort') ?? DEFAULT_SORT},
+    {plan, from, compare, site, view: view.length === 4 ? view : undefined, search: fields.get('search') ?? '', sort: fields.get('sort') ?? DEFAULT_SORT},
     new Draft(Object.fromEntries(edits), new Set(numbersIn(fields.get('pins'))),
       Array.from({length: area.length >> 1}, (_, corner) => area.slice(2 * corner, 2 * corner + 2))),
   ];
 }
 
 /** @param isStep whether Back should return to the view before this one */
-function writeAddress({plan, from, compare, site, view, territories, search, sort}, {edits, pins, area}, isStep) {
+function writeAddress({plan, from, compare, site, view, search, sort}, {edits, pins, area}, isStep) {
   const fields = {
-    plan, from, compare, site, territories, search, sort: sort === DEFAULT_SORT ? '' : sort, pins: [...pins], area: area.flat(),
+    plan, from, compare, site, search, sort: sort === DEFAULT_SORT ? '' : sort, pins: [...pins], area: area.flat(),
     view: view?.map((value) => Number(value.toPrecision(8))),
   };
   const text = [...Object.entries(fields).filter(([, value]) => String(value ?? '') !== ''), ...Object.entries(edits).filter(([name]) => isInAddress(name))]

@@ -5,8 +5,8 @@ const scriptUrl = (id) => URL.createObjectURL(new Blob([$(id).textContent], {typ
 /** Pixels: the more sites, the finer they are drawn. */
 const dotSize = (sites) => Math.max(1.3, Math.min(5, 60 / Math.sqrt(sites)));
 
-/** Demand spans five orders of magnitude, so a dot's width goes with its cube root, up to a limit. */
-const demandSize = (plan, site) => (site.drops === undefined ? 1 : Math.min(3.5, 0.6 + 0.8 * Math.cbrt(demandOf(site) / meanDemandOf(plan))));
+/** Demand spans five orders of magnitude, so a dot's width goes with its cube root, within limits. */
+const demandSize = (plan, site) => (site.drops === undefined ? 1 : Math.max(0.9, Math.min(3.5, 1.3 * Math.cbrt(site.drops * plan.sites.length / plan.drops))));
 
 /** Given depots recede behind the new ones. */
 const GIVEN_SCALE = 0.6;
@@ -75,12 +75,6 @@ class Chart {
     this.draw('sites', this.dots(this.plan, sites));
   }
 
-  /** They take the place of the circles. */
-  drawTerritories(features) {
-    this.draw('territories', features);
-    this.map.setLayoutProperty('reach', 'visibility', features.length ? 'none' : 'visible');
-  }
-
   drawPins(ids) {
     this.draw('pins', this.dots(this.plan, this.sites.filter((site) => ids.has(site.id))));
   }
@@ -142,7 +136,7 @@ class Chart {
     const given = plan.sites.filter((site) => isGiven(plan, site)).length;
     const [givenPixels, newPixels] = [dotSize(plan.sites.length), dotSize(plan.sites.length - given)];
     return sites.map((site) => feature('Point', this.projection.toMap(site.at), {
-      id: site.id, label: site.name ?? (site.id < 0 ? '' : `#${site.id}`), rank: -(demandOf(site) ?? 0), fill: fillOf(plan, site), given: isGiven(plan, site),
+      id: site.id, label: site.name ?? (site.id < 0 ? '' : `#${site.id}`), rank: -(site.drops ?? 0), given: isGiven(plan, site),
       size: demandSize(plan, site) * (isGiven(plan, site) ? GIVEN_SCALE : 1), pixels: isGiven(plan, site) ? givenPixels : newPixels,
     }));
   }

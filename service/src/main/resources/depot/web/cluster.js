@@ -51,10 +51,9 @@ async function fetchPlan(id) {
 }
 
 function downloadsOf(plan) {
-  const names = ['sites.csv', ...(plan.space === 'geo' ? ['sites.geojson'] : []), ...(plan.kind === 'score' ? [] : ['certificate.csv']), ...(plan.certificate.discs > 0 ? ['discs.csv'] : []), ...(plan.question?.capacity ? ['assignment.csv'] : []), ...(plan.objective ? ['prices.bin'] : [])];
+  const names = ['sites.csv', ...(plan.space === 'geo' ? ['sites.geojson'] : []), ...(plan.kind === 'score' ? [] : ['certificate.csv']), ...(plan.certificate.discs > 0 ? ['discs.csv'] : []), ...(plan.question?.capacity ? ['assignment.csv'] : [])];
   const blobAt = (path) => async () => (await call(`/v1/plans/${plan.id}${path}`)).blob();
-  return Object.fromEntries([['plan.json', blobAt('')], ...names.map((name) => [name, blobAt(`/${name}`)]),
-    ...(isFlat(plan) ? [['territories.geojson', () => fetchTerritories(plan)]] : [])]);
+  return Object.fromEntries([['plan.json', blobAt('')], ...names.map((name) => [name, blobAt(`/${name}`)])]);
 }
 
 function requireCurrent(plan, askedAtMillis, cutAtMillis) {

@@ -1,6 +1,6 @@
 // How each kind of thing is drawn on the map.
 
-const COLORS = {site: '#12408a', full: '#d4145a', empty: '#7d8790', given: '#111111', moved: '#00866b', alarm: '#b3141e', ink: '#1d2733', coast: '#7f9bb3'};
+const COLORS = {site: '#12408a', given: '#111111', moved: '#00866b', alarm: '#b3141e', ink: '#1d2733', coast: '#7f9bb3'};
 
 /** From a country to a city. */
 const zoomed = (far, near) => ['interpolate', ['linear'], ['zoom'], 3, far, 10, near];
@@ -11,8 +11,6 @@ const dot = (margin = 0) => zoomed(['+', margin, ['*', ['get', 'size'], ['get', 
 const shaded = (palest) => ['interpolate', ['linear'], ['get', 'shade'], 0, palest, 0.55, '#f5a04a', 1, '#8f1d4c'];
 
 const ring = (color, radius, width) => ({'circle-opacity': 0, 'circle-radius': radius, 'circle-stroke-color': color, 'circle-stroke-width': width});
-
-const byFill = (usual) => ['match', ['get', 'fill'], 'full', COLORS.full, 'empty', COLORS.empty, usual];
 
 const halo = (color) => ({'text-color': color, 'text-halo-color': '#ffffffdd', 'text-halo-width': 1.4});
 
@@ -26,8 +24,6 @@ const LAYERS = [
   {id: 'specks', type: 'circle', paint: {'circle-color': shaded('#eeb160'), 'circle-radius': ['get', 'pixels'], 'circle-opacity': 0.8}},
   {id: 'borders', type: 'line', paint: {'line-color': '#9a95a5', 'line-opacity': zoomed(1, 0.3), 'line-width': 0.6}},
   {id: 'coast', source: 'land', type: 'line', minzoom: 6, paint: {'line-color': zoomed(COLORS.coast, '#3f6f99'), 'line-width': zoomed(0.4, 1.3)}},
-  {id: 'territories', type: 'fill', paint: {'fill-antialias': false, 'fill-color': ['get', 'color'], 'fill-opacity': 0.25}},
-  {id: 'frontiers', source: 'territories', type: 'line', paint: {'line-color': COLORS.site, 'line-opacity': 0.5, 'line-width': zoomed(0.4, 0.9)}},
   {id: 'reach', type: 'line', paint: {'line-color': COLORS.site, 'line-opacity': zoomed(['*', 0.1, ['get', 'pixels']], 0.4), 'line-width': zoomed(0.7, 1)}},
   {id: 'chosen', type: 'line', paint: {'line-color': COLORS.site, 'line-width': 2.5}},
   {id: 'area', type: 'line', paint: {'line-color': COLORS.ink, 'line-width': 1.5, 'line-dasharray': [3, 2]}},
@@ -38,8 +34,8 @@ const LAYERS = [
   {id: 'other', type: 'circle', paint: ring(COLORS.moved, dot(), zoomed(1, 2))},
   // Given depots are hollow, so that a few new ones stand out among thousands.
   {id: 'sites', type: 'circle', layout: {'circle-sort-key': ['case', ['get', 'given'], 0, 1]}, paint: {
-    'circle-radius': dot(), 'circle-color': ['case', ['get', 'given'], 'white', byFill(COLORS.site)], 'circle-opacity': 0.9,
-    'circle-stroke-color': ['case', ['get', 'given'], byFill(COLORS.given), 'white'], 'circle-stroke-width': zoomed(['case', ['get', 'given'], 0.8, 0.2], 1.5),
+    'circle-radius': dot(), 'circle-color': ['case', ['get', 'given'], 'white', COLORS.site], 'circle-opacity': 0.9,
+    'circle-stroke-color': ['case', ['get', 'given'], COLORS.given, 'white'], 'circle-stroke-width': zoomed(['case', ['get', 'given'], 0.8, 0.2], 1.5),
   }},
   {id: 'opened', type: 'circle', paint: {'circle-color': COLORS.moved, 'circle-radius': dot()}},
   {id: 'moves', type: 'line', layout: {'line-join': 'round', 'line-cap': 'round'}, paint: {'line-color': COLORS.moved, 'line-width': zoomed(1.2, 3)}},

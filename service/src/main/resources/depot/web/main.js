@@ -44,33 +44,11 @@ function show(plan, other) {
   if (isFirst && densityLayer?.whole.squares.length === 0) chart.takeIn(givenAndNew, straightRadius(plan));
   chart?.frame(space, givenAndNew, straightRadius(plan), carried.basemap);
   chart?.show(plan);
-  showTerritories().catch((failure) => Object.assign($('trouble'), {hidden: false, textContent: failure.message}));
   compareWith(other);
   showSites();
   showDraft();
   $('no-drops').hidden = true;
   if (space === 'geo' && isFirst) loadTowns().then(() => address.search && showSites());
-}
-
-/** A node draws them. A file has no node, so its reader chooses what `depot territories` wrote. */
-async function showTerritories() {
-  const [plan, note, file] = [shown, $('territory-note'), $('territory-file').files[0]];
-  const isWanted = () => plan === shown && Boolean(address.territories);
-  $('territory-choice').hidden = !chart || !isFlat(plan);
-  if ($('territory-choice').hidden) return;
-  $('show-territories').checked = isWanted();
-  $('territory-file').hidden = isServed || !isWanted();
-  chart.drawTerritories([]);
-  note.textContent = !isWanted() ? '' : isServed || file ? 'Drawing…' : 'Choose the file that “depot territories” writes for this plan:';
-  if (!isWanted() || !(isServed || file)) return;
-  await chart.whileBusy(async () => {
-    try {
-      const features = await territoriesIn(file ?? await fetchTerritories(plan, isWanted), plan, chart.projection);
-      if (isWanted()) chart.drawTerritories(features);
-    } finally {
-      if (isWanted()) note.textContent = '';
-    }
-  });
 }
 
 function compareWith(other) {
@@ -217,7 +195,7 @@ async function followAddress() {
     if (plan) {
       address.plan = plan.id;
       draft.plan = isServed && from !== undefined ? await fetchPlan(from).catch(withoutQuestion) ?? plan : plan;
-      show(plan, isServed && compare !== undefined ? await fetchPlan(compare).catch(withoutComparison) : carried.other);
+      show(plan, isServed && compare !== undefined ? await fetchPlan(compare).catch(withoutComparison) : undefined);
       choose(plan.sites.find((it) => it.id === site));
     } else {
       await shade();
@@ -401,11 +379,6 @@ $('site-search').oninput = ({target}) => {
   remember({search: target.value});
   showSites();
 };
-$('show-territories').onchange = attempt(({target}) => {
-  remember({territories: target.checked || undefined});
-  return showTerritories();
-});
-$('territory-file').onchange = attempt(showTerritories);
 $('unpin').onclick = () => {
   draft.pins.clear();
   showDraft();
@@ -430,12 +403,6 @@ $('sign-out').onclick = () => {
   sessionStorage.clear();
   location.reload();
 };
-$('print').onclick = () => print();
-showReport(carried.report ?? []);
-addEventListener('beforeprint', () => {
-  showReport(carried.report ?? [], Infinity);
-  copyMapForPaper(chart);
-});
 $('own-url').textContent = location.origin;
 addEventListener('hashchange', attempt(() => {
   [address, draft] = readAddress();

@@ -53,7 +53,6 @@ function describePlan(plan, downloads, goTo) {
   $('warnings').replaceChildren(...warnings(plan).map(([style, text]) => element('p', {className: `banner ${style}`}, text)));
   $('density-scope').textContent = plan.leftOut || plan.only ? ', with those that the plan leaves out' : '';
   $('fixed-key').hidden = !isGiven(plan, plan.sites[0]);
-  for (const fill of ['full', 'empty']) $(`${fill}-key`).hidden = !plan.sites.some((site) => fillOf(plan, site) === fill);
   $('suspect-key').hidden = suspects.length === 0;
   $('area-key').hidden = ringsOf(plan).length === 0;
   $('show-farthest').hidden = !plan.farthestDrop;
@@ -81,8 +80,6 @@ function describeComparison(plan, other, moves, goTo) {
   $('comparison').hidden = $('other-key').hidden = !other;
   if (!other) return;
   const row = (name, figure) => [name, figure(plan), figure(other)];
-  // A report has both plans' figures on the same drops.
-  $('comparison-table').hidden = !$('report').hidden;
   fillTable('comparison-table', ['', titleOf(plan), titleOf(other)], [
     row('Depots', (it) => count(it.sites.length)),
     row('Radius', (it) => length(measureOf(it), it.radius)),

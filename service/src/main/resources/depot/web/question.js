@@ -20,9 +20,6 @@ function rangeIn(text, kind) {
 
 const rangesIn = (text, kind) => text.replace(/\s*[-–]\s*/g, '-').match(/[^,\s]+/g)?.flatMap((range) => rangeIn(range, kind));
 
-/** A plan states its cluster once every node there knows of base plans. @param {object|undefined} plan @returns {number|undefined} */
-const baseIdOf = (plan) => (plan?.cluster && plan.kind !== 'score' ? plan.id : undefined);
-
 /** @param pinned sites that stay, before any from a file */
 async function questionIn(draft, space, pinned) {
   const {fields: field, area: corners, plan} = draft;
@@ -56,6 +53,5 @@ async function questionIn(draft, space, pinned) {
     ...without(rules, field.fresh ? ['from', 'maxMoved'] : []), ...(scope.capacity && Array.isArray(sites) && {candidateCapacities, perCandidate}),
     ...(field.goal === 'k' ? {k: Number(field.k)} : {radius}),
     seconds: Number(field.seconds), fresh: field.fresh, fixed: mine, sites, columns, ...scope,
-    basePlan: field.goal === 'k' && !field.fresh && !rules.from && !scope.name ? baseIdOf(plan) : undefined,
   };
 }

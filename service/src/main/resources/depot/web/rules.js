@@ -2,17 +2,16 @@
 // oxlint-disable no-unused-vars -- the page joins its scripts into one module, and others call these.
 
 /** These say what was to be found, and how one search went about it. */
-const FIELDS_OF_ONE_SEARCH = ['k', 'radius', 'score', 'seconds', 'factor', 'threads', 'oneRound', 'fresh', 'name', 'fixedCapacities', 'basePlan', 'close'];
+const FIELDS_OF_ONE_SEARCH = ['k', 'radius', 'score', 'seconds', 'factor', 'threads', 'oneRound', 'fresh', 'name', 'fixedCapacities'];
 
 /** These limit new depots, of which a score has none. */
-const FIELDS_OF_NEW_DEPOTS = ['fixed', 'sites', 'candidateCapacities', 'perCandidate', 'from', 'maxMoved', 'shortenTrips', 'epsilon', 'minimise', 'depotCost', 'kmCost', 'candidateCosts'];
+const FIELDS_OF_NEW_DEPOTS = ['fixed', 'sites', 'candidateCapacities', 'perCandidate', 'from', 'maxMoved', 'shortenTrips', 'epsilon'];
 
 const FORM_RULES = ['cover', 'leaveOut', 'capacity', 'only', 'since', 'until', 'months', 'undated', 'roads', 'offMap', 'allowPartial'];
 
 const KEPT_WORDS = {
   fixed: 'given depots', sites: 'candidate sites', within: 'area', exclude: 'excluded area', from: 'starting sites', maxMoved: 'limit on moves',
   shortenTrips: 'shorter trips', direction: 'direction of the drives', perCandidate: 'depots for each candidate',
-  minimise: 'least mean trip', depotCost: 'cost of a depot', kmCost: 'cost of a trip', candidateCosts: 'costs of the candidates',
 };
 
 /** A name of each of the cluster's road maps, by its hash, which is all that a plan states. */

@@ -22,7 +22,7 @@ const searchable = (text) => text.normalize('NFD').replace(/\p{M}/gu, '').toLowe
 function matchingSites(plan, search) {
   const words = searchable(search).split(/\s+/).filter(Boolean);
   return plan.sites.filter((site) => {
-    const text = searchable([`#${site.id}`, site.name, site.town, isGiven(plan, site) && 'given', fillOf(plan, site), ...Object.values(site.columns ?? {})].filter(Boolean).join(' '));
+    const text = searchable([`#${site.id}`, site.name, site.town, isGiven(plan, site) && 'given', ...Object.values(site.columns ?? {})].filter(Boolean).join(' '));
     return words.every((word) => (/^#\d+$/.test(word) ? text.split(' ').includes(word) : text.includes(word)));
   });
 }

@@ -27,18 +27,8 @@ function length(space, value, round = Math.ceil) {
 
 const factorText = (factor) => (factor ? (Math.ceil(factor * 1000) / 1000).toFixed(3) : '–');
 
-/** A mean trip or a cost. @param {object} plan @param {number} value @param {function} round @returns {string} */
-function amount(plan, value, round) {
-  if (plan.kind === 'mean') return length(measureOf(plan), value, round);
-  return value < 1000 ? rounded(value, round) : count(round(value));
-}
-
-/** The figures that stand beside the radius, as [name, value]. */
+/** The two figures that stand beside the radius, as [name, value]. */
 function proof(plan) {
-  if (plan.objective) {
-    const {kind, value, lowerBound, factor} = plan.objective;
-    return [[kind === 'mean' ? 'Mean trip' : 'Cost', amount(plan, value, Math.ceil)], ['At least', amount(plan, lowerBound, Math.floor)], ['Factor', factorText(factor)]];
-  }
   if (plan.leastSites !== undefined) return [['New depots', count(plan.k)], ['At least', count(plan.leastSites)]];
   if (plan.lowerBound === undefined) return [];
   return [['Lower bound', length(measureOf(plan), plan.lowerBound, Math.floor)], ['Factor', factorText(plan.factor)]];
@@ -99,10 +89,6 @@ function headline(plan) {
   if (plan.kind === 'fewest') {
     return `${reach} Reaching ${length(measureOf(plan), plan.question.radius)} takes at least ${counted(plan.leastSites, 'new depot')}` +
       `${rulesOf(plan) && ` in any plan${rulesOf(plan)}`}; this has ${count(plan.k)}.`;
-  }
-  if (plan.objective) {
-    return `${reach} The ${plan.kind === 'mean' ? 'mean trip' : 'cost'} is ${amount(plan, plan.objective.value, Math.ceil)}, ` +
-      `and no plan${rulesOf(plan)}${plan.question?.radius ? ' that keeps to the longest trip asked for' : ''} has less than ${amount(plan, plan.objective.lowerBound, Math.floor)}.`;
   }
   if (!plan.lowerBound) return reach;
   return `${reach} No plan${rulesOf(plan)} can do better than ${length(measureOf(plan), plan.lowerBound, Math.floor)}, ` +
@@ -171,8 +157,6 @@ function siteWords(plan, site) {
       `${site.nearestDrop === undefined ? 'up' : `from ${length(measureOf(plan), site.nearestDrop)}`} to ${length(measureOf(plan), site.radius)} away.`);
   }
   if (site.weight) lines.push(`They weigh ${count(site.weight)}.`);
-  const capacity = capacityOf(plan, site);
-  if (capacity) lines.push(`That is ${Math.floor(100 * demandOf(site) / capacity)}% of its capacity of ${count(capacity)}.`);
   const beyond = plan.cover?.beyond.sites.find((near) => plan.sites[near.site].id === site.id);
   if (beyond) lines.push(`${count(beyond.drops)} of them ${beyond.drops === 1 ? 'is' : 'are'} beyond the radius of ${length(measureOf(plan), plan.radius)}, which is its circle.`);
   return lines;

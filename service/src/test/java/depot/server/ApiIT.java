@@ -178,15 +178,9 @@ class ApiIT {
     assertThat(get(200, "/v1/plans/1/discs.csv").body()).isEqualTo("lat,lon,size,hole,weight\n");
     assertThat(get(200, "/v1/plans/1/certificate.csv").body()).startsWith("lat,lon,weight\n");
     get(404, "/v1/plans/1/assignment.csv");
-    get(404, "/v1/plans/1/prices.bin");
     assertThat(get(200, "/v1/plans/1/sites.csv").body().lines()).hasSize(3);
     assertThat(get(200, "/v1/plans/1/curve.csv").body().lines()).hasSize(2);
     assertThat(json(get(200, "/v1/plans/1/sites.geojson")).get("features")).hasSize(2);
-    assertThat(json(call(200, "POST", "/v1/plans/1/assign", DROPS)).get("sites")).hasSize(4);
-    assertThat(json(get(200, "/v1/plans/1/territories.geojson")).get("features")).hasSize(2);
-    call(200, "POST", "/v1/plans/latest/assign?name=nightly", "[[40, -74]]");
-    call(400, "POST", "/v1/plans/latest/assign", "[[40, -74]]");
-    call(404, "POST", "/v1/plans/4/assign", "[[40, -74]]");
   }
 
   private void callRequests() throws IOException {

@@ -59,30 +59,6 @@ class DisclosuresIT {
     }
   }
 
-  @Test
-  void theReadTokenGetsAPlanButNotItsPrices() throws IOException {
-    JsonNode plan = plan("\"name\": \"weekly\", \"minimise\": \"mean\"");
-    String prices = "/v1/plans/%s/prices.bin".formatted(plan.path("id"));
-    assertThat(node.get("read", prices).statusCode()).isEqualTo(403);
-    assertThat(node.get("plan", prices).statusCode()).isEqualTo(200);
-    try (var reader =
-        new ClusterConnection(
-            List.of(URI.create(node.url)), Optional.of(token("read")), TestCluster.TIMEOUT)) {
-      assertThat(new PlanClient(reader).get(plan.path("id").asLong()).objective()).isPresent();
-    }
-  }
-
-  /// A base's sites may have been chosen to show any drop.
-  @Test
-  void aPlanThatTheReadTokenSeesTakesNoDefaultBase() {
-    long hidden = plan("\"fresh\": true, \"shortenTrips\": 0.07").path("id").asLong();
-    String whatIf = "\"shortenTrips\": 0.07, \"fixed\": [[%s, 1]]";
-
-    assertThat(plan(whatIf.formatted(1)).path("basePlan").asLong()).isEqualTo(hidden);
-    assertThat(plan("\"name\": \"weekly\", " + whatIf.formatted(2)).has("movement")).isFalse();
-    assertThat(plan("\"name\": \"own\", " + whatIf.formatted(3)).has("basePlan")).isTrue();
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"\"capacity\": \"2x\"", "\"cover\": \"95%\"", "\"leaveOut\": 1"})
   void theReadTokenGetsAPlanButNotItsBoxes(String rule) throws IOException {
@@ -100,31 +76,6 @@ class DisclosuresIT {
       assertThat(read.lowerBound()).isEqualTo(plan.path("lowerBound").asDouble());
       assertThat(read.certificate().weights()).isEmpty();
     }
-  }
-
-  @Test
-  void theReadTokenLooksUpOnlyItsOwnPlansAndNoBoxes() {
-    assertThat(whoLooksUp("weekly", "\"cover\": \"95%\"")).containsExactly("read", "plan");
-    assertThat(whoLooksUp("weekly", "\"capacity\": \"2x\"")).containsExactly("plan");
-    assertThat(whoLooksUp("private", "\"fresh\": true")).containsExactly("plan");
-    assertThat(node.send("read", "POST", "/v1/plans/latest/assign?name=private", "[[1, 2]]").body())
-        .contains("Others need the plan token");
-  }
-
-  /// The plan token asks first, and so fills the node's cache.
-  private static List<String> whoLooksUp(String name, String rule) {
-    JsonNode id = plan("\"name\": \"%s\", %s".formatted(name, rule)).path("id");
-    return Stream.of("plan", "read", "ingest")
-        .filter(holder -> {
-          int status =
-              node.send(holder, "POST", "/v1/plans/" + id + "/assign", "[[1, 2]]").statusCode();
-          assertThat(status).isIn(200, 403);
-          assertThat(node.get(holder, "/v1/plans/" + id + "/territories.geojson").statusCode())
-              .isEqualTo(status);
-          return status == 200;
-        })
-        .toList()
-        .reversed();
   }
 
   @Test

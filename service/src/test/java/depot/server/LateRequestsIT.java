@@ -12,7 +12,6 @@ import depot.cli.CommandRun;
 import depot.client.ApiRequest;
 import depot.client.ClusterConnection;
 import depot.client.LoadClient;
-import depot.client.LookupClient;
 import depot.client.PartitionClient;
 import depot.client.PlanClient;
 import depot.client.RemovalClient;
@@ -76,7 +75,6 @@ class LateRequestsIT {
           "stageImage",
           "installImage",
           "askForPlan",
-          "assign",
           "deletePlan",
           "withdrawRequest",
           "beginPurge",
@@ -374,7 +372,6 @@ class LateRequestsIT {
     send("DELETE", "/v1/plans/" + plans.plan(Question.of(1, 0)).id(), "");
     plans.ask(Question.of(2, 3600)).withdraw();
     newestPlan = plans.plan(Question.of(99, 0)).id();
-    var _ = new LookupClient(connection).assign(newestPlan, NORTHERN);
     // A new purge would withdraw that plan.
     depot("erase", "--within", area);
   }

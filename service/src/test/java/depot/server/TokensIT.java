@@ -54,8 +54,6 @@ class TokensIT {
       GET /v1/plans/1/candidate-sites.csv read,plan,export,admin
       GET /v1/plans/1/sites.csv read,plan,export,admin
       GET /v1/plans/1/sites.geojson read,plan,export,admin
-      GET /v1/plans/1/territories.geojson read,plan,export,admin
-      POST /v1/plans/1/assign read,plan,export,admin
       DELETE /v1/plans/1 admin
       GET /v1/partitions/0/versions/0 export
       GET /v1/requests read,plan,export,admin

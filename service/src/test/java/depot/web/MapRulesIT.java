@@ -31,13 +31,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /// The map asks again by the shown plan's rules, and says only what is true under them.
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class MapRulesIT {
-  private static final List<String> OF_ONE_SEARCH = List.of("k", "seconds", "basePlan");
+  private static final List<String> OF_ONE_SEARCH = List.of("k", "seconds");
   private static final List<String> OF_THE_DEPOTS =
       List.of(
           "k",
@@ -111,8 +110,6 @@ class MapRulesIT {
         page -> {
           JsonNode next = answerTo(page, first, () -> ask(page, 3, 0));
           assertThat(question(next, OF_ONE_SEARCH)).isEqualTo(question(first, OF_ONE_SEARCH));
-          assertThat(next.at("/question/basePlan"))
-              .isEqualTo(rules.contains("'from'") ? MissingNode.getInstance() : first.path("id"));
 
           page.goBack();
           if (!rules.contains("'fixed'")) {
@@ -164,7 +161,6 @@ class MapRulesIT {
           page.reload();
           JsonNode next = answerTo(page, score, () -> ask(page, 2, 0));
           assertThat(question(next, OF_ONE_SEARCH)).isEqualTo(question(first, OF_ONE_SEARCH));
-          assertThat(next.at("/question/basePlan")).isEqualTo(first.path("id"));
         });
   }
 
@@ -224,8 +220,7 @@ class MapRulesIT {
               .getByText(Pattern.compile("^" + older.path("id") + " "))
               .click();
           JsonNode next = answerTo(page, older, () -> page.locator("#ask").click());
-          assertThat(question(next, List.of("basePlan"))).isEqualTo(question(older, List.of()));
-          assertThat(next.at("/question/basePlan")).isEqualTo(older.path("id"));
+          assertThat(question(next, List.of())).isEqualTo(question(older, List.of()));
         });
   }
 

@@ -68,7 +68,7 @@ public final class PlanningTargets {
             cut,
             0,
             SearchFocus.BOUND,
-            true,
+            Optional.of(true),
             new Times(1.5, 2));
     var news = new HelpCalls.News(HelpCalls.State.AUDITED, 2, update());
     Stream<byte[]> replies =

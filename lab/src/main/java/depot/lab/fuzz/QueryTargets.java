@@ -17,11 +17,9 @@ import depot.query.BandQuery;
 import depot.query.CountQuery;
 import depot.query.CountedCellsQuery;
 import depot.query.DensityQuery;
-import depot.query.DistanceSumsQuery;
 import depot.query.DropLookupQuery;
 import depot.query.HullQuery;
 import depot.query.InternalQuerySeeds;
-import depot.query.MomentsQuery;
 import depot.query.NearestDropsQuery;
 import depot.query.NetQuery;
 import depot.query.OccupancyQuery;
@@ -88,9 +86,11 @@ public final class QueryTargets {
       queries.add(new AuditQuery(AuditRequest.counting(points)));
       queries.add(new AuditQuery(AuditRequest.beyond(points, 0.5)));
       queries.add(new NearestDropsQuery(points, 0.5));
-      queries.add(
-          new OutermostDropsQuery(
-              points, 64 * space.axes(), new byte[points.coordinates().length]));
+      if (space != Space.GEO) {
+        queries.add(
+            new OutermostDropsQuery(
+                points, 64 * space.axes(), new byte[points.coordinates().length]));
+      }
       queries.add(new DropLookupQuery(points.concat(FuzzSeeds.extremes(space))));
       var triangle = new Polygon(List.of(Points.of(Space.EUCLIDEAN_2, 0, 0, 9, 0, 9, 9, 0, 0)));
       var area = new Area(space, List.of(), List.of(triangle));
@@ -110,8 +110,6 @@ public final class QueryTargets {
     for (Space space : List.of(Space.GEO, Space.EUCLIDEAN_2)) {
       Points boxes = Points.of(space, -80, -80, -0.5, -0.5, 0, 0, 80, 80);
       queries.add(new SplitBoxesQuery(boxes, new byte[] {0, 14}));
-      queries.add(new MomentsQuery(new SplitBoxesQuery(boxes, new byte[] {0, 14})));
-      queries.add(new DistanceSumsQuery(FuzzSeeds.drops(space, 3), -1, 1e7));
       queries.add(new ShrinkBoxesQuery(boxes, new long[] {1, 2_000}));
       queries.add(new PivotCellsQuery(boxes));
       queries.add(new PackedQuery<>(space, new PivotCellsQuery(boxes)));

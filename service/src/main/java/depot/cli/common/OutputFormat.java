@@ -14,8 +14,6 @@ import java.util.zip.GZIPOutputStream;
 public enum OutputFormat {
   CSV(".csv", ".txt"),
   GZIPPED_CSV(".csv.gz"),
-  PARQUET(".parquet"),
-  GEOJSON(".geojson", ".json"),
   ROAD_MAP(".roads", ".bin");
 
   /// The name of the standard output.

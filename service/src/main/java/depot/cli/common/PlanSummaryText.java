@@ -4,12 +4,10 @@ import depot.formats.BadInputException;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Weights;
-import depot.plan.BasePlan;
 import depot.plan.ByRoad;
 import depot.plan.Capacity;
 import depot.plan.Demand;
 import depot.plan.Distances;
-import depot.plan.Goal;
 import depot.plan.MisplacedDepot;
 import depot.plan.OpenLoad;
 import depot.plan.PartialCover;
@@ -78,16 +76,8 @@ public final class PlanSummaryText {
                   count(movement.moved(), "site"),
                   movement.fromPlan() == 0
                       ? "from those given"
-                      : (plan.base() == null ? "since plan " : "from the base plan ")
-                          + movement.fromPlan(),
+                      : "since plan " + movement.fromPlan(),
                   radius(plan.space(), movement.farthestDistance())));
-    }
-    BasePlan base = plan.base();
-    if (base != null && !base.closed().isEmpty()) {
-      lines.add(
-          "  closed       %s, with no site within %s; the bound allows sites there"
-              .formatted(
-                  count(base.closed().size(), "site"), radius(plan.space(), base.clearance())));
     }
     if (service != null) {
       lines.addAll(service(plan, service));
@@ -96,9 +86,7 @@ public final class PlanSummaryText {
       String reason =
           plan.radius() == 0
               ? ", since more would not shorten the radius"
-              : plan.question().kind() == Question.Kind.COST
-                  ? ", since more would not pay"
-                  : plan.question().maxMoved() < plan.k() ? ", under the limit on moves" : "";
+              : plan.question().maxMoved() < plan.k() ? ", under the limit on moves" : "";
       lines.add("  sites        fewer than the %s asked for%s".formatted(number(plan.k()), reason));
     }
     lines.addAll(suspects(plan));
@@ -113,10 +101,6 @@ public final class PlanSummaryText {
             .formatted(
                 count(plan.coverage().drops(), "drop"),
                 count(plan.coverage().partitions().size(), "partition")));
-    if (plan.objective().isPresent()) {
-      lines.addAll(ObjectiveText.curve(plan.forEachK()));
-      return lines;
-    }
     lines.add(
         CURVE_ROW.formatted(
             "k", "radius", "lower bound", "factor", "median distance", "greatest demand"));
@@ -259,15 +243,11 @@ public final class PlanSummaryText {
   }
 
   /// The plans for which a lower bound holds.
-  static String restrictions(Plan plan) {
+  private static String restrictions(Plan plan) {
     return (plan.question().siting() instanceof Siting.Among
             ? " among the candidates"
             : atDrops(plan))
-        + (plan.fixedSites() == 0 ? "" : " with the fixed depots")
-        + (plan.question().goal() instanceof Goal.LeastTotal goal
-                && Double.isFinite(goal.longestTrip())
-            ? " that keeps within " + bound(plan, goal.longestTrip())
-            : "");
+        + (plan.fixedSites() == 0 ? "" : " with the fixed depots");
   }
 
   private static String sites(Plan plan) {
@@ -300,7 +280,6 @@ public final class PlanSummaryText {
                       bound(plan, plan.question().radius()),
                       rows));
       case SCORE -> List.of();
-      case MEAN, COST -> ObjectiveText.lines(plan);
     };
   }
 
@@ -423,11 +402,11 @@ public final class PlanSummaryText {
     return length(Measure.of(plan), distance, RoundingMode.DOWN);
   }
 
-  static String length(Measure measure, double distance, RoundingMode mode) {
+  private static String length(Measure measure, double distance, RoundingMode mode) {
     return shorten(distance / measure.unitSize(distance), mode) + measure.suffix(distance);
   }
 
-  static String shorten(double value, RoundingMode mode) {
+  private static String shorten(double value, RoundingMode mode) {
     return Double.isFinite(value)
         ? BigDecimal.valueOf(value).round(new MathContext(DIGITS, mode)).toString()
         : "unknown";

@@ -27,8 +27,7 @@ final class BackupOptions {
   @Option(
       names = "--backup-key-file",
       paramLabel = "FILE",
-      description =
-          "Has the S3 store's ACCESS_KEY:SECRET_KEY (default: the AWS SDK's usual credentials).")
+      description = "Has the S3 store's ACCESS_KEY:SECRET_KEY.")
   private @Nullable Path keyFile;
 
   @Option(
@@ -73,6 +72,8 @@ final class BackupOptions {
             "--backup-store must be an absolute path, or a URL like https://HOST/BUCKET/PREFIX");
     if (!where.matches("https?://.+")) {
       throw malformed;
+    } else if (keyFile == null) {
+      throw new IllegalArgumentException("a --backup-store with a URL needs --backup-key-file");
     }
     try {
       return new S3Store(new URI(where), region, keyFile);

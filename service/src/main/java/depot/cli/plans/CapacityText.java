@@ -31,9 +31,6 @@ final class CapacityText {
                     PlanSummaryText.weight(Weights.decimal(figure)),
                     rule.unit() == Capacity.Unit.WEIGHT ? "" : " (%s)".formatted(rule.text()),
                     someOwn ? " that has none of its own" : ""));
-    if (rule.unit() == Capacity.Unit.PER_DAY) {
-      parts.add("an average, and --report gives each depot's busiest day");
-    }
     if (!plan.weighted().orElse(true)) {
       parts.add("it counts drops, as no weights were read");
     }

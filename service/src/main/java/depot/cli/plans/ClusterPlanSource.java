@@ -13,7 +13,6 @@ import depot.geometry.Space;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
-import depot.plan.Settings;
 import depot.plan.ShardId;
 import depot.plan.SiteCodes;
 import depot.plan.SiteColumns;
@@ -110,12 +109,6 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
     }
     pending.requireCurrent();
     return new Answer(new PlanOutcome.Issued(plan), shown);
-  }
-
-  @Override
-  public Answer answerFrom(BasePlanOption base, Question question, Consumer<Space> checkSpace)
-      throws IOException {
-    return answer(question.withSetting(Settings.BASE_PLAN, base.idIn(connection)), checkSpace);
   }
 
   private JsonNode density() {

@@ -6,34 +6,37 @@ import depot.cli.common.ExitCode;
 import depot.cli.common.FileOptions;
 import depot.cli.common.InputPaths;
 import depot.cli.common.Measure;
+import depot.cli.common.ParallelTasks;
 import depot.cli.common.PipeSpool;
-import depot.cli.common.PolygonFiles;
 import depot.cli.common.Terminal;
 import depot.cli.common.ThreadsOption;
-import depot.cli.plans.ReportOptions.Band;
-import depot.cli.plans.ServiceReport.Side;
+import depot.cli.plans.PlanComparison.Band;
+import depot.cli.plans.PlanComparison.Side;
 import depot.client.ClusterConnection;
+import depot.client.PartitionClient;
 import depot.files.DropFiles;
-import depot.files.PolygonReader;
+import depot.formats.DistanceLiteral;
 import depot.formats.OutputFile;
 import depot.formats.PlanFiles;
+import depot.formats.TimeLiteral;
 import depot.geometry.Drops;
-import depot.geometry.Space;
 import depot.plan.Assignment;
-import depot.plan.ByRoad;
 import depot.plan.Plan;
 import depot.plan.Scope;
-import depot.web.MapPage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
+import java.util.function.LongConsumer;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -42,7 +45,6 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import tools.jackson.databind.JsonNode;
 
 /// `depot compare`.
 @Command(
@@ -71,16 +73,20 @@ public final class CompareCommand implements Callable<Integer> {
   @ArgGroup(exclusive = false)
   private @Nullable ClusterOptions cluster;
 
-  @Mixin private ReportOptions reported;
+  @Option(
+      names = "--bands",
+      split = ",",
+      paramLabel = "LENGTH",
+      description =
+          "Give the share within each of these, such as 10km,25km, or 15min by road (default: about a quarter, half and all of the lesser radius).")
+  private List<String> bandTexts = List.of();
 
   @Option(
       names = "--out",
       paramLabel = "DIR",
-      description =
-          "Gets comparison.json, changes.csv, the report's tables as CSV, and map.html, which prints.")
+      description = "Gets comparison.json and changes.csv.")
   private @Nullable Path out;
 
-  @Mixin private PolygonFiles polygonFiles;
   @Mixin private RowOptions described;
   @Mixin private RoadOptions roads;
   @Mixin private FileOptions reading;
@@ -95,11 +101,7 @@ public final class CompareCommand implements Callable<Integer> {
       InputPaths.requireNotInputs(
           spec,
           "--out",
-          Stream.concat(
-                  Stream.of(PlanComparison.FIGURES, PlanComparison.CHANGES),
-                  ServiceReport.FILES.stream())
-              .map(out::resolve)
-              .toList());
+          List.of(out.resolve(PlanComparison.FIGURES), out.resolve(PlanComparison.CHANGES)));
       PlanOutput.requireWritableAncestor(out);
     }
     Plan first = PlanFiles.read(firstDirectory);
@@ -111,11 +113,8 @@ public final class CompareCommand implements Callable<Integer> {
     }
     Plan measuredAs = withRoads(Measure.of(second) == Measure.SECONDS ? second : first);
     List<Band> bands = bands(measuredAs, first, second);
-    var polygons =
-        new PolygonReader(() -> second.space() != Space.GEO, reading.polygons().planes());
-    var districts = new Districts(second.space(), reported.districts(polygonFiles, polygons));
-    var before = survey(firstDirectory, first, measuredAs, bands, districts);
-    var after = survey(secondDirectory, second, measuredAs, bands, districts);
+    var before = survey(firstDirectory, first, measuredAs, bands);
+    var after = survey(secondDirectory, second, measuredAs, bands);
     var ofSecond = new PlanRows(second, PlanRows.Use.TOTALS, described);
     BiConsumer<Integer, Drops> sink =
         (partition, rows) -> {
@@ -124,7 +123,10 @@ public final class CompareCommand implements Callable<Integer> {
                 "the drops are of space %s, but the plans are of space %s"
                     .formatted(rows.space(), second.space()));
           }
-          int[] inScope = ofSecond.included(partition, rows);
+          int[] inScope =
+              IntStream.range(0, rows.size())
+                  .filter(row -> ofSecond.includes(partition, rows, row))
+                  .toArray();
           before.add(rows, inScope);
           after.add(rows, inScope);
         };
@@ -135,23 +137,18 @@ public final class CompareCommand implements Callable<Integer> {
       } else {
         versions = readCluster(cluster, second, terminal, sink);
       }
-      var sides =
-          List.of(
-              new Side(firstDirectory.toString(), first, before.totals()),
-              new Side(secondDirectory.toString(), second, after.totals()));
-      if (sides.getLast().trips().drops() == 0) {
+      if (after.totals().drops() == 0) {
         throw new IllegalArgumentException(
             "there are no drops in the partitions, area and dates of " + secondDirectory);
       }
       deliver(
           new PlanComparison(
-              sides.getFirst(),
-              sides.getLast(),
+              new Side(firstDirectory.toString(), first, before.totals()),
+              new Side(secondDirectory.toString(), second, after.totals()),
               measuredAs,
               bands,
               SiteChange.between(first, second),
               versions),
-          new ServiceReport(sides, measuredAs, bands, districts),
           terminal);
       return ExitCode.DONE;
     }
@@ -166,8 +163,7 @@ public final class CompareCommand implements Callable<Integer> {
     return roads.attachTo(plan);
   }
 
-  private void deliver(PlanComparison comparison, ServiceReport report, Terminal terminal)
-      throws IOException {
+  private void deliver(PlanComparison comparison, Terminal terminal) throws IOException {
     comparison.lines().forEach(terminal::result);
     Scope scope = comparison.second().plan().question().scope();
     if (!scope.equals(comparison.first().plan().question().scope())) {
@@ -177,26 +173,10 @@ public final class CompareCommand implements Callable<Integer> {
     } else if (!scope.equals(Scope.EVERYTHING)) {
       terminal.result("These are only the drops in the plans' partitions, area and dates");
     }
-    report.tables().forEach(table -> table.firstLines().forEach(terminal::result));
     if (out != null) {
       Files.createDirectories(out);
       OutputFile.write(out.resolve(PlanComparison.CHANGES), comparison.changesCsv());
       OutputFile.write(out.resolve(PlanComparison.FIGURES), comparison.json());
-      if (PlanFiles.holdsPlan(out)) {
-        terminal.warn(
-            "%s holds a plan, so it gets no report or map of the comparison".formatted(out));
-      } else {
-        ServiceReport.removeFrom(out);
-        for (Map.Entry<String, byte[]> file : report.files().entrySet()) {
-          OutputFile.write(out.resolve(file.getKey()), file.getValue());
-        }
-        JsonNode tables =
-            ReportTable.toJson(
-                Stream.concat(Stream.of(comparison.table()), report.tables().stream()).toList());
-        OutputFile.write(
-            out.resolve(MapPage.FILE_NAME),
-            MapPage.ofComparison(comparison.second().plan(), comparison.first().plan(), tables));
-      }
       terminal.result("The comparison is in " + out);
     }
   }
@@ -207,7 +187,23 @@ public final class CompareCommand implements Callable<Integer> {
         Measure.of(first) == Measure.of(second)
             ? Math.min(first.radius(), second.radius())
             : measuredAs.radius();
-    return reported.bands(measuredAs.space(), measure, radius);
+    List<String> texts =
+        !bandTexts.isEmpty() || radius == 0
+            ? bandTexts
+            : DoubleStream.of(radius / 4, radius / 2, radius)
+                .mapToObj(measure::roundLiteral)
+                .distinct()
+                .toList();
+    return texts.stream()
+        .map(String::strip)
+        .map(text ->
+            new Band(
+                text,
+                measure == Measure.SECONDS
+                    ? TimeLiteral.seconds("a band", text)
+                    : DistanceLiteral.parse("a band", text).in(measuredAs.space())))
+        .sorted(Comparator.comparingDouble(Band::distance))
+        .toList();
   }
 
   private void readFiles(
@@ -225,29 +221,44 @@ public final class CompareCommand implements Callable<Integer> {
     }
   }
 
-  /// Returns the version at which each partition was read.
+  /// Returns the version at which each partition was read. An old plan's own may be gone.
   private SortedMap<Integer, Long> readCluster(
       ClusterOptions options, Plan second, Terminal terminal, BiConsumer<Integer, Drops> sink)
       throws IOException {
     reading.finishWithoutDrops(terminal);
+    var versions = new ConcurrentSkipListMap<Integer, Long>();
+    LongConsumer meter =
+        terminal.meter("Comparing", second.coverage().drops() + second.dropsLeftOut(), "drops");
     try (ClusterConnection connection = options.connect()) {
-      return new CurrentDrops(connection, threads.here(), terminal)
-          .read(second, Share.ALL, "Comparing", sink);
+      var client = new PartitionClient(connection);
+      List<Integer> all = IntStream.range(0, client.confirmedCounts().open()).boxed().toList();
+      Scope scope = second.question().scope();
+      scope.requireAmong(Set.copyOf(all));
+      ParallelTasks.forEach(
+          all.stream().filter(scope::includes).toList(),
+          threads.here(),
+          partition ->
+              versions.put(
+                  partition,
+                  client.exportCurrent(
+                      partition,
+                      page -> {
+                        sink.accept(partition, page.toDrops());
+                        meter.accept(page.drops());
+                      })));
     }
+    return versions;
   }
 
-  private TripSurvey survey(
-      Path directory, Plan plan, Plan measuredAs, List<Band> bands, Districts districts) {
-    if (plan.details(Assignment.class).isPresent()
-        && !plan.question()
-            .rules()
-            .find(ByRoad.class)
-            .equals(measuredAs.question().rules().find(ByRoad.class))) {
+  private TripSurvey survey(Path directory, Plan plan, Plan measuredAs, List<Band> bands) {
+    if (plan.details(Assignment.class).isPresent() && Measure.of(measuredAs) == Measure.SECONDS) {
       throw new IllegalArgumentException(
-          "%s assigns drops under a capacity, and those trips cannot be measured by road unless both plans are on the same roads. To compare its sites alone, score them with 'depot score --roads' first"
+          "%s assigns drops under a capacity, and those trips cannot be measured by road. To compare its sites alone, score them with 'depot score --roads' first"
               .formatted(directory));
     }
     return new TripSurvey(
-        plan, Assigner.measuredAs(plan, measuredAs, threads.here()), bands, districts);
+        plan,
+        Assigner.measuredAs(plan, measuredAs, threads.here()),
+        bands.stream().mapToDouble(Band::distance).toArray());
   }
 }

@@ -1,16 +1,13 @@
 package depot.cli.plans;
 
-import depot.cli.common.ObjectiveText;
 import depot.cli.common.PlanSummaryText;
-import depot.plan.Objective;
 import depot.plan.Plan;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 
-/// Draws the radius, or the mean or the cost, and the lower bound against k. The axis of k is
-/// logarithmic.
+/// Draws the radius and the lower bound against k. The axis of k is logarithmic.
 final class CurvePlot {
   private static final int LEFT = 60;
   private static final int WIDTH = 600;
@@ -36,48 +33,27 @@ final class CurvePlot {
         "<svg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 720 440' font-family='sans-serif' font-size='13' text-anchor='middle'>");
     add("<rect width='720' height='440' fill='white'/>");
     add(
-        "<text x='360' y='26' font-size='16'>The best possible %s lies between <tspan fill='%s'>the plan's</tspan> and <tspan fill='%s'>the lower bound</tspan></text>",
-        hasObjective() ? plans.getFirst().question().kind() : "radius",
-        RADIUS_COLOUR,
-        BOUND_COLOUR);
+        "<text x='360' y='26' font-size='16'>The best possible radius lies between <tspan fill='%s'>the plan's</tspan> and <tspan fill='%s'>the lower bound</tspan></text>",
+        RADIUS_COLOUR, BOUND_COLOUR);
     add(
         "<text x='360' y='46' fill='#666'>The points are proved. The lines between them are estimates.</text>");
     add("<path d='M%d %dh%d' stroke='#444'/>", LEFT, BOTTOM, WIDTH);
     add("<text x='%d' y='%d'>0</text>", LEFT - 14, BOTTOM + 4);
     add("<text x='360' y='%d'>sites</text>", BOTTOM + 44);
-    line(CurvePlot::value, RADIUS_COLOUR);
-    line(CurvePlot::bound, BOUND_COLOUR);
+    line(Plan::radius, RADIUS_COLOUR);
+    line(Plan::lowerBound, BOUND_COLOUR);
     for (Plan plan : plans) {
       add("<text x='%.1f' y='%d'>%,d</text>", x(plan), BOTTOM + 22, plan.k());
+      point(plan, plan.radius(), RADIUS_COLOUR, -12, PlanSummaryText.radius(plan, plan.radius()));
       point(
           plan,
-          value(plan),
-          RADIUS_COLOUR,
-          -12,
-          hasObjective() ? ObjectiveText.value(plan) : PlanSummaryText.radius(plan, plan.radius()));
-      point(
-          plan,
-          bound(plan),
+          plan.lowerBound(),
           BOUND_COLOUR,
           22,
-          hasObjective()
-              ? ObjectiveText.bound(plan)
-              : PlanSummaryText.bound(plan, plan.lowerBound()));
+          PlanSummaryText.bound(plan, plan.lowerBound()));
     }
     add("</svg>");
     return svg.toString();
-  }
-
-  private boolean hasObjective() {
-    return plans.getFirst().objective().isPresent();
-  }
-
-  private static double value(Plan plan) {
-    return plan.objective().map(Objective::value).orElse(plan.radius());
-  }
-
-  private static double bound(Plan plan) {
-    return plan.objective().map(Objective::lowerBound).orElse(plan.lowerBound());
   }
 
   private void line(ToDoubleFunction<Plan> length, String colour) {
@@ -102,7 +78,7 @@ final class CurvePlot {
   }
 
   private double y(double length) {
-    return BOTTOM - (length == 0 ? 0 : HEIGHT * (length / value(plans.getFirst())));
+    return BOTTOM - (length == 0 ? 0 : HEIGHT * (length / plans.getFirst().radius()));
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.

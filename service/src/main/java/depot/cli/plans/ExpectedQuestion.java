@@ -4,16 +4,12 @@ import depot.cli.common.FileOptions;
 import depot.cli.common.PlanSummaryText;
 import depot.formats.RuleJson;
 import depot.geometry.Points;
-import depot.plan.ByRoad;
 import depot.plan.Capacity;
 import depot.plan.DateWindow;
-import depot.plan.Goal;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
 import depot.plan.ServiceRules;
-import depot.plan.Setting;
-import depot.plan.Settings;
 import depot.plan.SiteColumns;
 import depot.plan.Siting;
 import java.io.IOException;
@@ -28,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -48,11 +43,6 @@ final class ExpectedQuestion {
 
   @Mixin private ServiceOptions service = new ServiceOptions();
 
-  @Mixin private CostOptions costs = new CostOptions();
-
-  @Mixin private SettingOptions settings = new SettingOptions(Setting::isPartOfSeries);
-
-  private Settings ownSettings = Settings.DEFAULT;
   private Scope ownScope = Scope.EVERYTHING;
   private @Nullable Siting ownSiting;
   private @Nullable Points ownFixed;
@@ -61,7 +51,6 @@ final class ExpectedQuestion {
 
   /// Call it first.
   void readFiles(FileOptions reading) {
-    ownSettings = settings.over(Settings.DEFAULT, reading);
     ownScope = service.scope().scope(reading.polygons());
     candidates = Optional.ofNullable(sites).flatMap(it -> QuestionFiles.candidates(it, reading));
     depots =
@@ -96,9 +85,6 @@ final class ExpectedQuestion {
         .rules()
         .find(Capacity.class)
         .ifPresent(stated -> compareCapacities(stated, asked, faults));
-    costs
-        .goal(List.of(Math.max(1, asked.k())))
-        .ifPresent(goal -> compareCosts(goal, asked, faults));
     Scope own = ownScope;
     if (!own.window().equals(DateWindow.ALL_TIME) && !mayHaveBecome(own.window(), plan)) {
       faults.add("the plan's window is %s, not %s".formatted(asked.scope().window(), own.window()));
@@ -109,49 +95,13 @@ final class ExpectedQuestion {
       compare("polygons", "--exclude", asked.scope().exclude(), own.exclude(), faults);
     }
     ServiceRules rules = service.rules(asked.rules());
-    // Checking a plan by road takes its map, so that alone says nothing of the other rules.
-    boolean isOnlyTheMap =
-        rules.all().size() == 1
-            && rules.find(ByRoad.class).filter(asked.rules().all()::contains).isPresent();
-    if (!isOnlyTheMap && !rules.equals(ServiceRules.DEFAULT) && !rules.equals(asked.rules())) {
+    if (!rules.equals(ServiceRules.DEFAULT) && !rules.equals(asked.rules())) {
       faults.add("the plan was not asked with exactly the rules " + RuleJson.text(rules));
-    }
-    for (Setting<?> setting : settings.taken()) {
-      if (settings.has(setting)
-          && !ownSettings.find(setting).equals(asked.settings().find(setting))) {
-        faults.add("the plan was not asked with this " + setting.option().orElseThrow());
-      }
     }
     if (service.limitsCandidatesUnlike(plan)) {
       faults.add("the plan does not state a limit on the depots at a candidate");
     }
     return faults;
-  }
-
-  private void compareCosts(Goal.LeastTotal own, Question asked, List<String> faults) {
-    if (own.kind() != asked.kind()) {
-      faults.add("the plan was not asked for the least " + own.kind());
-    } else if (own instanceof Goal.MinCost cost && asked.goal() instanceof Goal.MinCost stated) {
-      if (cost.depotCost() != stated.depotCost() || cost.kmCost() != stated.kmCost()) {
-        faults.add("the plan was not asked with this --depot-cost and --km-cost");
-      } else if (cost.depotCost() == 0
-          && candidates.isPresent()
-          && asked.siting() instanceof Siting.Among theirs) {
-        QuestionFiles.SiteTable table = candidates.get().withCostsFor(cost);
-        compare(
-            "costs",
-            "--sites",
-            withCosts(theirs.candidates(), stated.candidateCosts()),
-            withCosts(table.points(), cost.withColumn(table.columns()).candidateCosts()),
-            faults);
-      }
-    }
-  }
-
-  private static List<Map.Entry<Points, Double>> withCosts(Points places, List<Double> costs) {
-    return IntStream.range(0, costs.size())
-        .mapToObj(site -> Map.entry(places.select(site), costs.get(site)))
-        .toList();
   }
 
   private static SiteColumns capacitiesOf(Optional<QuestionFiles.SiteTable> table) {
@@ -232,12 +182,6 @@ final class ExpectedQuestion {
         && !asked.rules().equals(ServiceRules.DEFAULT)) {
       options.add("the options for " + RuleJson.text(asked.rules()));
     }
-    if (asked.kind() == Question.Kind.COST && costs.isEmpty()) {
-      options.add("--depot-cost, --km-cost");
-    }
-    settings.taken().stream()
-        .filter(setting -> asked.settings().has(setting) && !settings.has(setting))
-        .forEach(setting -> options.add(setting.option().orElseThrow()));
     return options;
   }
 

@@ -17,7 +17,6 @@ import depot.geometry.Drops;
 import depot.geometry.Space;
 import depot.plan.Capacity;
 import depot.plan.Plan;
-import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.plan.Scope;
 import depot.planner.LocalPlanner;
@@ -32,7 +31,6 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -40,7 +38,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /// Drops in files: each is a partition, or else a column assigns their rows to partitions.
 record FilePlanSource(DropFiles files, FileOptions reading, int threads, Terminal terminal)
@@ -49,17 +46,6 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
 
   @Override
   public Answer answer(Question question, Consumer<Space> checkSpace) throws IOException {
-    return answer(question, null, checkSpace);
-  }
-
-  @Override
-  public Answer answerFrom(BasePlanOption base, Question question, Consumer<Space> checkSpace)
-      throws IOException {
-    return answer(question, base.read(), checkSpace);
-  }
-
-  private Answer answer(Question question, @Nullable Plan base, Consumer<Space> checkSpace)
-      throws IOException {
     Scope scope = question.scope();
     var asked = Set.copyOf(scope.only());
     var accumulators = new ConcurrentSkipListMap<Integer, SegmentAccumulator>();
@@ -88,7 +74,7 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
       warnOfUnreadWeights();
     }
     scope.requireAmong(accumulators.keySet());
-    return plan(question.askedOn(reading.today()), base, space, accumulators);
+    return plan(question.askedOn(reading.today()), space, accumulators);
   }
 
   private void warnOfUnreadWeights() {
@@ -108,7 +94,7 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
   }
 
   /// The other files need not be read.
-  DropFiles within(Scope scope) {
+  private DropFiles within(Scope scope) {
     var wanted = Set.copyOf(scope.only());
     return hasPartitionColumn() || Collections.disjoint(files.partitions(), wanted)
         ? files
@@ -116,10 +102,7 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
   }
 
   private Answer plan(
-      Question question,
-      @Nullable Plan base,
-      Space space,
-      Map<Integer, SegmentAccumulator> accumulators) {
+      Question question, Space space, Map<Integer, SegmentAccumulator> accumulators) {
     if (space == Space.GEO) {
       Gazetteer.load();
     }
@@ -131,15 +114,15 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
                       .toList())
               .join();
       requireDrops(snapshots);
-      var planner = new LocalPlanner(space, snapshots);
-      Consumer<PlanProgress> progress =
-          best ->
-              terminal.progress(
-                  PlanSummaryText.of(Measure.of(space, question), best, best.seconds()));
       PlanOutcome outcome =
-          base == null
-              ? planner.answer(question, null, progress)
-              : planner.answerFrom(base, question, progress, OptionalLong.empty());
+          new LocalPlanner(space, snapshots)
+              .answer(
+                  question,
+                  null,
+                  progress ->
+                      terminal.progress(
+                          PlanSummaryText.of(
+                              Measure.of(space, question), progress, progress.seconds())));
       var drops = new LocalDropSource(space, snapshots, pool);
       return new Answer(
           outcome instanceof PlanOutcome.Issued(Plan plan)

@@ -8,9 +8,7 @@ import depot.cli.common.Terminal;
 import depot.cli.common.ThreadsOption;
 import depot.cli.plans.QuestionFiles.SiteTable;
 import depot.formats.PlanFiles;
-import depot.plan.Goal;
 import depot.plan.Question;
-import depot.plan.Settings;
 import depot.plan.SiteColumns;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -58,8 +56,7 @@ public final class PlanCommand implements Callable<Integer> {
   @Option(
       names = "--radius",
       paramLabel = "LENGTH",
-      description =
-          "In place of -k: the fewest sites that reach this, such as 30km, 500m or 12mi. With --minimise or --depot-cost: the longest trip allowed.")
+      description = "In place of -k: the fewest sites that reach this, such as 30km, 500m or 12mi.")
   private @Nullable String radius;
 
   @Option(
@@ -78,6 +75,21 @@ public final class PlanCommand implements Callable<Integer> {
   private Path out;
 
   @Option(
+      names = "--seconds",
+      description =
+          "The time limit, after any files are read; 0 for the first plan within a factor of 2+epsilon (default: 10).")
+  private double seconds = Question.DEFAULT_SECONDS;
+
+  @Option(names = "--factor", description = "Stop as soon as this factor is proved.")
+  private double factor = 1;
+
+  @Option(
+      names = "--epsilon",
+      description =
+          "Every plan is within a factor of 2+epsilon of the best (default: ${DEFAULT-VALUE}).")
+  private double epsilon = Question.DEFAULT_EPSILON;
+
+  @Option(
       names = "--sites",
       paramLabel = "anywhere|drops|FILE",
       description = {
@@ -86,20 +98,50 @@ public final class PlanCommand implements Callable<Integer> {
       })
   private String sites = "anywhere";
 
-  @Mixin private CostOptions costs;
-
-  @Mixin private SettingOptions settings = new SettingOptions(_ -> true);
-
-  @Option(
-      names = "--base-plan",
-      paramLabel = "ID|DIR",
-      description =
-          "Start from this plan of another question, and move few of its sites, which keep their ids (default: on a cluster, the question's own last plan, or else the schedule's).")
-  private @Nullable String basePlan;
-
   @Mixin private ServiceOptions service;
 
-  @Mixin private ReportOptions reported;
+  // Gains a plan while some partitions are unavailable; how often that helps was not measured. Off,
+  // because such a plan ignores their drops. Turn it on when a plan for the rest is better than
+  // none. See journal/bugs/healthy-partitions-named-as-missing.md.
+  @Option(
+      names = "--allow-partial",
+      description = "Accept a plan that lists the partitions it could not reach; exit code 3.")
+  private boolean allowPartial;
+
+  // Gains a search that owes nothing to earlier plans: ten fresh seconds ended 0.3 to 0.6% below
+  // one warm second. Off, because the sites then move and get new ids. Turn it on to compare runs,
+  // or when the earlier plan cannot be read. See journal/decisions/warm-plans.md.
+  @Option(names = "--fresh", description = "Do not start from any of the cluster's earlier plans.")
+  private boolean fresh;
+
+  @Option(
+      names = "--from",
+      paramLabel = "DIR",
+      description = "Start from the sites of this plan, or of a file in any format of drops.")
+  private @Nullable Path from;
+
+  @Option(
+      names = "--max-moved",
+      paramLabel = "N",
+      description =
+          "Move at most N sites by over a tenth of the radius, from those of --from or of the cluster's last plan. If the guaranteed factor needs more, there is no plan.")
+  private int maxMoved = Question.MAX_SITES;
+
+  // Gains the classic algorithm, with one exchange and no audit. No gain in time was found: on 100
+  // million drops it took 0.54 s against 0.10. Off, because its radius is only a bound, and it
+  // refused uniform data at the default epsilon. Turn it on to compare with the literature. See
+  // journal/decisions/rounds.md.
+  @Option(
+      names = "--one-round",
+      description =
+          "Use only the merged coreset, with no audit; the radius is then only an upper bound.")
+  private boolean oneRound;
+
+  @Option(
+      names = "--name",
+      description =
+          "A cluster keeps named plans until they are deleted. Its schedule's name is reserved.")
+  private @Nullable String name;
 
   @Mixin private FileOptions reading;
 
@@ -108,9 +150,7 @@ public final class PlanCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     List<Integer> ks = kLists.stream().flatMap(PlanCommand::valuesOfK).toList();
-    boolean onlyCloses =
-        costs.isEmpty() && ks.isEmpty() && radius == null && settings.has(Settings.CLOSE);
-    if (costs.isEmpty() && ks.isEmpty() == (radius == null) && !onlyCloses) {
+    if (ks.isEmpty() == (radius == null)) {
       throw new IllegalArgumentException("give either -k=K or --radius=LENGTH");
     }
     if (ks.contains(0)) {
@@ -118,62 +158,49 @@ public final class PlanCommand implements Callable<Integer> {
           "k must be from 1 to %s, not 0; 'depot score' adds no sites"
               .formatted(Question.MAX_SITES));
     }
+    if (maxMoved < Question.MAX_SITES && from == null && cluster == null) {
+      throw new IllegalArgumentException("over files, --max-moved needs --from=DIR");
+    }
     Question goal =
-        costs
-            .goal(ks)
-            .<Goal>map(it -> radius == null ? it : it.within(service.length("radius", radius)))
-            .map(Question::of)
-            .orElseGet(() ->
-                radius == null
-                    ? Question.sites(onlyCloses ? List.of(1) : ks)
-                    : Question.fewestSites(service.length("radius", radius)));
+        radius == null
+            ? Question.sites(ks)
+            : Question.fewestSites(service.length("radius", radius));
     reading.readFor(files, cluster);
     Optional<SiteTable> candidates = QuestionFiles.candidates(sites, reading);
     Optional<SiteTable> depots = Optional.ofNullable(fixed).map(this::readSites);
-    Settings given = settings.over(goal.settings(), reading);
-    Optional<BasePlanOption> base = Optional.ofNullable(basePlan).map(BasePlanOption::new);
-    if (cluster == null && base.isEmpty()) {
-      requireNoStartNeeded(given);
-    }
+    Optional<SiteTable> start =
+        Optional.ofNullable(from)
+            .map(path -> QuestionFiles.start(path, Question.MAX_SITES, reading));
     Question general =
-        goal.withSiting(QuestionFiles.siting(sites, candidates))
-            .withFixed(depots.map(SiteTable::points).orElse(null))
-            .withSettings(given)
+        goal.withSeconds(seconds)
+            .withFactor(factor)
+            .withEpsilon(epsilon)
+            .withSiting(QuestionFiles.siting(sites, candidates))
+            .withAllowPartial(allowPartial)
+            .withFresh(fresh)
+            .withOneRound(oneRound)
             .withThreads(threads.asked())
+            .withName(name)
+            .withFixed(depots.map(SiteTable::points).orElse(null))
+            .withFrom(start.map(SiteTable::points).orElse(null))
             .withColumns(
                 new SiteColumns.Given(
                     service.columnsOf(depots),
-                    service.columnsOf(candidates.map(it -> it.withCostsFor(goal.goal()))),
-                    service.columnsOf(settings.table(Settings.FROM))));
-    Question ruled = service.applyTo(general, reading.polygons());
-    Question question = onlyCloses ? ruled.withK(0) : ruled;
-    base.ifPresent(_ -> question.requireBaseAllowed());
+                    service.columnsOf(candidates),
+                    service.columnsOf(start)))
+            .withMaxMoved(maxMoved);
+    Question question = service.applyTo(general, reading.polygons());
     List<Path> directories =
         PlanOutput.directories(out, question.forEachK().stream().map(Question::k).toList());
     PlanOutput.requireWritable(spec, out, directories);
     PlanFiles.requireRoomFor(question, out);
     try (Terminal terminal = Terminal.of(spec);
-        var pass = new ReportPass(reported, service, reading, question, cluster);
-        PlanSource source = pass.source(files, threads.here(), terminal)) {
-      PlanSource.Answer answer =
-          base.isPresent()
-              ? source.answerFrom(base.get(), question, pass::requireIn)
-              : source.answer(question, pass::requireIn);
-      ServiceReport report = pass.reportOn(answer, out.toString(), source, threads.here());
-      int exitCode = PlanOutput.deliver(answer, report, out, terminal);
+        PlanSource source = PlanSource.of(files, reading, cluster, threads.here(), terminal)) {
+      int exitCode = PlanOutput.deliver(source.answer(question, service::requireIn), out, terminal);
       for (Path directory : directories) {
         reading.saveColumns(files, directory);
       }
       return exitCode;
-    }
-  }
-
-  private static void requireNoStartNeeded(Settings given) {
-    if (given.has(Settings.CLOSE)) {
-      throw new IllegalArgumentException("over files, --close needs --base-plan=DIR");
-    } else if (given.has(Settings.MAX_MOVED) && !given.has(Settings.FROM)) {
-      throw new IllegalArgumentException(
-          "over files, --max-moved needs --from=DIR or --base-plan=DIR");
     }
   }
 

@@ -1,14 +1,9 @@
 package depot.cli.plans;
 
-import static depot.cli.plans.ServiceReport.weight;
-
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import depot.cli.common.Measure;
-import depot.cli.common.ObjectiveText;
 import depot.cli.common.PlanSummaryText;
-import depot.cli.plans.ReportOptions.Band;
-import depot.cli.plans.ServiceReport.Side;
 import depot.formats.FormulaGuard;
 import depot.formats.Gazetteer;
 import depot.geometry.Space;
@@ -25,10 +20,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -48,34 +43,33 @@ record PlanComparison(
   static final String FIGURES = "comparison.json";
   static final String CHANGES = "changes.csv";
 
-  ReportTable table() {
+  record Side(String directory, Plan plan, TripTotals trips) {
+    boolean hasAssignment() {
+      return plan.details(Assignment.class).isPresent();
+    }
+  }
+
+  /// @param text as it was given
+  record Band(String text, double distance) {}
+
+  List<String> lines() {
     var rows = new ArrayList<List<String>>();
-    rows.add(List.of("", first.name(), second.name(), "Change"));
+    rows.add(List.of("", first.directory, second.directory, "Change"));
     rows.add(
-        row(
-            "Depots",
-            it -> it.plan().sites().size(),
-            it -> "%,d".formatted(it.plan().sites().size())));
-    rows.add(distanceRow("Longest trip", TripSums::longest));
-    rows.add(distanceRow("Mean trip", TripSums::meanDistance));
+        row("Depots", it -> it.plan.sites().size(), it -> "%,d".formatted(it.plan.sites().size())));
+    rows.add(distanceRow("Longest trip", TripTotals::longest));
+    rows.add(distanceRow("Mean trip", TripTotals::meanDistance));
     rows.add(
         row(
             Measure.of(measuredAs) == Measure.SECONDS ? "Total time" : "Total distance",
-            it -> it.all().totalDistance(),
-            it -> PlanSummaryText.total(measuredAs, it.all().totalDistance())));
-    rates()
-        .ifPresent(rates ->
-            rows.add(
-                row(
-                    "Cost",
-                    rates::costOf,
-                    it -> ObjectiveText.cost(rates.costOf(it), RoundingMode.HALF_EVEN))));
+            it -> it.trips.totalDistance(),
+            it -> PlanSummaryText.total(measuredAs, it.trips.totalDistance())));
     for (int band = 0; band < bands.size(); band++) {
-      BigDecimal before = first.all().percentWithin(band);
-      BigDecimal after = second.all().percentWithin(band);
+      BigDecimal before = percentWithin(first, band);
+      BigDecimal after = percentWithin(second, band);
       rows.add(
           List.of(
-              "Within " + bands.get(band).text(),
+              "Within " + bands.get(band).text,
               before + "%",
               after + "%",
               "%+.2f points".formatted(after.subtract(before))));
@@ -83,55 +77,46 @@ record PlanComparison(
     rows.add(
         row(
             "Greatest demand",
-            it -> (double) it.trips().greatestDemand(),
-            it -> weight(it.trips().greatestDemand())));
-    if (someAreUnreached()) {
+            it -> (double) it.trips.greatestDemand(),
+            it -> weight(it.trips.greatestDemand())));
+    boolean someAreUnreached = first.trips.unservedWeight() + second.trips.unservedWeight() > 0;
+    if (someAreUnreached) {
       rows.add(
           row(
               isByRoad() ? "Not reached by road" : "Given no depot",
-              it -> (double) it.all().unservedWeight(),
-              it -> weight(it.all().unservedWeight())));
+              it -> (double) it.trips.unservedWeight(),
+              it -> weight(it.trips.unservedWeight())));
     }
-    long drops = second.trips().drops();
-    long weight = second.all().weight();
-    return new ReportTable(
-        "On the same %s%s, %s"
+    TripTotals all = second.trips;
+    var lines = new ArrayList<String>();
+    lines.add(
+        "On the same %s%s, %s:"
             .formatted(
-                PlanSummaryText.count(drops, "drop"),
-                weight == drops * Weights.UNIT ? "" : ", by their weight of " + weight(weight),
-                hasAssignment(first) || hasAssignment(second)
+                PlanSummaryText.count(all.drops(), "drop"),
+                all.weight() == all.drops() * Weights.UNIT
+                    ? ""
+                    : ", by their weight of " + weight(all.weight()),
+                first.hasAssignment() || second.hasAssignment()
                     ? "each at its nearest depot, or under a capacity where the plan's assignment sends it"
                     : "each at its nearest depot%s, whatever a plan's cover"
-                        .formatted(isByRoad() ? " by road" : "")),
-        rows);
-  }
-
-  private Optional<CostRates> rates() {
-    return isByRoad() ? Optional.empty() : CostRates.forBoth(first.plan(), second.plan());
-  }
-
-  private boolean someAreUnreached() {
-    return first.all().unservedWeight() + second.all().unservedWeight() > 0;
-  }
-
-  List<String> lines() {
-    var lines = new ArrayList<>(table().lines());
-    if (someAreUnreached()) {
+                        .formatted(isByRoad() ? " by road" : "")));
+    lines.addAll(aligned(rows));
+    if (someAreUnreached) {
       lines.add(
           "Each plan's longest and mean trips and the total leave out what it does not reach, so one that reaches more may seem worse. The shares are of all the drops");
     }
     for (Side side : List.of(first, second)) {
-      if (side.trips().unplannedWeight() > 0) {
+      if (side.trips.unplannedWeight() > 0) {
         lines.add(
             "The assignment of %s has no room for a weight of %s, so its depots may be over their capacities"
-                .formatted(side.name(), weight(side.trips().unplannedWeight())));
+                .formatted(side.directory, weight(side.trips.unplannedWeight())));
       }
     }
     lines.add(
         "%s moved by over %s, %,d stayed, %,d opened and %,d closed"
             .formatted(
                 PlanSummaryText.count(count(SiteChange.Kind.MOVED), "depot"),
-                PlanSummaryText.radius(space(), SiteChange.threshold(first.plan(), second.plan())),
+                PlanSummaryText.radius(space(), SiteChange.threshold(first.plan, second.plan)),
                 count(SiteChange.Kind.STAYED),
                 count(SiteChange.Kind.OPENED),
                 count(SiteChange.Kind.CLOSED)));
@@ -142,36 +127,34 @@ record PlanComparison(
     ObjectNode all = JsonMapper.shared().createObjectNode();
     all.put("space", space().toString())
         .put("byRoad", isByRoad())
-        .put("drops", second.trips().drops())
-        .put("weight", Weights.decimal(second.all().weight()));
+        .put("drops", second.trips.drops())
+        .put("weight", Weights.decimal(second.trips.weight()));
     for (Side side : List.of(first, second)) {
-      TripSums trips = side.all();
+      TripTotals trips = side.trips;
       ObjectNode one =
           all.withArray("plans")
               .addObject()
-              .put("directory", side.name())
-              .put("id", side.plan().id())
-              .put("sites", side.plan().sites().size())
+              .put("directory", side.directory)
+              .put("id", side.plan.id())
+              .put("sites", side.plan.sites().size())
               .put("longestDistance", trips.longest())
               .put("meanDistance", trips.meanDistance())
               .put("totalDistance", trips.totalDistance())
-              .put("greatestDemand", Weights.decimal(side.trips().greatestDemand()))
+              .put("greatestDemand", Weights.decimal(trips.greatestDemand()))
               .put("unserved", Weights.decimal(trips.unservedWeight()));
-      rates().ifPresent(rates -> one.put("cost", rates.costOf(side)));
-      if (hasAssignment(side)) {
-        one.put("unplanned", Weights.decimal(side.trips().unplannedWeight()));
+      if (side.hasAssignment()) {
+        one.put("unplanned", Weights.decimal(trips.unplannedWeight()));
       }
       for (int band = 0; band < bands.size(); band++) {
         one.withArray("within")
             .addObject()
-            .put("distance", bands.get(band).distance())
+            .put("distance", bands.get(band).distance)
             .put("weight", Weights.decimal(trips.weightWithin(band)))
-            .put("share", trips.shareWithin(band));
+            .put("share", (double) trips.weightWithin(band) / (double) trips.weight());
       }
     }
     ObjectNode counts =
-        all.putObject("changes")
-            .put("threshold", SiteChange.threshold(first.plan(), second.plan()));
+        all.putObject("changes").put("threshold", SiteChange.threshold(first.plan, second.plan));
     for (SiteChange.Kind kind : SiteChange.Kind.values()) {
       counts.put(kind.toString(), count(kind));
     }
@@ -218,23 +201,23 @@ record PlanComparison(
   }
 
   private List<String> fields(Side side, int site) {
-    SiteLabel label = side.plan().labels().get(site);
+    SiteLabel label = side.plan.labels().get(site);
     var fields =
         new ArrayList<>(
             List.of(
                 Long.toString(label.id()),
                 label.code(),
                 label.columns().getOrDefault("name", ""),
-                Weights.decimal(side.trips().ofSite(site).weight()).toPlainString()));
-    Arrays.stream(side.plan().sites().at(site)).forEach(at -> fields.add(Double.toString(at)));
+                Weights.decimal(side.trips.demand(site)).toPlainString()));
+    Arrays.stream(side.plan.sites().at(site)).forEach(at -> fields.add(Double.toString(at)));
     if (space() == Space.GEO) {
-      fields.add(Gazetteer.nearest(side.plan().sites(), site).name());
+      fields.add(Gazetteer.nearest(side.plan.sites(), site).name());
     }
     return fields;
   }
 
   private Space space() {
-    return second.plan().space();
+    return second.plan.space();
   }
 
   private boolean isByRoad() {
@@ -245,11 +228,11 @@ record PlanComparison(
     return changes.stream().filter(change -> change.kind() == kind).count();
   }
 
-  private List<String> distanceRow(String name, ToDoubleFunction<TripSums> distance) {
+  private List<String> distanceRow(String name, ToDoubleFunction<TripTotals> distance) {
     return row(
         name,
-        it -> distance.applyAsDouble(it.all()),
-        it -> PlanSummaryText.radius(measuredAs, distance.applyAsDouble(it.all())));
+        it -> distance.applyAsDouble(it.trips),
+        it -> PlanSummaryText.radius(measuredAs, distance.applyAsDouble(it.trips)));
   }
 
   private List<String> row(String name, ToDoubleFunction<Side> value, Function<Side, String> text) {
@@ -258,7 +241,23 @@ record PlanComparison(
     return List.of(name, text.apply(first), text.apply(second), change);
   }
 
-  private static boolean hasAssignment(Side side) {
-    return side.plan().details(Assignment.class).isPresent();
+  /// Rounded down, so that 100% means all.
+  private static BigDecimal percentWithin(Side side, int band) {
+    return BigDecimal.valueOf(side.trips.weightWithin(band))
+        .movePointRight(2)
+        .divide(BigDecimal.valueOf(side.trips.weight()), 2, RoundingMode.DOWN);
+  }
+
+  private static String weight(long thousandths) {
+    return PlanSummaryText.weight(Weights.decimal(thousandths));
+  }
+
+  private static List<String> aligned(List<List<String>> rows) {
+    String format =
+        Stream.of(0, 1, 2, 3)
+            .map(column ->
+                rows.stream().mapToInt(row -> row.get(column).length()).max().orElseThrow() + "s")
+            .collect(Collectors.joining("   %", "  %-", ""));
+    return rows.stream().map(row -> format.formatted(row.toArray())).toList();
   }
 }

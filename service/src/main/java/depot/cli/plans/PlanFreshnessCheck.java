@@ -13,7 +13,6 @@ import depot.formats.AssignmentCsv;
 import depot.formats.CertificateCsv;
 import depot.formats.PlanFiles;
 import depot.formats.PlanJson;
-import depot.formats.PriceFile;
 import depot.load.LoadManifest;
 import depot.plan.Coverage;
 import depot.plan.OpenLoad;
@@ -163,9 +162,6 @@ record PlanFreshnessCheck(List<String> faults, List<String> notes, boolean isArc
     if (!Arrays.equals(
         AssignmentCsv.write(plan).orElse(null), AssignmentCsv.write(archived).orElse(null))) {
       different.add(PlanFiles.ASSIGNMENT);
-    }
-    if (!Arrays.equals(PriceFile.of(plan).orElse(null), PriceFile.of(archived).orElse(null))) {
-      different.add(PlanFiles.PRICES);
     }
     return different;
   }

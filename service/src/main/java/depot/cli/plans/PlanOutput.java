@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -33,16 +32,6 @@ public final class PlanOutput {
   ///
   /// @return the exit code
   public static int deliver(PlanSource.Answer answer, @Nullable Path out, Terminal terminal)
-      throws IOException {
-    return deliver(answer, null, out, terminal);
-  }
-
-  /// The same, with any report on it.
-  static int deliver(
-      PlanSource.Answer answer,
-      @Nullable ServiceReport report,
-      @Nullable Path out,
-      Terminal terminal)
       throws IOException {
     Plan plan =
         switch (answer.outcome()) {
@@ -58,20 +47,14 @@ public final class PlanOutput {
       String prefix = curve ? "k = %s:".formatted(one.k()) : "";
       ServiceOptions.describe(one).forEach(line -> lines.add(prefix + line));
     }
-    List<ReportTable> tables = report == null ? List.of() : report.tables();
-    tables.forEach(table -> lines.addAll(table.firstLines()));
     if (out != null) {
       List<Plan> plans = plan.forEachK();
       List<Path> directories = directories(out, plans.stream().map(Plan::k).toList());
       try (var _ = OutputLock.take(out)) {
-        ServiceReport.removeFrom(out);
         removeEarlier(out, directories);
         for (int i = 0; i < plans.size(); i++) {
-          var more = new HashMap<String, byte[]>(report == null ? Map.of() : report.files());
-          more.put(
-              MapPage.FILE_NAME,
-              MapPage.standalone(plans.get(i), answer.density(), ReportTable.toJson(tables)));
-          PlanFiles.write(plans.get(i), more, directories.get(i));
+          byte[] map = MapPage.standalone(plans.get(i), answer.density());
+          PlanFiles.write(plans.get(i), Map.of(MapPage.FILE_NAME, map), directories.get(i));
         }
         if (curve) {
           OutputFile.write(out.resolve(PlanFiles.CURVE), SiteFormats.curve(plan));
@@ -106,7 +89,7 @@ public final class PlanOutput {
   /// Only `curve.csv` says which subdirectories are a curve's, and not the user's own plans.
   private static List<Path> earlierFiles(Path out, List<Path> kept) throws IOException {
     Path curve = out.resolve(PlanFiles.CURVE);
-    boolean hasCurve = SiteFormats.isCurveHeader(DropFile.of(curve).firstLine());
+    boolean hasCurve = DropFile.of(curve).firstLine().equals(SiteFormats.CURVE_HEADER);
     var directories = new ArrayList<>(List.of(out));
     if (hasCurve) {
       Files.readAllLines(curve, ISO_8859_1).stream()
@@ -139,7 +122,6 @@ public final class PlanOutput {
   static void requireWritable(CommandSpec command, Path out, List<Path> directories)
       throws IOException {
     var changed = new ArrayList<>(List.of(out));
-    ServiceReport.FILES.forEach(name -> changed.add(out.resolve(name)));
     for (Path directory : directories) {
       changed.add(directory);
       changed.addAll(PlanFiles.reservedIn(directory));

@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /// Rows that a plan may never have seen, read by the rules that made it. Rows that lack the
@@ -146,11 +145,6 @@ final class PlanRows {
             "the plan covers only some partitions, and this file is not named for one, as 17.csv is; rename it, or give --partition-column");
       }
     }
-  }
-
-  /// The rows that the plan's question is about.
-  int[] included(int partition, Drops rows) {
-    return IntStream.range(0, rows.size()).filter(row -> includes(partition, rows, row)).toArray();
   }
 
   /// Whether the plan's question is about a row.

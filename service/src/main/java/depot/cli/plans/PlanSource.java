@@ -42,10 +42,6 @@ sealed interface PlanSource extends AutoCloseable permits FilePlanSource, Cluste
   /// @param checkSpace receives the drops' space as soon as it is known, and may throw
   Answer answer(Question question, Consumer<Space> checkSpace) throws IOException;
 
-  /// The same for a what-if that names its base plan.
-  Answer answerFrom(BasePlanOption base, Question question, Consumer<Space> checkSpace)
-      throws IOException;
-
   /// Passes on a share of the drops that a plan should cover, with their partitions, from many
   /// threads.
   ///

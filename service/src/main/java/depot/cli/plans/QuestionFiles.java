@@ -12,7 +12,6 @@ import depot.formats.SiteFormats;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Capacity;
-import depot.plan.Goal;
 import depot.plan.SiteCodes;
 import depot.plan.SiteColumns;
 import depot.plan.Siting;
@@ -52,28 +51,12 @@ final class QuestionFiles {
       return withCapacities(layout::portableWeight);
     }
 
-    /// With the costs read as the file's weights would be, if the goal takes them from here.
-    SiteTable withCostsFor(Goal goal) {
-      if (!(goal instanceof Goal.MinCost cost) || cost.depotCost() > 0) {
-        return this;
-      }
-      try {
-        return new SiteTable(
-            points, rewritten(Goal.MinCost.COLUMN, layout::plainWeight), file, layout);
-      } catch (NumberFormatException e) {
-        throw new IllegalArgumentException(
-            "%s: in the column 'cost', %s".formatted(file, e.getMessage()), e);
-      }
-    }
-
     private SiteColumns withCapacities(UnaryOperator<String> rewrite) {
-      return rewritten(Capacity.COLUMN, rewrite);
-    }
-
-    private SiteColumns rewritten(String column, UnaryOperator<String> rewrite) {
       var rewritten = new LinkedHashMap<>(columns.valuesByName());
       rewritten.replaceAll((name, values) ->
-          name.strip().equalsIgnoreCase(column) ? values.stream().map(rewrite).toList() : values);
+          name.strip().equalsIgnoreCase(Capacity.COLUMN)
+              ? values.stream().map(rewrite).toList()
+              : values);
       return new SiteColumns(rewritten);
     }
   }

@@ -37,10 +37,6 @@ final class ScopeOptions {
 
   @Mixin private WindowOptions window = new WindowOptions();
 
-  PolygonFiles polygonFiles() {
-    return polygons;
-  }
-
   /// Whether no partitions and no polygons are given.
   boolean isEmpty() {
     return only.isEmpty() && within.isEmpty() && exclude.isEmpty();

@@ -5,7 +5,6 @@ import depot.cli.common.FileOptions;
 import depot.cli.common.Terminal;
 import depot.cli.common.ThreadsOption;
 import depot.plan.Question;
-import depot.plan.Setting;
 import depot.plan.SiteColumns;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,11 +50,23 @@ public final class ScoreCommand implements Callable<Integer> {
           "The directory for the same files as 'depot plan' writes, which 'depot verify' can check.")
   private @Nullable Path out;
 
-  @Mixin private ReportOptions reported;
-
   @Mixin private ServiceOptions service;
 
-  @Mixin private SettingOptions settings = new SettingOptions(Setting::isForScores);
+  @Option(
+      names = "--seconds",
+      description = "More time before it is refused as too slow; it never waits (default: 0).")
+  private double seconds;
+
+  // Gains a score while some partitions are unavailable; how often that helps was not measured.
+  // Off, because the radius then ignores their drops. Turn it on when a score for the rest is
+  // better than none. See journal/bugs/healthy-partitions-named-as-missing.md.
+  @Option(
+      names = "--allow-partial",
+      description = "Accept a score that lists the partitions it could not reach; exit code 3.")
+  private boolean allowPartial;
+
+  @Option(names = "--name", description = "A cluster keeps named scores until they are deleted.")
+  private @Nullable String name;
 
   @Mixin private FileOptions reading;
 
@@ -65,24 +76,22 @@ public final class ScoreCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     reading.readFor(files, cluster);
     QuestionFiles.SiteTable depots = QuestionFiles.sites(sites, Question.MAX_SITES, reading);
-    Question score = Question.score(depots.points());
     Question general =
-        score
+        Question.score(depots.points())
             .withColumns(
                 new SiteColumns.Given(
                     service.columnsOf(Optional.of(depots)), SiteColumns.NONE, SiteColumns.NONE))
-            .withSettings(settings.over(score.settings(), reading))
-            .withThreads(threads.asked());
+            .withSeconds(seconds)
+            .withAllowPartial(allowPartial)
+            .withThreads(threads.asked())
+            .withName(name);
     Question question = service.applyTo(general, reading.polygons());
     if (out != null) {
       PlanOutput.requireWritable(spec, out);
     }
     try (Terminal terminal = Terminal.of(spec);
-        var pass = new ReportPass(reported, service, reading, question, cluster);
-        PlanSource source = pass.source(files, threads.here(), terminal)) {
-      PlanSource.Answer answer = source.answer(question, pass::requireIn);
-      ServiceReport report = pass.reportOn(answer, sites.toString(), source, threads.here());
-      int exitCode = PlanOutput.deliver(answer, report, out, terminal);
+        PlanSource source = PlanSource.of(files, reading, cluster, threads.here(), terminal)) {
+      int exitCode = PlanOutput.deliver(source.answer(question, service::requireIn), out, terminal);
       if (out != null) {
         reading.saveColumns(files, out);
       }

@@ -31,8 +31,7 @@ final class ServiceOptions {
   @Option(
       names = "--shorten-trips",
       paramLabel = "SHARE",
-      description =
-          "Give up this much of the radius, such as 5%%, for a lower mean distance. With --radius, add this share of sites.")
+      description = "Give up this much of the radius, such as 5%%, for a lower mean distance.")
   private @Nullable String shortenTrips;
 
   @Option(
@@ -75,10 +74,8 @@ final class ServiceOptions {
             case PartialCover partial -> CoverText.of(partial, plan);
             case ShorterTrips trips ->
                 List.of(
-                    "  trips        may take up to %s more %s"
-                        .formatted(
-                            percent(trips.share()),
-                            plan.question().kind() == Question.Kind.FEWEST ? "sites" : "radius"));
+                    "  trips        may take up to %s more radius"
+                        .formatted(percent(trips.share())));
           });
     }
     return lines;

@@ -3,7 +3,6 @@ package depot.cli.plans;
 import depot.cli.common.ClusterOptions;
 import depot.cli.common.ExitCode;
 import depot.cli.common.FileOptions;
-import depot.cli.common.ObjectiveText;
 import depot.cli.common.PipeSpool;
 import depot.cli.common.PlanSummaryText;
 import depot.cli.common.Terminal;
@@ -13,7 +12,6 @@ import depot.formats.BadInputException;
 import depot.formats.PlanFiles;
 import depot.formats.PlanJson;
 import depot.plan.Plan;
-import depot.plan.Settings;
 import depot.verify.VerificationResult;
 import depot.verify.Verifier;
 import java.io.IOException;
@@ -333,10 +331,6 @@ public final class VerifyCommand implements Callable<Integer> {
                   ? ", and their moves since an earlier plan"
                   : ""));
     }
-    if (plan.question().settings().has(Settings.CLOSE)) {
-      terminal.result(
-          "Not checked: that the closed sites stood in the base plan where the plan says");
-    }
     List<String> options = expected.missingFor(plan.question());
     if (!options.isEmpty()) {
       terminal.result(
@@ -364,7 +358,6 @@ public final class VerifyCommand implements Callable<Integer> {
                   String.format(Locale.ROOT, "%,d", plan.leastSites()),
                   PlanSummaryText.atDrops(plan),
                   PlanSummaryText.bound(plan, plan.question().radius()));
-      case MEAN, COST -> ", and " + ObjectiveText.proved(plan);
       case SCORE -> "";
     };
   }

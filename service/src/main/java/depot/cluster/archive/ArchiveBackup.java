@@ -110,9 +110,7 @@ public final class ArchiveBackup {
     var body = new PlanBody(bytes);
     Plan plan = body.plan();
     String series = chain.seriesOf(plan.question(), Timing.CLIENT_COMMIT);
-    var header =
-        PlanHeader.of(entry.request(), series, plan, body)
-            .asBase(plan, chain.familyOf(plan.question(), Timing.CLIENT_COMMIT));
+    var header = PlanHeader.of(entry.request(), series, plan, body);
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       LeaderTime began = submit(new PlanChainCommand.ReadClock()).time();
       Optional<PlanListing> saved =

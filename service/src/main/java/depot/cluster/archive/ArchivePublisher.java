@@ -296,9 +296,6 @@ public final class ArchivePublisher implements PlanPublisher {
       }
       PlanHeader header =
           PlanHeader.of(request, chain.seriesOf(plan.question(), commitTimeout()), plan, body);
-      if (archive.hasBases()) {
-        header = header.asBase(plan, chain.familyOf(plan.question(), commitTimeout()));
-      }
       // Read before the body is saved, and never again: see PlanChain.MAX_LAG.
       long newestSeen = chain.newestSeen();
       if (siteIds.predatesARestore(newestSeen)) {
@@ -432,7 +429,7 @@ public final class ArchivePublisher implements PlanPublisher {
   /// If another attempt has already answered the request, its plan is the one returned.
   private Optional<Plan> list(Plan plan, PlanChainCommand.Publish publish)
       throws ArchiveUnavailableException, InterruptedException {
-    PlanChainReply reply = chain.submitPastLeases(publish, commitTimeout());
+    PlanChainReply reply = chain.submit(publish, commitTimeout());
     // The chain lists a waiting plan by itself. Each poll moves its clock on, so the wait ends.
     while (reply.ticket() == TicketState.RESERVED) {
       Thread.sleep(Timing.Archive.QUEUE_POLL_PAUSE);

@@ -65,7 +65,7 @@ record LatestAmongNames(PlanChainClient chain) {
   }
 
   private static boolean isOfAllDrops(PlanHeader header) {
-    return header.isWholePlanForRadius()
+    return header.isWholePlan()
         && (header.leftOut() == 0 || header.request().startsWith(Requester.SCHEDULED_ID_PREFIX));
   }
 

@@ -121,14 +121,6 @@ public final class PlanArchive {
     return chain.read(new PlanChainCommand.Latest(name), Timing.CLIENT_READ);
   }
 
-  /// The same for one name, and as fresh, but seldom with a commit. In return, a change of that
-  /// name's latest plan waits for up to half a second after this call.
-  public PlanChainReply latestInUse(String name) throws ArchiveUnavailableException {
-    return topology.map().formatLevel() < FormatLevels.RELEASE_0_4
-        ? latest(name)
-        : chain.leased(name, Timing.CLIENT_READ);
-  }
-
   /// The same as [#latest] of any name, if there were no other names than these.
   public PlanChainReply latestAmong(SortedSet<String> names) throws ArchiveUnavailableException {
     return new LatestAmongNames(chain).find(names);
@@ -151,7 +143,7 @@ public final class PlanArchive {
     String request = listing.header().request();
     boolean scheduled = request.startsWith(Requester.SCHEDULED_ID_PREFIX);
     closeForGood(request, PLAN_DELETED.formatted(scheduled ? "schedule" : "user"));
-    chain.submitPastLeases(new PlanChainCommand.Delete(id), Timing.CLIENT_COMMIT);
+    chain.submit(new PlanChainCommand.Delete(id), Timing.CLIENT_COMMIT);
     unlisted.deleteEverywhere(listing);
   }
 
@@ -341,11 +333,6 @@ public final class PlanArchive {
   /// From now on, this node takes no such plan for an [earlier][#earlier] one.
   public void neverStartFrom(Predicate<Plan> unfit) {
     earlierPlans.neverStartFrom(unfit);
-  }
-
-  /// Whether every node knows of base plans.
-  boolean hasBases() {
-    return topology.map().formatLevel() >= FormatLevels.RELEASE_0_4;
   }
 
   /// With this cluster's identity, once every node can read that.

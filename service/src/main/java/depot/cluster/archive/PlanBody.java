@@ -3,17 +3,14 @@ package depot.cluster.archive;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.formats.CertificateHeader;
 import depot.formats.PlanJson;
-import depot.formats.PriceFile;
 import depot.geometry.Points;
 import depot.plan.Assignment;
 import depot.plan.Certificate;
 import depot.plan.Plan;
-import depot.plan.PriceCertificate;
 import depot.plan.Question;
 import depot.plan.Siting;
 import depot.store.Digest;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -26,7 +23,6 @@ import java.util.regex.Pattern;
 /// front: format u8 | length of the JSON i32 | the plan's JSON
 /// back:  how many coordinates of candidate sites i32 | those f64...
 ///        | any assignment, as AssignmentCodec writes it
-///        | any prices, for each k: PRICES_MARK i64 | their length i32 | their PriceFile
 ///        | for each smaller plan: the length of its certificate i32 | that certificate
 ///        | the certificate, as CertificateCodec writes it
 /// ```
@@ -40,10 +36,6 @@ record PlanBody(byte[] bytes) {
   static final int PREFIX_BYTES = 1 + Integer.BYTES;
 
   private static final byte FORMAT = 2;
-
-  /// The bits of a NaN, as [AssignmentCodec] has.
-  private static final long PRICES_MARK = -4;
-
   private static final int DIGEST_BYTES = 16;
   private static final Pattern KEY = Pattern.compile("[0-9a-f]{64}");
 
@@ -66,18 +58,8 @@ record PlanBody(byte[] bytes) {
         back(
             plan.question(),
             plan.details(Assignment.class).map(AssignmentCodec::bytes).orElse(new byte[0]),
-            prices(plan),
             plan.smallerPlans().stream().map(Plan::certificate).toList(),
             plan.certificate()));
-  }
-
-  private static byte[] prices(Plan plan) {
-    List<byte[]> files = plan.forEachK().stream().flatMap(it -> PriceFile.of(it).stream()).toList();
-    var bytes =
-        ByteBuffer.allocate(
-            files.stream().mapToInt(it -> Long.BYTES + Integer.BYTES + it.length).sum());
-    files.forEach(file -> bytes.putLong(PRICES_MARK).putInt(file.length).put(file));
-    return bytes.array();
   }
 
   static PlanBody of(byte[] front, byte[] back) {
@@ -86,13 +68,12 @@ record PlanBody(byte[] bytes) {
   }
 
   static byte[] back(Question question, List<Certificate> ofSmallerPlans, Certificate certificate) {
-    return back(question, new byte[0], new byte[0], ofSmallerPlans, certificate);
+    return back(question, new byte[0], ofSmallerPlans, certificate);
   }
 
   private static byte[] back(
       Question question,
       byte[] assignment,
-      byte[] prices,
       List<Certificate> ofSmallerPlans,
       Certificate certificate) {
     double[] candidates =
@@ -104,14 +85,13 @@ record PlanBody(byte[] bytes) {
             Integer.BYTES
                 + Double.BYTES * candidates.length
                 + assignment.length
-                + prices.length
                 + ofSmallerPlans.stream()
                     .mapToInt(it -> Integer.BYTES + CertificateCodec.sizeBytes(it))
                     .sum()
                 + CertificateCodec.sizeBytes(certificate));
     bytes.putInt(candidates.length);
     Arrays.stream(candidates).forEachOrdered(bytes::putDouble);
-    bytes.put(assignment).put(prices);
+    bytes.put(assignment);
     for (Certificate smaller : ofSmallerPlans) {
       bytes.putInt(CertificateCodec.sizeBytes(smaller));
       CertificateCodec.write(smaller, bytes);
@@ -159,7 +139,7 @@ record PlanBody(byte[] bytes) {
   }
 
   /// The plan of a body that has been checked. From the front alone its certificate has no rows, it
-  /// has no assignment or prices, and its own sites stand in for any candidates.
+  /// has no assignment, and its own sites stand in for any candidates.
   Plan plan() {
     var back = ByteBuffer.wrap(bytes).position(frontLength());
     if (back.hasRemaining()) {
@@ -167,30 +147,11 @@ record PlanBody(byte[] bytes) {
       back.position(back.position() + candidateBytes);
     }
     Optional<ByteBuffer> assignment = AssignmentCodec.take(back);
-    var prices = new ArrayList<ByteBuffer>();
-    while (back.remaining() >= Long.BYTES && back.getLong(back.position()) == PRICES_MARK) {
-      prices.add(nextPart(back.position(back.position() + Long.BYTES)));
-    }
-    Plan read = PlanJson.read(json(), header -> nextCertificate(header, back), this::candidates);
-    Plan plan = prices.isEmpty() ? read : withPrices(read.forEachK(), prices);
+    Plan plan = PlanJson.read(json(), header -> nextCertificate(header, back), this::candidates);
     return assignment
         .map(rows ->
             plan.toBuilder().addDetails(List.of(AssignmentCodec.read(rows, plan.space()))).build())
         .orElse(plan);
-  }
-
-  private static Plan withPrices(List<Plan> forEachK, List<ByteBuffer> files) {
-    if (files.size() != forEachK.size()) {
-      throw new IllegalArgumentException(
-          "prices for %s of %s plans".formatted(files.size(), forEachK.size()));
-    }
-    var priced = new ArrayList<Plan>();
-    for (Plan one : forEachK) {
-      PriceCertificate own = PriceFile.read(files.get(priced.size()), one.space());
-      priced.add(one.toBuilder().addDetails(List.of(own)).build());
-    }
-    Plan greatest = priced.removeLast();
-    return greatest.toBuilder().smallerPlans(priced).build();
   }
 
   /// The plan's JSON, in which the id is 0.
@@ -225,11 +186,9 @@ record PlanBody(byte[] bytes) {
     if (frontLength() == bytes.length) {
       return header.withoutRows();
     }
-    return CertificateCodec.read(header, header.smallerK() == 0 ? back : nextPart(back));
-  }
-
-  /// Takes a length, and so many bytes.
-  private static ByteBuffer nextPart(ByteBuffer back) {
+    if (header.smallerK() == 0) {
+      return CertificateCodec.read(header, back);
+    }
     int length = back.remaining() < Integer.BYTES ? -1 : back.getInt();
     if (length < 0 || length > back.remaining()) {
       throw new IllegalArgumentException(
@@ -237,7 +196,7 @@ record PlanBody(byte[] bytes) {
     }
     ByteBuffer own = back.slice(back.position(), length);
     back.position(back.position() + length);
-    return own;
+    return CertificateCodec.read(header, own);
   }
 
   int frontLength() {

@@ -67,8 +67,7 @@ public final class PlanChain implements CatalogTable {
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Long, Long> listedAtNanos,
       @JsonInclude(JsonInclude.Include.NON_NULL) PartitionRecords.@Nullable Stored records,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Numbering numbering,
-      @JsonInclude(JsonInclude.Include.NON_NULL) TableVersions.@Nullable Stored publications,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, NameLeases.State> leases) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) TableVersions.@Nullable Stored publications) {
     Saved {
       Objects.requireNonNull(time, "time");
       latestIds = new TreeMap<>(Map.copyOf(latestIds));
@@ -126,8 +125,6 @@ public final class PlanChain implements CatalogTable {
 
   private PublicationQueue queue = new PublicationQueue(List.of());
 
-  private NameLeases leases = new NameLeases(null);
-
   @Override
   public int validate(byte[] command) {
     return parse(command, PlanChainCommand.class).formatLevel();
@@ -146,7 +143,6 @@ public final class PlanChain implements CatalogTable {
     advanceQueue();
     return switch (command) {
       case PlanChainCommand.Reserve reserve -> reserve(reserve);
-      case PlanChainCommand.Publish publish when waitsForALease(publish) -> heldBack();
       case PlanChainCommand.Publish publish -> {
         publish(publish, time);
         yield stateOf(publish.ticket());
@@ -172,7 +168,6 @@ public final class PlanChain implements CatalogTable {
         yield found(Stream.empty());
       }
       case PlanChainCommand.Latest(String name) -> latest(name);
-      case PlanChainCommand.Lease(String name) -> lease(name);
       case PlanChainCommand.ReadClock() -> found(Stream.empty());
       case PlanChainCommand.ReserveName reservation -> {
         reserveName(reservation);
@@ -182,11 +177,10 @@ public final class PlanChain implements CatalogTable {
         notes.refuseName(request, name, elapsedNanos);
         yield found(Stream.empty());
       }
-      case PlanChainCommand.Delete(long id) when waitsForALease(id) -> heldBack();
       case PlanChainCommand.Delete(long id) -> found(delete(id).stream());
       case PlanChainCommand.Earlier(String subject, String name) ->
           earlier(name, it -> it.header().subject().equals(subject));
-      case PlanChainCommand.EarlierInSeries search -> earlierOrBase(search);
+      case PlanChainCommand.EarlierInSeries search -> earlier(search.name(), search::matches);
       case PlanChainCommand.TakeSiteIds(int count, long above, String seriesKey) -> {
         numbering = beginNumbering(seriesKey).afterTaking(count, above);
         yield found(Stream.empty()).withNumbering(numbering);
@@ -420,9 +414,8 @@ public final class PlanChain implements CatalogTable {
     }
     if (header.isWholePlan() && header.name() != null) {
       latestIds.put(header.name(), newestId);
-      leases.changed(header.name());
     }
-    if (header.isWholePlanForRadius()
+    if (header.isWholePlan()
         && (header.leftOut() == 0 || publish.requester() == Requester.SCHEDULE)) {
       latestIds.put(ANY_NAME, newestId);
     }
@@ -507,17 +500,6 @@ public final class PlanChain implements CatalogTable {
     return named.first().isPresent() ? named : page(Long.MAX_VALUE, 1, wanted);
   }
 
-  private PlanChainReply earlierOrBase(PlanChainCommand.EarlierInSeries search) {
-    Predicate<PlanHeader> inFamily =
-        it -> it.family() != null && it.family().equals(search.family());
-    return found(
-        earlier(search.name(), search::matches)
-            .first()
-            .or(() -> newest(inFamily.and(it -> scheduleNames.containsValue(it.name()))))
-            .or(() -> newest(inFamily))
-            .stream());
-  }
-
   private Optional<PlanListing> move(PlanChainCommand.Move move) {
     return Optional.ofNullable(listings.get(move.id()))
         .map(old ->
@@ -550,41 +532,6 @@ public final class PlanChain implements CatalogTable {
     long id = latestIds.getOrDefault(Objects.requireNonNullElse(name, ANY_NAME), 0L);
     return reply(
         id, Stream.ofNullable(listings.get(id)).toList(), TicketState.ABSENT, Coverage.NONE, null);
-  }
-
-  /// A finished plan leaves the queue during any command, so its name gets no lease.
-  private PlanChainReply lease(String name) {
-    PlanChainReply latest = latest(name);
-    boolean isGranted =
-        latest.first().filter(plan -> name.equals(plan.header().name())).isPresent()
-            && queue.reservations().stream()
-                .noneMatch(it ->
-                    it.finished() != null && name.equals(it.finished().publish().header().name()))
-            && leases.grant(name, elapsedNanos);
-    return isGranted
-        ? reply(latest.latestId(), latest.listings(), TicketState.LEASED, Coverage.NONE, null)
-        : latest;
-  }
-
-  private boolean waitsForALease(PlanChainCommand.Publish publish) {
-    PlanHeader header = publish.header();
-    return header.name() != null
-        && header.isWholePlan()
-        && leases.stored() != null
-        && isAcceptable(publish)
-        && leases.holdBack(header.name(), elapsedNanos);
-  }
-
-  private boolean waitsForALease(long deleted) {
-    String name =
-        Optional.ofNullable(listings.get(deleted)).map(it -> it.header().name()).orElse(null);
-    return name != null
-        && latestIds.getOrDefault(name, 0L) == deleted
-        && leases.holdBack(name, elapsedNanos);
-  }
-
-  private PlanChainReply heldBack() {
-    return reply(0, List.of(), TicketState.HELD_BACK, Coverage.NONE, null);
   }
 
   private Optional<PlanListing> newest(Predicate<PlanHeader> wanted) {
@@ -640,8 +587,7 @@ public final class PlanChain implements CatalogTable {
                 versions()
                     .map(TableVersions::stored)
                     .filter(all -> all.countKnown() > listings.size())
-                    .orElse(null),
-                leases.stored()));
+                    .orElse(null)));
   }
 
   @Override
@@ -672,7 +618,6 @@ public final class PlanChain implements CatalogTable {
       notes.keepScheduledApart();
     }
     queue = new PublicationQueue(saved.queue());
-    leases = new NameLeases(saved.leases());
   }
 
   private static <T> T parse(byte[] bytes, Class<T> type) {

@@ -11,13 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,11 +30,8 @@ final class PlanChainClient {
 
   private final Catalog catalog;
   private final AtomicLong newestSeen = new AtomicLong();
-  private final HeldLeases leases = new HeldLeases(System::nanoTime);
   private final LeaderClocks clocks = new LeaderClocks();
   private final LastStepTimes lastStepTimes = new LastStepTimes();
-  private final SharedReads<PlanChainCommand, PlanChainReply> reads =
-      new SharedReads<>(Timing.Archive.WAIT_FOR_LAST_READ);
 
   /// The cluster's, once a reply has had it.
   private volatile @Nullable String seriesKey;
@@ -101,17 +92,9 @@ final class PlanChainClient {
 
   /// The name of a question's [series][PlanSeries]. Only a process's first costs a commit.
   String seriesOf(Question question, Duration timeout) throws ArchiveUnavailableException {
-    return PlanSeries.nameOf(question, key(timeout));
-  }
-
-  /// The same for its [family][PlanSeries#familyOf].
-  String familyOf(Question question, Duration timeout) throws ArchiveUnavailableException {
-    return PlanSeries.familyOf(question, key(timeout));
-  }
-
-  private String key(Duration timeout) throws ArchiveUnavailableException {
     String key = seriesKey;
-    return key != null ? key : takeSiteIds(0, -1, timeout).requireNumbering().seriesKey();
+    return PlanSeries.nameOf(
+        question, key != null ? key : takeSiteIds(0, -1, timeout).requireNumbering().seriesKey());
   }
 
   static boolean fits(PlanChainCommand command) {
@@ -157,44 +140,10 @@ final class PlanChainClient {
   /// takes several more steps to return, and on a starved machine each waits for a core.
   PlanChainReply read(PlanChainCommand command, Duration timeout)
       throws ArchiveUnavailableException {
-    return await(reads.read(command, () -> submit(command, timeout)), timeout);
-  }
-
-  /// A name's latest plan, under a [lease][NameLeases] where the chain grants one.
-  PlanChainReply leased(String name, Duration timeout) throws ArchiveUnavailableException {
-    var command = new PlanChainCommand.Lease(name);
-    Callable<PlanChainReply> taker = () -> leases.take(name, () -> submit(command, timeout));
-    Optional<PlanChainReply> held =
-        leases.find(
-            name,
-            () -> {
-              var _ = reads.read(command, taker);
-            });
-    return held.isPresent() ? held.get() : await(reads.read(command, taker), timeout);
-  }
-
-  /// For a command that may change a name's latest plan. Each try moves the chain's clock on, so
-  /// the lease ends.
-  PlanChainReply submitPastLeases(PlanChainCommand command, Duration timeout)
-      throws ArchiveUnavailableException {
-    PlanChainReply reply = submit(command, timeout);
-    while (reply.ticket() == PlanChainReply.TicketState.HELD_BACK) {
-      LockSupport.parkNanos(Timing.Archive.QUEUE_POLL_PAUSE.toNanos());
-      reply = submit(command, timeout);
-    }
-    return reply;
-  }
-
-  private static PlanChainReply await(Future<PlanChainReply> read, Duration timeout)
-      throws ArchiveUnavailableException {
     try {
-      try {
-        return read.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
-      } catch (ExecutionException e) {
-        throw Threads.causeOf(e, ArchiveUnavailableException.class);
-      }
-    } catch (TimeoutException _) {
-      throw noAnswer(timeout);
+      return Threads.awaitAtMost(
+              timeout, ArchiveUnavailableException.class, () -> submit(command, timeout))
+          .orElseThrow(() -> noAnswer(timeout));
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw noAnswer(timeout);

@@ -84,7 +84,7 @@ sealed interface PlanChainCommand {
 
     @Override
     public int formatLevel() {
-      if (shardVersions != null || header.family() != null) {
+      if (shardVersions != null) {
         return FormatLevels.RELEASE_0_4;
       }
       return compared == null ? FormatLevels.FIRST : FormatLevels.RELEASE_0_2;
@@ -146,20 +146,6 @@ sealed interface PlanChainCommand {
   @JsonTypeName("latest")
   record Latest(@Nullable String name) implements PlanChainCommand {}
 
-  /// The same for one name. If it has a plan, and none is about to replace that, the reply also
-  /// grants a [lease][NameLeases].
-  @JsonTypeName("lease")
-  record Lease(String name) implements PlanChainCommand {
-    public Lease {
-      Objects.requireNonNull(name, "name");
-    }
-
-    @Override
-    public int formatLevel() {
-      return FormatLevels.RELEASE_0_4;
-    }
-  }
-
   /// Finds the newest complete plan on a subject, preferring one of the given name.
   @JsonTypeName("earlier")
   record Earlier(String subject, @Nullable String name) implements PlanChainCommand {}
@@ -167,25 +153,14 @@ sealed interface PlanChainCommand {
   /// The same for a series, whose older plans have a subject that other series may share.
   ///
   /// @param passedOver the ids of plans that have turned out to be of those others
-  /// @param family if the series has no plan, it finds this family's default base: the newest under
-  ///   a schedule's name, or else the newest
   @JsonTypeName("earlier-in-series")
   record EarlierInSeries(
-      String series,
-      String level4Subject,
-      @Nullable String name,
-      List<Long> passedOver,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String family)
+      String series, String level4Subject, @Nullable String name, List<Long> passedOver)
       implements PlanChainCommand {
     public EarlierInSeries {
       Objects.requireNonNull(series, "series");
       Objects.requireNonNull(level4Subject, "level4Subject");
       passedOver = List.copyOf(passedOver);
-    }
-
-    EarlierInSeries(
-        String series, String level4Subject, @Nullable String name, List<Long> passedOver) {
-      this(series, level4Subject, name, passedOver, null);
     }
 
     boolean matches(PlanListing plan) {
@@ -196,7 +171,7 @@ sealed interface PlanChainCommand {
 
     @Override
     public int formatLevel() {
-      return family == null ? FormatLevels.RELEASE_0_2 : FormatLevels.RELEASE_0_4;
+      return FormatLevels.RELEASE_0_2;
     }
   }
 
@@ -270,9 +245,7 @@ sealed interface PlanChainCommand {
 
     @Override
     public int formatLevel() {
-      return listing.header().family() == null
-          ? FormatLevels.RELEASE_0_2
-          : FormatLevels.RELEASE_0_4;
+      return FormatLevels.RELEASE_0_2;
     }
   }
 

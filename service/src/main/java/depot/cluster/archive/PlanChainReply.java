@@ -47,13 +47,7 @@ public record PlanChainReply(
     RESERVED,
     /// It may get one if it asks again.
     @JsonProperty("queue-full")
-    QUEUE_FULL,
-    /// The command did nothing, because of a [lease][NameLeases]. Send it again.
-    @JsonProperty("held-back")
-    HELD_BACK,
-    /// For [PlanChainCommand.Lease]: it was granted.
-    @JsonProperty("leased")
-    LEASED
+    QUEUE_FULL
   }
 
   PlanChainReply forRequest(boolean isClosed, List<String> reservedNames) {

@@ -1,6 +1,5 @@
 package depot.cluster.archive;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.plan.PartialCover;
 import depot.plan.Plan;
 import depot.plan.Question;
@@ -16,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 /// @param scoped whether that was only some of them
 /// @param leftOut the drops outside its scope, and those that a cover leaves beyond its radius
 /// @param body the body's [PlanBody#key]
-/// @param family present, from format level 7, if it may be the default base of the what-ifs with
-///   this [name of their rules and window][PlanSeries#familyOf]
 public record PlanHeader(
     String request,
     @Nullable String name,
@@ -34,8 +31,7 @@ public record PlanHeader(
     long leftOut,
     String body,
     int frontBytes,
-    long bodyBytes,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String family) {
+    long bodyBytes) {
 
   public PlanHeader {
     Objects.requireNonNull(request, "request");
@@ -43,68 +39,6 @@ public record PlanHeader(
     Objects.requireNonNull(issuedAt, "issuedAt");
     Objects.requireNonNull(kind, "kind");
     PlanBody.requireKey(body);
-  }
-
-  /// Of a plan that is no default base.
-  public PlanHeader(
-      String request,
-      @Nullable String name,
-      String subject,
-      Question.Kind kind,
-      boolean complete,
-      boolean scoped,
-      Instant issuedAt,
-      int k,
-      long drops,
-      double radius,
-      double lowerBound,
-      int leastSites,
-      long leftOut,
-      String body,
-      int frontBytes,
-      long bodyBytes) {
-    this(
-        request,
-        name,
-        subject,
-        kind,
-        complete,
-        scoped,
-        issuedAt,
-        k,
-        drops,
-        radius,
-        lowerBound,
-        leastSites,
-        leftOut,
-        body,
-        frontBytes,
-        bodyBytes,
-        null);
-  }
-
-  /// With the plan's family, if it is a complete one of k sites that had no base itself.
-  PlanHeader asBase(Plan plan, String planFamily) {
-    return kind == Question.Kind.PLAN && complete && plan.base() == null
-        ? new PlanHeader(
-            request,
-            name,
-            subject,
-            kind,
-            complete,
-            scoped,
-            issuedAt,
-            k,
-            drops,
-            radius,
-            lowerBound,
-            leastSites,
-            leftOut,
-            body,
-            frontBytes,
-            bodyBytes,
-            planFamily)
-        : this;
   }
 
   static PlanHeader of(String request, String subject, Plan plan, PlanBody body) {
@@ -131,11 +65,6 @@ public record PlanHeader(
   /// Whether its radius is a drive time.
   public boolean measuresTime() {
     return subject.startsWith(PlanSeries.PREFIX_BY_ROAD);
-  }
-
-  /// Whether it may be the latest plan of any name, if it leaves no drop out.
-  boolean isWholePlanForRadius() {
-    return isWholePlan() && !kind.hasObjective();
   }
 
   /// Whether it may be served as the latest plan of its name.

@@ -3,28 +3,23 @@ package depot.cluster.archive;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.formats.RuleJson;
-import depot.formats.SettingsJson;
 import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.plan.ByRoad;
-import depot.plan.DateWindow;
 import depot.plan.Question;
 import depot.plan.Scope;
-import depot.plan.ServiceRules;
-import depot.plan.Settings;
 import depot.plan.Siting;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
 /// Names a series: the plans of which each starts from the last, and keeps its sites' ids. They
-/// have the same k or radius, rules, siting, fixed depots, partitions, polygons and months of the
-/// year. What may change from one to the next, such as the time limit or the ends of a window, is
-/// not part of the name.
+/// have the same k, rules, siting, fixed depots, partitions, polygons and months of the year. What
+/// may change from one to the next, such as the time limit or the ends of a window, is not part of
+/// the name.
 ///
 /// The name is 128 bits of an HMAC, so different series do not share one, and without the cluster's
 /// key it confirms no guess at a depot's address. The catalog keeps it only with the plans.
@@ -55,12 +50,6 @@ final class PlanSeries {
   static String nameOf(Question question, String key) {
     var series = new PlanSeries(key);
     series.add('k', question.k());
-    if (question.kind().hasObjective()) {
-      series.add('o', question.kind() == Question.Kind.MEAN ? 0 : 1);
-    }
-    if (question.kind() == Question.Kind.FEWEST) {
-      series.add('R', question.radius());
-    }
     switch (question.siting()) {
       case Siting.Anywhere _ -> {}
       case Siting.AtDrops _ -> series.add('d');
@@ -75,40 +64,12 @@ final class PlanSeries {
     series.add('w', scope.within());
     series.add('x', scope.exclude());
     scope.window().months().forEach(month -> series.add('m', month));
-    series.addRules(question.rules(), question.settings().ofSeries());
-    String prefix = question.rules().find(ByRoad.class).isPresent() ? PREFIX_BY_ROAD : PREFIX;
-    return prefix + series.name();
-  }
-
-  /// Names the questions that can start from the same base plan: those with the same rules and
-  /// window.
-  static String familyOf(Question question, String key) {
-    var family = new PlanSeries(key);
-    DateWindow window = question.scope().window();
-    family.add('b');
-    Optional.ofNullable(window.since())
-        .ifPresent(day -> family.add('<', (double) day.toEpochDay()));
-    Optional.ofNullable(window.until())
-        .ifPresent(day -> family.add('>', (double) day.toEpochDay()));
-    window.months().forEach(month -> family.add('m', month));
-    family.add('n', window.undated().toString());
-    family.addRules(question.rules(), question.settings().ofSeries().with(Settings.CLOSE, null));
-    return family.name();
-  }
-
-  private void addRules(ServiceRules rules, Settings settings) {
-    add('u', RuleJson.text(rules));
-    add('s', SettingsJson.text(settings));
-  }
-
-  private void add(char tag, String text) {
-    if (!text.isEmpty()) {
-      add(tag, text.chars().asDoubleStream().toArray());
+    String rules = RuleJson.text(question.rules());
+    if (!rules.isEmpty()) {
+      series.add('u', rules.chars().asDoubleStream().toArray());
     }
-  }
-
-  private String name() {
-    return HexFormat.of().formatHex(mac.doFinal(), 0, NAME_BYTES);
+    String prefix = question.rules().find(ByRoad.class).isPresent() ? PREFIX_BY_ROAD : PREFIX;
+    return prefix + HexFormat.of().formatHex(series.mac.doFinal(), 0, NAME_BYTES);
   }
 
   /// Whether a [PlanHeader#subject] is such a name, and not a `Level4Subject`.

@@ -8,9 +8,6 @@ import depot.cut.NetCache;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
-import depot.plan.Settings;
-import depot.plan.SiteIds;
-import depot.planner.Basis;
 import depot.planner.DraftHandover;
 import depot.planner.PlanAttempts;
 import depot.planner.PlanOutcome;
@@ -37,7 +34,7 @@ import org.slf4j.LoggerFactory;
 
 /// Keeps an idle planner ready for the next question. It *rehearses*: it plans for the real drops
 /// and publishes nothing, which fetches the summaries and compiles the code on every node. Later it
-/// only brings the summaries up to date, runs the [BackgroundSearch], and makes the [Ladder]. See
+/// only brings the summaries up to date, and runs the [BackgroundSearch]. See
 /// journal/decisions/no-cold-plans.md.
 ///
 /// It rests while little changes, waits for the end of a backfill and for its
@@ -98,8 +95,6 @@ public final class BackgroundPlanner {
   private static final double FAILED_REHEARSAL_SHARE = 0.25;
 
   private static final double BRIEF_REHEARSAL_SHARE = 0.1;
-  private static final double RUNG_SHARE = 0.6;
-  private static final int RUNGS_WITH_REHEARSAL = 4;
   private static final int TYPICAL_SITES = 2_000;
   private static final double TYPICAL_COVER = 0.99;
   private static final String TYPICAL_CAPACITY = "2x";
@@ -256,7 +251,7 @@ public final class BackgroundPlanner {
       rehearseAgain(now);
     }
     try {
-      Question warm = expected.filter(Question::allowsBase).orElse(null);
+      Question warm = expected.filter(Question::startsWarm).orElse(null);
       if (!settled) {
         work(rehearsals < URGENT_REHEARSALS, this::rehearse);
       } else if (isRefreshDue(now)) {
@@ -267,13 +262,6 @@ public final class BackgroundPlanner {
         work(false, stop -> search(warm, stop));
       } else {
         postponed = Optional.empty();
-        Ladder ladder = memory.ladder();
-        Question rung = expected.flatMap(question -> ladder.next(question, now)).orElse(null);
-        if (rung != null) {
-          work(false, stop -> makeRung(ladder, rung, now, stop));
-          // No rung is ever so urgent that it runs beside a what-if.
-          postponed = Optional.empty();
-        }
       }
     } catch (IOException e) {
       log.debug("Background work waits for the catalog: {}", e.getMessage());
@@ -301,58 +289,6 @@ public final class BackgroundPlanner {
         purges,
         stop,
         (asked, earlier, drafts) -> plan(asked, earlier, drafts, cluster.drops(turn++), stop));
-  }
-
-  /// After each of the first few, a what-if that closes one of its sites compiles the code for
-  /// those.
-  private void makeRung(Ladder ladder, Question question, Coverage now, BooleanSupplier stop) {
-    Deadline begun = Deadline.after(0, nanoClock);
-    DropSource drops = cluster.drops(turn++);
-    PlanOutcome outcome =
-        plan(
-            question.withSeconds(RUNG_SHARE * sizes.seconds()),
-            null,
-            DraftHandover.NONE,
-            drops,
-            stop);
-    if (stop.getAsBoolean() || failed) {
-      return;
-    }
-    Optional<Plan> made =
-        outcome instanceof PlanOutcome.Issued(Plan plan) ? Optional.of(plan) : Optional.empty();
-    ladder.put(question.k(), made, now, begun);
-    log.info(
-        "The ladder has a rung for {} sites, with factor {}",
-        question.k(),
-        made.map(Plan::factor).orElse(null));
-    if (made.isPresent() && ladder.rungs().size() <= RUNGS_WITH_REHEARSAL) {
-      long site = made.get().labels().getLast().id();
-      double seconds = BRIEF_REHEARSAL_SHARE * sizes.seconds();
-      Question closing =
-          question
-              .withSetting(Settings.CLOSE, new SiteIds(List.of(site)))
-              .withK(0)
-              .withSeconds(seconds);
-      var _ =
-          planner(drops)
-              .beginFrom(
-                  new Basis(made.get(), List.of()),
-                  closing.withThreads(Math.min(MAX_THREADS, sizes.cores())),
-                  Deadline.after(seconds, nanoClock).orWhen(stop),
-                  _ -> {},
-                  DraftHandover.NONE)
-              .next();
-    }
-  }
-
-  private Planner planner(DropSource drops) {
-    return new Planner(
-        drops,
-        PlanPublisher.ALONE,
-        memory.summaries(),
-        sizes.heapBytes(),
-        InstantSource.system(),
-        turn);
   }
 
   /// Empty while the drops are few, some are out of reach, or a backfill is under way.
@@ -584,16 +520,23 @@ public final class BackgroundPlanner {
       DraftHandover drafts,
       DropSource drops,
       BooleanSupplier stop) {
+    var planner =
+        new Planner(
+            drops,
+            PlanPublisher.ALONE,
+            memory.summaries(),
+            sizes.heapBytes(),
+            InstantSource.system(),
+            turn);
     Deadline deadline = Deadline.after(question.seconds(), nanoClock).orWhen(stop);
     // A second attempt would only add to the load that has made the first fail.
     PlanAttempts attempts =
-        planner(drops)
-            .begin(
-                question.withThreads(Math.min(MAX_THREADS, sizes.cores())),
-                deadline,
-                earlier,
-                _ -> {},
-                drafts);
+        planner.begin(
+            question.withThreads(Math.min(MAX_THREADS, sizes.cores())),
+            deadline,
+            earlier,
+            _ -> {},
+            drafts);
     PlanOutcome outcome = attempts.next().orElse(FAILED_ATTEMPT);
     if (!stop.getAsBoolean()) {
       failed |= outcome instanceof PlanOutcome.Unavailable;

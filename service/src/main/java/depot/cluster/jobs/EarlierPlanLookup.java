@@ -1,7 +1,6 @@
 package depot.cluster.jobs;
 
 import depot.cluster.archive.ArchiveUnavailableException;
-import depot.cluster.archive.EarlierPlans;
 import depot.cluster.archive.PlanArchive;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
@@ -29,15 +28,12 @@ final class EarlierPlanLookup implements PlanPublisher {
   private final PlanArchive archive;
   private final Question question;
   private final PlanPublisher next;
-  private final boolean takesDefaultBase;
-  private Optional<EarlierPlans.Start> found = Optional.empty();
+  private @Nullable Plan earlier;
   private boolean known;
   private String failure = "";
   private volatile boolean mustRestart;
 
-  EarlierPlanLookup(
-      PlanArchive archive, Question question, boolean takesDefaultBase, PlanPublisher next) {
-    this.takesDefaultBase = takesDefaultBase;
+  EarlierPlanLookup(PlanArchive archive, Question question, PlanPublisher next) {
     this.archive = archive;
     this.question = question;
     this.next = next;
@@ -59,14 +55,12 @@ final class EarlierPlanLookup implements PlanPublisher {
 
   private boolean tryToFind(Duration timeout) {
     try {
-      found = archive.earlierPlans().findStart(question, takesDefaultBase, timeout);
+      earlier = archive.earlierPlans().find(question, timeout).orElse(null);
       known = true;
       failure = "";
     } catch (ArchiveUnavailableException e) {
       failure =
-          (question.needsBase()
-                  ? "the base plan cannot be read: "
-                  : "the earlier plan, whose ids the sites keep, cannot be read (\"fresh\": true does without it): ")
+          "the earlier plan, whose ids the sites keep, cannot be read (\"fresh\": true does without it): "
               + e.getMessage();
       try {
         Thread.sleep(Timing.Archive.WARM_START_PAUSE);
@@ -78,12 +72,7 @@ final class EarlierPlanLookup implements PlanPublisher {
   }
 
   @Nullable Plan earlier() {
-    return found.filter(it -> !it.isBase()).map(EarlierPlans.Start::plan).orElse(null);
-  }
-
-  /// What a question with no earlier plan starts from. No search starts again for a default one.
-  Optional<Plan> base() {
-    return found.filter(EarlierPlans.Start::isBase).map(EarlierPlans.Start::plan);
+    return earlier;
   }
 
   /// Whether the earlier plan was found only after the search had begun without it.
@@ -111,7 +100,7 @@ final class EarlierPlanLookup implements PlanPublisher {
   public Optional<Plan> publish(Plan plan) {
     if (!known && plan.complete()) {
       // Nothing else is left to do, and a slow catalog may need longer than the first tries had.
-      mustRestart = tryToFind(Timing.CLIENT_COMMIT) && earlier() != null;
+      mustRestart = tryToFind(Timing.CLIENT_COMMIT) && earlier != null;
       if (!known) {
         return Optional.empty();
       }

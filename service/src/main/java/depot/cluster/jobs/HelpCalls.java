@@ -1,5 +1,6 @@
 package depot.cluster.jobs;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import depot.cluster.rpc.HeaderAndPayload;
 import depot.cluster.rpc.MessageCodec;
@@ -35,7 +36,8 @@ final class HelpCalls {
 
   /// @param question as JSON, with no number of threads, which differs among planners
   /// @param threads the most that the user allows; 0 for any number
-  /// @param isFirstInZone whether the helper is the first planner of this question in its zone
+  /// @param isFirstInZone whether the helper is the first planner of this question in its zone.
+  ///   Release 0.4.0 does not say
   record Start(
       String request,
       String asker,
@@ -44,7 +46,7 @@ final class HelpCalls {
       Coverage cut,
       int threads,
       SearchFocus focus,
-      boolean isFirstInZone,
+      @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Boolean> isFirstInZone,
       Times times) {
     Start {
       Objects.requireNonNull(request, "request");

@@ -95,7 +95,7 @@ final class HelpClient implements HelpingPlanners {
               cut,
               threads,
               focusOf(helpers.indexOf(helper), helpers.size()),
-              zones.add(helper.zone()),
+              Optional.of(zones.add(helper.zone())),
               times);
       listener.asked(helper.id());
       Thread.startVirtualThread(() -> {

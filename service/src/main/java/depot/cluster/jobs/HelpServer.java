@@ -173,7 +173,7 @@ final class HelpServer {
                     start.request(),
                     start.task(capacity.cores()),
                     start.focus(),
-                    start.isFirstInZone(),
+                    start.isFirstInZone().orElse(false),
                     deadline.orWhen(() -> !isRunning() || isForgotten()),
                     capacity.longSlotBytes(),
                     id.hashCode(),

@@ -23,7 +23,6 @@ import depot.plan.Plan;
 import depot.plan.PlanProgress;
 import depot.plan.Question;
 import depot.plan.Scope;
-import depot.planner.Basis;
 import depot.planner.DraftHandover;
 import depot.planner.HelpingPlanners;
 import depot.planner.PlanAttempts;
@@ -43,11 +42,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,21 +70,12 @@ public final class PlanJobRunner implements PlanJobServer.Work {
   private final AggregationTree tree;
   private final PlanArchive archive;
   private final InstantSource calendar;
-
-  /// Until they are known, any name may be one.
-  private volatile Predicate<String> isReadableName = _ -> true;
-
   private List<PurgePoint> purgedUpTo = List.of();
 
   public PlanJobRunner(AggregationTree tree, PlanArchive archive, InstantSource calendar) {
     this.tree = tree;
     this.archive = archive;
     this.calendar = calendar;
-  }
-
-  /// The read token sees the plans of these names, so they take no default base.
-  public void setReadableNames(Set<String> names) {
-    isReadableName = Set.copyOf(names)::contains;
   }
 
   /// Whether a question is being answered.
@@ -110,7 +98,6 @@ public final class PlanJobRunner implements PlanJobServer.Work {
   /// Forgets all that it has kept from before some removals, or from before a loss.
   public synchronized void purge(List<PurgePoint> points) {
     memory.purge(points);
-    archive.earlierPlans().forgetBase();
     // Once for each purge: a pin at every step would displace those of recent plans.
     if (!points.equals(purgedUpTo)) {
       DropSource drops = tree.drops();
@@ -220,9 +207,7 @@ public final class PlanJobRunner implements PlanJobServer.Work {
         deadline
             .orWhen(() -> publication.isClosed() || publication.finalRefusal().isPresent())
             .orWhen(() -> publication.foundPlan().isPresent());
-    var start =
-        new EarlierPlanLookup(
-            archive, question, takesDefaultBase(requester, question), publication);
+    var start = new EarlierPlanLookup(archive, question, publication);
     var drops =
         new CheckedDrops(
             archive.records(tree),
@@ -264,19 +249,16 @@ public final class PlanJobRunner implements PlanJobServer.Work {
             tree.doubtReach();
             known = start.find(wait);
           }
-          if (!known && needsStart(question)) {
+          if (!known && limitsMoves(question)) {
             return Optional.of(new PlanOutcome.Unavailable(start.failure(), List.of()));
           }
-          Deadline limit = open.orWhen(start::mustRestart).orWhen(drops::mustRestart);
-          DraftHandover drafts =
-              handover.withPrepared(memory.preparedFor(question, start.earlier()));
           search =
-              start
-                  .base()
-                  .map(base -> new Basis(base, memory.ladder().rungs()))
-                  .map(basis -> planner.beginFrom(basis, question, limit, progress, drafts))
-                  .orElseGet(
-                      () -> planner.begin(question, limit, start.earlier(), progress, drafts));
+              planner.begin(
+                  question,
+                  open.orWhen(start::mustRestart).orWhen(drops::mustRestart),
+                  start.earlier(),
+                  progress,
+                  handover.withPrepared(memory.preparedFor(question, start.earlier())));
         }
         return search.next();
       }
@@ -336,21 +318,14 @@ public final class PlanJobRunner implements PlanJobServer.Work {
     };
   }
 
-  /// A base shows its sites and drops in the plan, and may be one that the read token cannot see.
-  private boolean takesDefaultBase(Requester requester, Question question) {
-    return requester == Requester.USER
-        && question.allowsBase()
-        && (question.name() == null || !isReadableName.test(question.name()));
+  private static boolean limitsMoves(Question question) {
+    return question.maxMoved() < question.k();
   }
 
-  private static boolean needsStart(Question question) {
-    return question.limitsMoves() || question.needsBase();
-  }
-
-  /// A limit on moves, or a closure, means nothing without the plan to start from. Any other search
-  /// begins without it after half its seconds, or sooner if the plan may be partial.
+  /// A limit on moves means nothing without the earlier plan. Any other search begins without it
+  /// after half its seconds, or sooner if the plan may be partial.
   private static Deadline waitForEarlierPlan(Question question, Deadline deadline) {
-    if (needsStart(question)) {
+    if (limitsMoves(question)) {
       return RefusalDeadline.of(deadline, question.seconds()).deadline();
     }
     double seconds = deadline.secondsLeft() / 2;

@@ -19,16 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class PlannerMemory {
   private NetCache summaries = new NetCache();
   private Optional<PreparedAnswer> prepared = Optional.empty();
-  private Ladder ladder = new Ladder(Runtime.getRuntime().maxMemory());
   private final AtomicLong purges = new AtomicLong();
 
   synchronized NetCache summaries() {
     return summaries;
-  }
-
-  /// A purge replaces it, so a rung that was begun before is kept nowhere.
-  synchronized Ladder ladder() {
-    return ladder;
   }
 
   synchronized void keepAlso(Scope scope) {
@@ -56,7 +50,6 @@ final class PlannerMemory {
   synchronized void purge(List<PurgePoint> points) {
     purges.incrementAndGet();
     prepared = Optional.empty();
-    ladder = new Ladder(Runtime.getRuntime().maxMemory());
     summaries = summaries.retaining(cut -> points.stream().noneMatch(it -> precedes(cut, it)));
   }
 

@@ -20,8 +20,6 @@ record PreparedAnswer(Question question, long earlierId, SearchDraft draft) {
   Optional<SearchDraft> draftFor(Question asked, @Nullable Plan earlier) {
     boolean same =
         asked.startsWarm()
-            && !asked.needsBase()
-            && asked.settings().ofSeries().equals(question.settings().ofSeries())
             && asked.goal().equals(question.goal())
             && asked.rules().equals(question.rules())
             && asked.scope().equals(question.scope())

@@ -18,10 +18,7 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
@@ -40,8 +37,8 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.Md5Utils;
 import software.amazon.awssdk.utils.StringUtils;
 
-/// Objects under a prefix of a bucket. The client is given its endpoint and region, and an empty
-/// profile. With a key file it looks nothing up and calls no other host.
+/// Objects under a prefix of a bucket. The client is given its endpoint, region and key, and an
+/// empty profile, so it looks nothing up and calls no other host.
 public final class S3Store implements ObjectStore {
   private static final Pattern PATH =
       Pattern.compile("/([a-z0-9][a-z0-9.-]{2,62})((?:/\\w[\\w.-]*)*)/?");
@@ -59,9 +56,8 @@ public final class S3Store implements ObjectStore {
   /// Sends nothing.
   ///
   /// @param url `https://HOST/BUCKET/PREFIX`
-  /// @param keyFile has `ACCESS_KEY:SECRET_KEY`. It is read for each request, so the key can
-  ///   change. Without one, the SDK looks for its usual credentials
-  public S3Store(URI url, String region, @Nullable Path keyFile) {
+  /// @param keyFile has `ACCESS_KEY:SECRET_KEY`. It is read for each request, so the key can change
+  public S3Store(URI url, String region, Path keyFile) {
     Matcher path = PATH.matcher(String.valueOf(url.getRawPath()));
     if (url.getHost() == null
         || url.getUserInfo() != null
@@ -71,6 +67,7 @@ public final class S3Store implements ObjectStore {
       throw new IllegalArgumentException(
           "the backup store's URL must be like https://HOST/BUCKET/PREFIX, with no key and no query, and only letters, digits, '.', '_' and '-' in its path");
     }
+    var _ = readKey(keyFile);
     this.url = url;
     this.bucket = path.group(1);
     this.prefix = (path.group(2) + "/").substring(1);
@@ -78,7 +75,7 @@ public final class S3Store implements ObjectStore {
         S3Client.builder()
             .endpointOverride(URI.create(url.getScheme() + "://" + url.getAuthority()))
             .region(Region.of(region))
-            .credentialsProvider(credentials(keyFile))
+            .credentialsProvider(() -> readKey(keyFile))
             .defaultsMode(DefaultsMode.STANDARD)
             .forcePathStyle(true)
             // Many compatible servers know neither chunked bodies nor the newer checksums.
@@ -92,14 +89,6 @@ public final class S3Store implements ObjectStore {
                 it.defaultProfileFile(ProfileFile.aggregator().build())
                     .apiCallTimeout(CALL_TIMEOUT))
             .build();
-  }
-
-  private static AwsCredentialsProvider credentials(@Nullable Path keyFile) {
-    if (keyFile == null) {
-      return DefaultCredentialsProvider.builder().build();
-    }
-    var _ = readKey(keyFile);
-    return () -> readKey(keyFile);
   }
 
   private static AwsBasicCredentials readKey(Path file) {

@@ -7,10 +7,7 @@ import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.plan.Assignment;
-import depot.plan.BasePlan;
-import depot.plan.ByRoad;
 import depot.plan.Plan;
-import depot.plan.PriceCertificate;
 import depot.plan.Question;
 import depot.plan.RowBoxes;
 import depot.plan.Siting;
@@ -26,7 +23,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -39,13 +35,13 @@ import org.jspecify.annotations.Nullable;
 /// kinds, and none counts while the cluster has a drop on it. Safe for threads.
 ///
 /// - A *drop*: a row of the certificate, the farthest drop, or the drop under a site. It counts if
-///   it is gone, whatever took it. The sides of a box of a certificate or the assignment show the
+///   it is gone, whatever took it. The sides of a box of the certificate or the assignment show the
 ///   drops that touched them, so a box counts once a side touches none.
-/// - A *given* place: a fixed depot, a candidate, a site to start from, a closed one, or a vertex
-///   of the question's area. It counts in an erased polygon, and on a retracted or expired row. So
-///   does every site of a plan that started from one which is gone, since that may have been given
-///   the site. After an expiry that recorded no places, every given place counts: in all plans for
-///   the first purge, and afterwards in those from before it.
+/// - A *given* place: a fixed depot, a candidate, a site to start from, or a vertex of the
+///   question's area. It counts in an erased polygon, and on a retracted or expired row. So does
+///   every site of a plan that started from one which is gone, since that may have been given the
+///   site. After an expiry that recorded no places, every given place counts: in all plans for the
+///   first purge, and afterwards in those from before it.
 /// - Any other: a new site, or a disc's centre. The same, but not in a polygon that has drops
 ///   again, if the plan came after its erasure.
 final class PlanInspector {
@@ -88,7 +84,7 @@ final class PlanInspector {
     Points sites = Points.of(space);
     boolean anyMayHaveExpired = removals.precedesUnrecordedExpiry(plan.coverage());
     boolean shows =
-        Stream.concat(given(plan.question()), Stream.ofNullable(plan.base()).map(BasePlan::closed))
+        given(plan.question())
             .anyMatch(it ->
                 anyVacant(
                     it, i -> anyMayHaveExpired || isRemoved(it, i) || known.mayContain(it, i)));
@@ -107,9 +103,8 @@ final class PlanInspector {
 
   private Stream<Points> given(Question question) {
     Points candidates = question.siting() instanceof Siting.Among among ? among.candidates() : null;
-    return Stream.concat(
-        Stream.of(question.fixed(), candidates, vertices(question)).flatMap(Stream::ofNullable),
-        question.settings().places().stream());
+    return Stream.of(question.fixed(), question.from(), candidates, vertices(question))
+        .flatMap(Stream::ofNullable);
   }
 
   private Points vertices(Question question) {
@@ -146,40 +141,21 @@ final class PlanInspector {
     Plan.SiteStatistics statistics = plan.statistics();
     Points drops = plan.certificate().rows();
     RowBoxes boxes = plan.certificate().boxes();
-    BiPredicate<Points, Points> lacks =
-        plan.question().rules().find(ByRoad.class).isPresent()
-            ? this::lacksAnEnd
-            : this::lacksASide;
     if (boxes != null) {
-      if (lacks.test(drops, boxes.highs())
-          || lacks.test(boxes.priced().lows(), boxes.priced().highs())) {
+      if (lacksASide(drops, boxes.highs())
+          || lacksASide(boxes.priced().lows(), boxes.priced().highs())) {
         return true;
       }
       drops = Points.of(space);
     }
     Assignment assignment = plan.details(Assignment.class).orElse(null);
-    if (assignment != null && lacks.test(assignment.boxLows(), assignment.boxHighs())) {
-      return true;
-    }
-    CellBoxes priced = plan.details(PriceCertificate.class).map(PlanInspector::boxes).orElse(null);
-    if (priced != null && lacksASide(priced.lows(), priced.highs())) {
+    if (assignment != null && lacksASide(assignment.boxLows(), assignment.boxHighs())) {
       return true;
     }
     if (statistics != null) {
       drops = drops.concat(Points.of(space, statistics.farthestDrop()));
     }
     return cuts.get().ask(new DropLookupQuery(drops)).cardinality() < drops.size();
-  }
-
-  private static CellBoxes boxes(PriceCertificate prices) {
-    Points corners = prices.corners();
-    return new CellBoxes(
-        corners.space(), corners.coordinates(), prices.weights(), new int[prices.size()]);
-  }
-
-  /// By road, the corners of a box are drops.
-  private boolean lacksAnEnd(Points lows, Points highs) {
-    return cuts.get().ask(new DropLookupQuery(lows.concat(highs))).cardinality() < 2 * lows.size();
   }
 
   private boolean lacksASide(Points lows, Points highs) {

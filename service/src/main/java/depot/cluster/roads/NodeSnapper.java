@@ -122,7 +122,7 @@ final class NodeSnapper implements SummarySource {
         .removeIf(subject -> maps.stream().noneMatch(map -> map.answersTo(subject.mapHash())));
     maps.stream()
         .filter(map -> !map.names().isEmpty())
-        .map(map -> new Subject(map.hash(), List.of(), false))
+        .map(map -> new Subject(map.hash(), List.of()))
         .forEach(subject -> wanted.putIfAbsent(subject.key(), subject));
     return wanted;
   }

@@ -11,7 +11,6 @@ import depot.formats.LiteralCsv;
 import depot.formats.RowRules.Edition;
 import depot.geometry.Days;
 import depot.geometry.Drops;
-import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.server.http.ProblemException;
 import depot.spatial.Area;
@@ -21,14 +20,13 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /// Turns the body of a request into a batch, or refuses the whole of it.
 final class BatchBodyParser {
   static final int MAX_BYTES = 32 << 20;
   static final int MAX_DROPS = 1_000_000;
 
-  private static final int PLACES_PER_STEP = 1 << 16;
-  private static final String NOT_SAVED = "; nothing of this batch was saved";
   private static final String CSV = "text/csv";
   private static final String JSON = "application/json";
 
@@ -70,7 +68,7 @@ final class BatchBodyParser {
     var batch = new Batch.Builder(space);
     Consumer<Drops> sink =
         drops -> {
-          requireRoom(batch.drops(), drops);
+          requireRoom(batch, drops);
           OptionalInt outside =
               allowed.map(area -> area.firstOutside(drops.places())).orElse(OptionalInt.empty());
           if (outside.isPresent()) {
@@ -97,60 +95,36 @@ final class BatchBodyParser {
               .formatted(type.equals(CSV) ? NAMED_CSV : NAMED_JSON));
     }
     try {
-      read(space, contentType, body, columns, batch.blockDrops(), sink);
+      switch (type) {
+        case CSV, NAMED_CSV ->
+            DropCsv.read("batch", body, space, columns, sink)
+                .ifPresent(ambiguity -> {
+                  throw ambiguity;
+                });
+        case JSON, NAMED_JSON -> DropJson.read(space, body, columns, Edition.CURRENT, sink);
+        case DropBinary.MEDIA_TYPE -> {
+          if (!columns.equals(ColumnMapping.DEFAULT)) {
+            throw refusal(
+                "named columns are for CSV and JSON; binary drops have weights and dates in format 2");
+          }
+          readBlock(space, body, batch.blockDrops(), sink);
+        }
+        default ->
+            throw new ProblemException(
+                415,
+                "a batch is %s, %s or %s, not %s"
+                    .formatted(CSV, JSON, DropBinary.MEDIA_TYPE, contentType));
+      }
       if (batch.drops() == 0) {
         throw refusal("the batch has no drops");
       }
       return batch.build(id);
+    } catch (BadRowException bad) {
+      throw refusal(bad.getMessage()).with("row", bad.row());
+    } catch (BadInputException bad) {
+      throw refusalOfCsv(bad);
     } catch (IllegalArgumentException bad) {
-      throw refusalOf(bad, NOT_SAVED);
-    }
-  }
-
-  /// The places of a batch's rows, in their order.
-  ///
-  /// @throws ProblemException 400, 413 or 415
-  static Points places(Space space, String contentType, byte[] body) {
-    var places = new Points.Builder(space);
-    Consumer<Drops> sink =
-        drops -> {
-          requireRoom(places.size(), drops);
-          places.addAll(drops.places());
-        };
-    try {
-      read(space, contentType, body, ColumnMapping.DEFAULT, PLACES_PER_STEP, sink);
-      return places.build();
-    } catch (IllegalArgumentException bad) {
-      throw refusalOf(bad, "");
-    }
-  }
-
-  private static void read(
-      Space space,
-      String contentType,
-      byte[] body,
-      ColumnMapping columns,
-      int step,
-      Consumer<Drops> sink) {
-    switch (mediaType(contentType, body)) {
-      case CSV, NAMED_CSV ->
-          DropCsv.read("batch", body, space, columns, sink)
-              .ifPresent(ambiguity -> {
-                throw ambiguity;
-              });
-      case JSON, NAMED_JSON -> DropJson.read(space, body, columns, Edition.CURRENT, sink);
-      case DropBinary.MEDIA_TYPE -> {
-        if (!columns.equals(ColumnMapping.DEFAULT)) {
-          throw refusal(
-              "named columns are for CSV and JSON; binary drops have weights and dates in format 2");
-        }
-        readBlock(space, body, step, sink);
-      }
-      default ->
-          throw new ProblemException(
-              415,
-              "a batch is %s, %s or %s, not %s"
-                  .formatted(CSV, JSON, DropBinary.MEDIA_TYPE, contentType));
+      throw refusal(bad.getMessage());
     }
   }
 
@@ -171,7 +145,7 @@ final class BatchBodyParser {
     var batch = new Batch.Builder(space);
     Consumer<Drops> sink =
         drops -> {
-          requireRoom(batch.drops(), drops);
+          requireRoom(batch, drops);
           batch.add(drops);
         };
     try {
@@ -193,8 +167,8 @@ final class BatchBodyParser {
     return batch.drops() == 0 ? Optional.empty() : Optional.of(batch.build(id));
   }
 
-  private static void requireRoom(long earlier, Drops drops) {
-    if (earlier + drops.size() > MAX_DROPS) {
+  private static void requireRoom(Batch.Builder batch, Drops drops) {
+    if (batch.drops() + drops.size() > MAX_DROPS) {
       throw new ProblemException(413, "a batch holds at most %s drops".formatted(MAX_DROPS));
     }
   }
@@ -221,23 +195,15 @@ final class BatchBodyParser {
   }
 
   /// Rows count from the one after the header, as they do in the other formats.
-  private static ProblemException refusalOf(IllegalArgumentException bad, String outcome) {
-    return switch (bad) {
-      case BadRowException row ->
-          new ProblemException(400, row.getMessage() + outcome).with("row", row.row());
-      case BadInputException csv when csv.row() == 0 ->
-          new ProblemException(400, csv.reason() + outcome);
-      case BadInputException csv ->
-          new ProblemException(
-                  400,
-                  "row %s (line %s): %s%s".formatted(csv.row(), csv.line(), csv.reason(), outcome))
-              .with("row", csv.row())
-              .with("line", csv.line());
-      default -> new ProblemException(400, bad.getMessage() + outcome);
-    };
+  private static ProblemException refusalOfCsv(BadInputException bad) {
+    return bad.row() == 0
+        ? refusal(bad.reason())
+        : refusal("row %s (line %s): %s".formatted(bad.row(), bad.line(), bad.reason()))
+            .with("row", bad.row())
+            .with("line", bad.line());
   }
 
-  private static ProblemException refusal(String reason) {
-    return new ProblemException(400, reason + NOT_SAVED);
+  private static ProblemException refusal(@Nullable String reason) {
+    return new ProblemException(400, reason + "; nothing of this batch was saved");
   }
 }

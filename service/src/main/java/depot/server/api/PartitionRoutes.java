@@ -276,7 +276,7 @@ public final class PartitionRoutes {
     }
   }
 
-  static void requireSpace(HttpCall call, Space space) {
+  private static void requireSpace(HttpCall call, Space space) {
     String stated = call.header(PartitionClient.SPACE_HEADER).orElse(space.toString());
     if (!stated.equals(space.toString())) {
       throw new ProblemException(

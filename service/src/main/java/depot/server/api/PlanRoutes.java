@@ -11,9 +11,7 @@ import depot.cluster.rpc.Timeouts;
 import depot.formats.AssignmentCsv;
 import depot.formats.CertificateCsv;
 import depot.formats.DropCsv;
-import depot.formats.PlanFiles;
 import depot.formats.PlanJson;
-import depot.formats.PriceFile;
 import depot.formats.SiteFormats;
 import depot.geometry.Space;
 import depot.plan.Capacity;
@@ -84,9 +82,6 @@ public final class PlanRoutes {
   private final ReplyMemoryLimit usersAnswers = new ReplyMemoryLimit(ANSWER_MEMORY_BYTES);
   private final ReplyMemoryLimit administratorsAnswers = new ReplyMemoryLimit(ANSWER_MEMORY_BYTES);
 
-  /// A guess, which saves a read of the catalog when that confirms it.
-  private volatile String lastScheduleName = "nightly";
-
   public PlanRoutes(PlanArchive archive) {
     this.archive = archive;
   }
@@ -104,7 +99,6 @@ public final class PlanRoutes {
             "/v1/plans/{id}/discs.csv",
             fileOfRows("discs.csv", plan -> CertificateCsv.write(plan.certificate().discs())))
         .get("/v1/plans/{id}/assignment.csv", fileOfRows("assignment.csv", PlanRoutes::assignment))
-        .get("/v1/plans/{id}/prices.bin", this::prices)
         .get("/v1/plans/{id}/candidate-sites.csv", file("candidate-sites.csv", this::candidates))
         .get(
             "/v1/plans/{id}/curve.csv",
@@ -140,12 +134,8 @@ public final class PlanRoutes {
     return orUnavailable(call -> {
       Deadline deadline = Timeouts.after(Timing.CLIENT_READ);
       PlanListing plan = lookup.find(call);
-      return file.of(plan, k(call), deadline.timeLeft());
+      return file.of(plan, number(call, "k", 1, Question.MAX_SITES), deadline.timeLeft());
     });
-  }
-
-  static Optional<Long> k(HttpCall call) {
-    return number(call, "k", 1, Question.MAX_SITES);
   }
 
   static Router.Route orUnavailable(Router.Route route) {
@@ -181,50 +171,14 @@ public final class PlanRoutes {
                     .formatted(listing.id(), path)));
   }
 
-  PlanListing latest(HttpCall call) throws ArchiveUnavailableException {
+  private PlanListing latest(HttpCall call) throws ArchiveUnavailableException {
     long atLeast = number(call, "atLeast", 0, Long.MAX_VALUE).orElse(0L);
     Optional<String> name = call.query("name");
     if (name.filter(String::isEmpty).isPresent()) {
       throw new ProblemException(
           400, "name is empty; leave it out for the latest plan of any name");
     }
-    return found(latestReadable(call, name), name, atLeast);
-  }
-
-  /// The latest plan of the call's name, or else of the schedule's. It is never a what-if that has
-  /// no name.
-  PlanListing latestInUse(HttpCall call) throws ArchiveUnavailableException {
-    long atLeast = number(call, "atLeast", 0, Long.MAX_VALUE).orElse(0L);
-    Optional<String> given = call.query("name");
-    if (given.filter(String::isEmpty).isPresent()) {
-      throw new ProblemException(400, "name is empty; leave it out for the schedule's plan");
-    }
-    String name = given.orElse(lastScheduleName);
-    PlanChainReply latest = archive.latestInUse(name);
-    if (given.isEmpty() && !latest.scheduleNames().equals(List.of(name))) {
-      name = onlySchedule(latest.scheduleNames());
-      lastScheduleName = name;
-      latest = archive.latestInUse(name);
-    }
-    if (call.readablePlanNames().isPresent() && !readableNames(call, latest).contains(name)) {
-      throw notReadable(call, latest);
-    }
-    return found(latest, Optional.of(name), atLeast);
-  }
-
-  private static String onlySchedule(List<String> names) {
-    if (names.size() != 1) {
-      throw new ProblemException(
-          400,
-          "give a plan's id, or its name as in ?name=weekly: "
-              + (names.isEmpty()
-                  ? "this cluster has no schedule"
-                  : "the planners' schedules have the names " + names));
-    }
-    return names.getFirst();
-  }
-
-  private static PlanListing found(PlanChainReply latest, Optional<String> name, long atLeast) {
+    PlanChainReply latest = latestReadable(call, name);
     long id = latest.latestId();
     String plan = "complete plan" + name.map(" named '%s'"::formatted).orElse(" of all the drops");
     if (id > 0 && latest.first().isEmpty()) {
@@ -337,29 +291,6 @@ public final class PlanRoutes {
             });
   }
 
-  /// Its boxes can show every drop too.
-  private HttpReply prices(HttpCall call) throws Exception {
-    FileOfPlan prices =
-        (listing, k, timeout) -> {
-          if (!listing.header().kind().hasObjective()) {
-            throw new ProblemException(
-                404, "plan %s is not for a mean or a cost".formatted(listing.id()));
-          } else if (call.readablePlanNames().isPresent()) {
-            throw new ProblemException(
-                403,
-                "this file can show every drop, so it needs the plan or export token, not the read token");
-          }
-          return memoryLimit.withReservation(
-              CERTIFICATE_HEAP_MULTIPLE * listing.header().bodyBytes(),
-              () ->
-                  HttpReply.of(
-                      200,
-                      "application/octet-stream",
-                      PriceFile.of(chosen(archive.read(listing, timeout), k)).orElseThrow()));
-        };
-    return file(PlanFiles.PRICES, prices).answer(call);
-  }
-
   private static byte[] assignment(Plan plan) {
     return AssignmentCsv.write(plan)
         .orElseThrow(() ->
@@ -390,7 +321,7 @@ public final class PlanRoutes {
             () -> form.apply(chosen(archive.readWithoutRows(listing, timeout), k)));
   }
 
-  static Plan chosen(Plan plan, Optional<Long> k) {
+  private static Plan chosen(Plan plan, Optional<Long> k) {
     return k.isEmpty()
         ? plan
         : plan.forK(k.get().intValue())
@@ -440,7 +371,7 @@ public final class PlanRoutes {
     return HttpReply.of(status, "application/json", json);
   }
 
-  PlanListing find(HttpCall call) throws ArchiveUnavailableException {
+  private PlanListing find(HttpCall call) throws ArchiveUnavailableException {
     String text = call.path("id");
     if (!text.matches("[1-9][0-9]{0,17}")) {
       throw new ProblemException(404, "'%s' is not the id of a plan".formatted(text));
@@ -491,7 +422,7 @@ public final class PlanRoutes {
                   "factor",
                   Plan.factorOf(header.radius(), header.lowerBound(), header.measuresTime()));
       case FEWEST -> tree.put("leastSites", header.leastSites());
-      case SCORE, MEAN, COST -> tree;
+      case SCORE -> tree;
     };
   }
 

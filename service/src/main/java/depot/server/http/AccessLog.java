@@ -38,7 +38,7 @@ final class AccessLog {
         method.equals("PUT")
             && pattern.startsWith("/v1/partitions/")
             && !Permission.removesDrops(pattern);
-    boolean changes = pattern.startsWith("/v1/") && !Permission.reads(method, pattern) && !ingests;
+    boolean changes = pattern.startsWith("/v1/") && !Permission.reads(method) && !ingests;
     if (!exports && !changes) {
       return _ -> {};
     }

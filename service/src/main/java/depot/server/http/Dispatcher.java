@@ -67,14 +67,12 @@ final class Dispatcher extends Handler.Abstract {
   private final ListingLimit listings = new ListingLimit();
   private final UnsentReplies unsent = new UnsentReplies(Runtime.getRuntime().maxMemory());
 
-  /// Separate limits, so that a flood of batches, of questions, of look-ups or of calls between
-  /// nodes cannot starve the others.
+  /// Separate limits, so that a flood of batches, of questions or of calls between nodes cannot
+  /// starve the other two.
   private final BodyMemoryLimit batchBudget =
       new BodyMemoryLimit(BODY_MEMORY_BYTES, BODY_DISK_BYTES);
 
   private final BodyMemoryLimit questionBudget =
-      new BodyMemoryLimit(BODY_MEMORY_BYTES, BODY_DISK_BYTES);
-  private final BodyMemoryLimit lookupBudget =
       new BodyMemoryLimit(BODY_MEMORY_BYTES, BODY_DISK_BYTES);
   private final BodyMemoryLimit rpcBudget = new BodyMemoryLimit(BODY_MEMORY_BYTES, BODY_DISK_BYTES);
   private final Counter requests;
@@ -146,11 +144,9 @@ final class Dispatcher extends Handler.Abstract {
     List<String> path = Router.segments(encoded).stream().map(URIUtil::decodePath).toList();
     Router.Match match = withPreconditions(router.find(request.getMethod(), path), request, path);
     BodyMemoryLimit budget =
-        switch (match.pattern()) {
-          case "/v1/plans" -> questionBudget;
-          case Permission.LOOKUP_PATTERN -> lookupBudget;
-          default -> betweenNodes(match) ? rpcBudget : batchBudget;
-        };
+        betweenNodes(match)
+            ? rpcBudget
+            : match.pattern().equals("/v1/plans") ? questionBudget : batchBudget;
     Optional<String> proof = betweenNodes(match) ? proofs.validIn(request) : Optional.empty();
     Caller caller =
         proof.isPresent()
@@ -261,10 +257,10 @@ final class Dispatcher extends Handler.Abstract {
     EndPoint connection = JettyHttpCall.endPointOf(request);
     connections.requestBegan(connection, caller, betweenNodes(match));
     Consumer<HttpReply> logEnd = accessLog.began(request, caller, match.pattern());
-    boolean reads = Permission.reads(request.getMethod(), match.pattern());
+    boolean reads = Permission.reads(request.getMethod());
     HttpReply reply = route(match, reads ? listings.limited(match, caller) : match.route(), call);
     if (!betweenNodes(match)) {
-      reply = charged(reply, caller, request, !reads);
+      reply = charged(reply, caller, request);
     }
     logEnd.accept(reply);
     connections.requestEnded(connection);
@@ -303,7 +299,8 @@ final class Dispatcher extends Handler.Abstract {
 
   /// A request that has had its effect must not be told that it was refused. So if there is no room
   /// for its reply, it gets none, which its client treats as any other unknown outcome.
-  private HttpReply charged(HttpReply reply, Caller caller, Request request, boolean hadEffect) {
+  private HttpReply charged(HttpReply reply, Caller caller, Request request) {
+    boolean hadEffect = !Permission.reads(request.getMethod());
     Optional<HttpReply> charged = unsent.charge(caller, reply, hadEffect);
     if (charged.isEmpty() && hadEffect) {
       JettyHttpCall.endPointOf(request).close();

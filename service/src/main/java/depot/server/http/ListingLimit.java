@@ -23,9 +23,7 @@ final class ListingLimit {
     /// These may wait seconds for memory, and must not keep the latest plan from being read.
     FILE_OF_A_PLAN(64),
     /// These spend most of their time waiting for the request's end.
-    ONE_REQUEST(256),
-    /// Those of one plan share their reads of the catalog.
-    LOOKUP(256);
+    ONE_REQUEST(256);
 
     final int atOnce;
 
@@ -76,7 +74,6 @@ final class ListingLimit {
           case "/v1/partitions/{p}/receipts" -> Listing.RECEIPTS;
           case "/v1/requests/{id}" -> Listing.ONE_REQUEST;
           case "/v1/plans/latest", "/v1/plans/{id}" -> Listing.ONE_PLAN;
-          case Permission.LOOKUP_PATTERN -> Listing.LOOKUP;
           default -> pattern.startsWith("/v1/plans/") ? Listing.FILE_OF_A_PLAN : null;
         });
   }

@@ -19,7 +19,6 @@ public enum Permission {
   ADMIN;
 
   static final String DROPS_PATTERN = "/v1/partitions/{p}/drops";
-  static final String LOOKUP_PATTERN = "/v1/plans/{id}/assign";
 
   /// These describe the cluster, and show neither a drop nor a site.
   private static final Set<String> COMMON =
@@ -34,7 +33,7 @@ public enum Permission {
   /// The permissions that authorize a route, the usual one first. Only the secret authorizes calls
   /// between nodes, and a change that is not listed here needs an administrator.
   static List<Permission> authorizing(String method, String pattern) {
-    boolean reads = reads(method, pattern);
+    boolean reads = reads(method);
     if (pattern.startsWith("/wire/")) {
       return List.of();
     }
@@ -62,11 +61,6 @@ public enum Permission {
     return pattern.endsWith("/retract")
         || pattern.startsWith("/v1/partitions/{p}/erasures/")
         || pattern.startsWith("/v1/partitions/{p}/expiries/");
-  }
-
-  /// Whether a request changes nothing. A look-up is a POST only because it has a body.
-  static boolean reads(String method, String pattern) {
-    return reads(method) || pattern.equals(LOOKUP_PATTERN);
   }
 
   static boolean reads(String method) {

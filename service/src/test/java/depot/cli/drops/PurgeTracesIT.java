@@ -40,7 +40,6 @@ class PurgeTracesIT {
           "'only': [0, OWN], 'k': 2, 'oneRound': true",
           "'only': [0, OWN], 'radius': 10000",
           "'only': [0, OWN], 'k': 1, 'cover': 0.99",
-          "'only': [0, OWN], 'k': 1, 'minimise': 'mean'",
           "'only': [0, OWN], 'k': 2, 'capacity': 2");
 
   private static final List<String> REFUSED =

@@ -20,6 +20,7 @@ class BackupOptionsTest {
           """
           --backup-store=backups                                                       | absolute path
           --backup-store=s3://bucket/prefix                                            | https://HOST/BUCKET/PREFIX
+          --backup-store=http://127.0.0.1:1/bucket                                     | needs --backup-key-file
           --backup-store=http://127.0.0.1:1 --backup-key-file=GOOD                     | https://HOST/BUCKET/PREFIX
           --backup-store=http://id:hunter2@127.0.0.1:1/bucket --backup-key-file=GOOD   | no key
           --backup-store=http://id:hunter2^@127.0.0.1:1/bucket --backup-key-file=GOOD  | https://HOST/BUCKET/PREFIX

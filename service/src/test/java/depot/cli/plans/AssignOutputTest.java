@@ -1,18 +1,12 @@
 package depot.cli.plans;
 
 import static depot.cli.CommandRun.depot;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.files.DropFile;
-import depot.files.FileColumns;
-import depot.files.TableFormat.Kind;
-import depot.formats.ColumnMapping;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
@@ -47,54 +41,6 @@ class AssignOutputTest {
       assertThat(Files.mismatch(Files.write(path("unpacked"), in.readAllBytes()), alone))
           .isEqualTo(-1);
     }
-    List<String> back = Files.readAllLines(assign("back.csv", assign("a.parquet", drops)));
-    List<String> direct = Files.readAllLines(assign("direct.csv", alone));
-    assertThat(back).hasSameSizeAs(direct);
-    for (int row = 0; row < back.size(); row += 13) {
-      assertThat(plainNumbers(back.get(row))).isEqualTo(plainNumbers(direct.get(row)));
-    }
-  }
-
-  @Test
-  void parquetHasNumbersAndExactTexts() throws IOException {
-    Path sites = Files.writeString(path("sites.csv"), "x,y,code\n0,0,=A\n");
-    Path first = Files.writeString(path("0.csv"), "zip,x,y\n01234,3,4\n=1+1,0,1\n");
-    Path second = Files.writeString(path("1.csv"), "x,y,site\n6,8,mine\n");
-    depot("score", sites, first, "--out", path("plan")).exits(0);
-
-    Path parquet = assign("a.parquet", first, second);
-    Map<String, Kind> kinds =
-        Map.of(
-            "zip",
-            Kind.TEXT,
-            "x",
-            Kind.REAL,
-            "y",
-            Kind.REAL,
-            "input_site",
-            Kind.TEXT,
-            "site",
-            Kind.WHOLE,
-            "distance",
-            Kind.REAL,
-            "siteCode",
-            Kind.TEXT);
-    assertThat(kindsOf(parquet)).isEqualTo(kinds);
-    assertThat(new String(Files.readAllBytes(parquet), UTF_8))
-        .contains("=1+1")
-        .doesNotContain("'=");
-    assertThat(kindsOf(assign("again.parquet", parquet)))
-        .containsEntry("input_site_2", Kind.WHOLE)
-        .containsEntry("input_distance", Kind.REAL);
-    assertThat(assign("back.csv", parquet)).content().contains("\n01234,3.0,4.0,,0,5.0,'=A,");
-  }
-
-  @Test
-  void coordinatesThatAreNotPlainNumbersStayTexts() throws IOException {
-    Path drops = Files.writeString(path("0.csv"), "lat;lon\n40,5;7\n");
-    depot("plan", drops, "-k=1", "--seconds=0", "--out", path("plan")).exits(0);
-
-    assertThat(new String(Files.readAllBytes(assign("a.parquet", drops)), UTF_8)).contains("40,5");
   }
 
   @Test
@@ -115,25 +61,6 @@ class AssignOutputTest {
                 + ",site,distance\n'-1-1,0,0,0,0.0\n"
                 + String.join(",0,0,0,0.0\n", notes)
                 + ",0,0,0,0.0\n");
-  }
-
-  @Test
-  void itNeedsOneSourceOfDrops() throws IOException {
-    Path drops = Files.writeString(path("0.csv"), "x,y\n0,0\n");
-    depot("plan", drops, "-k=1", "--seconds=0", "--out", path("plan")).exits(0);
-
-    depot("assign", path("plan"), "--out=-").complains("either files of drops or --url");
-    depot("assign", path("plan"), drops, "--share=1/2", "--out=-").complains("--share", "--url");
-  }
-
-  private static Map<String, Kind> kindsOf(Path file) {
-    return FileColumns.kindsOf(DropFile.of(file), ColumnMapping.DEFAULT);
-  }
-
-  private static List<Object> plainNumbers(String line) {
-    return Stream.of(line.split(",", -1))
-        .<Object>map(cell -> cell.matches("-?\\d[\\d.E-]*") ? Double.parseDouble(cell) + 0.0 : cell)
-        .toList();
   }
 
   private Path assign(String name, Object... more) {

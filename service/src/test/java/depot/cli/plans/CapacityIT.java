@@ -63,7 +63,6 @@ class CapacityIT {
                       "plan",
                       "-k=5",
                       "--capacity=10/day",
-                      "--report",
                       "--cover=99%",
                       "--since=2025-12-01",
                       "--until=2025-12-31",
@@ -73,7 +72,7 @@ class CapacityIT {
                       url)
                   .exits(0)
                   .out())
-          .contains("310 (10/day) for each depot", "unserved", "Busiest day", "Mean trip");
+          .contains("310 (10/day) for each depot", "unserved");
       depot("verify", out, "--capacity=10/day", "--cover=99%", url).exits(0);
       depot("verify", out, "--capacity=9/day", "--cover=99%", url).exits(1);
       depot(

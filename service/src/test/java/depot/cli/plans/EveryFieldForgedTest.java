@@ -10,12 +10,9 @@ import java.lang.reflect.Type;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -35,7 +32,6 @@ class EveryFieldForgedTest {
   private static final Pattern HISTORY =
       Pattern.compile(
           "(/smallerPlans)?/(id|cluster|issuedAt|publishedAt|question|steps|openLoads|nextSiteId|weighted"
-              + "|closed/(at|clearance)"
               + "|partitions/(version|digest|shards/shard)|sites/(id|name|columns))(/.*)?");
 
   @TempDir Path directory;
@@ -67,8 +63,6 @@ class EveryFieldForgedTest {
         plan("fewest", drops, "--radius=100km", "--rejects", directory.resolve("bad.csv")), drops);
     forgeEach(asOneDocument(plan("curve", drops, "-k=4,5")), drops);
 
-    forgeEach(
-        plan("closed", drops, "--close=1", "--base-plan", plan("base", drops, "-k=5")), drops);
     forgeEach(asIfSplit(plan("split", drops, "-k=3")), drops);
 
     Path weighted = write("weighted.csv", "lat,lon,kg\n1,1,2.5\n1,2,4\n30,30,7\n");
@@ -80,19 +74,6 @@ class EveryFieldForgedTest {
     forgeEach(
         plan("plots", drops, "-k=3", "--capacity=2x", "--sites", fixed, "--per-candidate=2"),
         drops);
-    forgeEach(plan("mean", drops, "-k=3", "--minimise=mean", "--cover=90%"), drops);
-    Path priced = write("priced.csv", "lat,lon,cost\n10,11,50\n10.5,12,70\n70,70,9\n");
-    forgeEach(
-        plan(
-            "cost",
-            drops,
-            "--depot-cost=column",
-            "--km-cost=1",
-            "--sites",
-            priced,
-            "--fixed",
-            fixed),
-        drops);
     Path examples = Path.of(System.getProperty("depot.root"), "docs/examples");
     Path map = directory.resolve("andorra.roads");
     depot("roads", "import", examples.resolve("andorra.osm.pbf"), "--out", map).exits(0);
@@ -101,45 +82,11 @@ class EveryFieldForgedTest {
     forgeEach(
         plan("roads", driven, "-k=2", "--roads", map, "--off-map=skip"), driven, "--roads=" + map);
 
-    for (String rule : List.of("--cover=95%", "--capacity=1.2x")) {
-      forgeEach(
-          plan(
-              rule.substring(2, 7) + "-by-road",
-              driven,
-              "-k=2",
-              "--roads",
-              map,
-              "--off-map=skip",
-              rule),
-          driven,
-          "--roads=" + map);
-    }
-
     var fields = new TreeSet<String>();
     addFields(Class.forName("depot.formats.PlanDocument"), "", fields);
     fields.removeIf(field -> rejected.stream().anyMatch(it -> (it + "/").startsWith(field + "/")));
     assertThat(accepted).as("forgeries that passed").allMatch(HISTORY.asMatchPredicate());
     assertThat(fields).as("fields that were not forged").allMatch(HISTORY.asMatchPredicate());
-  }
-
-  /// Only the base shows where they stood, but the sites must keep clear of what is stated.
-  @Test
-  void closedPlacesAreHeldAgainstTheSitesAndTheQuestion() throws IOException {
-    Path drops = write("0.csv", "x,y\n0,0\n0,2\n50,0\n50,2\n100,0\n100,2\n");
-    Path plan = plan("closed", drops, "--close=1", "--base-plan", plan("base", drops, "-k=3"));
-    JsonNode honest = JSON.readTree(plan.resolve("plan.json"));
-    depot("verify", plan, drops).exits(0);
-
-    Map<Consumer<ObjectNode>, String> forgeries = new LinkedHashMap<>();
-    forgeries.put(it -> it.put("clearance", 1_000), "from a closed one");
-    forgeries.put(it -> it.putArray("at").add(honest.at("/sites/0/at")), "from a closed one");
-    forgeries.put(it -> it.withArray("at").addArray().add(-900).add(0), "closes 1 sites");
-    for (var forgery : forgeries.entrySet()) {
-      JsonNode forged = honest.deepCopy();
-      forgery.getKey().accept((ObjectNode) forged.get("closed"));
-      JSON.writeValue(plan.resolve("plan.json"), forged);
-      assertThat(depot("verify", plan, drops).exits(1).out()).contains(forgery.getValue());
-    }
   }
 
   private Path plan(String name, Object... arguments) {
@@ -192,8 +139,6 @@ class EveryFieldForgedTest {
     var honest = (ObjectNode) JSON.readTree(plan.resolve("plan.json"));
     var pointers = new ArrayList<String>();
     addLeaves(honest, "", pointers);
-    // Moves from a base, as from any earlier plan, are history. Those from given sites are not.
-    pointers.removeIf(it -> honest.has("basePlan") && it.matches("/movement/(?!fromPlan).*"));
     pointers.addAll(List.of("/name", "/missing/0", "/certificate/kernels"));
     for (String pointer : pointers) {
       JsonNode forged = honest.deepCopy();

@@ -29,12 +29,12 @@ class OutputFormatsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"a.orc", "a.xlsx", "a.gpkg", "a.tsv", "a.geojson", "a.csv.zip", "a.json.gz"})
+      strings = {"a.parquet", "a.xlsx", "a.gpkg", "a.tsv", "a.geojson", "a.csv.zip", "a.json.gz"})
   void otherFormatsAreRefusedAndTheirFilesKept(String name) throws IOException {
     Path out = Files.writeString(path(name), "mine");
     Path extract = Path.of(System.getProperty("depot.root"), "docs/examples/andorra.osm.pbf");
 
-    assign(out).complains(name, "--out", ".csv or .csv.gz or .parquet");
+    assign(out).complains(name, "--out", ".csv or .csv.gz");
     depot("verify", path("plan"), path("0.csv"), "--rejects", out).exits(2);
     depot("roads", "import", extract, "--out", out).complains(name, ".roads");
     assertThat(out).hasContent("mine");

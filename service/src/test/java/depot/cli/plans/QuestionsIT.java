@@ -53,10 +53,8 @@ class QuestionsIT {
       };
       Plan clean = verified(url, whatIf);
       assertThat(clean.leftOut()).containsOnlyKeys(2).containsValue(1L);
-      assertThat(requireNonNull(clean.base()).id()).isEqualTo(dirty.id());
-      Plan again = verified(url, whatIf);
-      assertThat(requireNonNull(again.movement()).fromPlan()).isEqualTo(clean.id());
-      assertThat(again.base()).isNull();
+      assertThat(clean.movement()).isNull();
+      assertThat(verified(url, whatIf).movement()).isNotNull();
       Plan fewest = verified(url, "plan", "--radius", "300km", "--seconds", 1);
       assertThat(fewest.coverage()).isEqualTo(dirty.coverage());
 
@@ -114,7 +112,7 @@ class QuestionsIT {
     new PartitionClient(connection).save(1, "far", Points.of(Space.GEO, -40, 100, -40, -100));
 
     assertThat(refusal(url, 40, 1)).contains("moves at most 1", "422");
-    assertThat(refusal(url, 40, 3, "--shorten-trips=1%")).contains("no earlier plan", "422");
+    assertThat(refusal(url, 41, 3)).contains("no earlier plan", "422");
 
     Plan warm = verified(url, "plan", "-k", 40, "--seconds", 0.5, "--max-moved", 3);
     assertThat(requireNonNull(warm.movement()).fromPlan()).isEqualTo(earlier.id());
@@ -127,12 +125,12 @@ class QuestionsIT {
     assertThat(new PlanClient(connection).latest().map(Plan::question)).hasValue(given.question());
   }
 
-  private String refusal(URI url, int k, int maxMoved, String... rules) {
+  private String refusal(URI url, int k, int maxMoved) {
     Path out = directory.resolve("refused");
-    Stream<Object> command =
-        Stream.of(
-            "plan", "-k", k, "--seconds", 0.5, "--max-moved", maxMoved, "--url", url, "--out", out);
-    return depot(Stream.concat(command, Stream.of(rules)).toArray()).exits(1).err();
+    return depot(
+            "plan", "-k", k, "--seconds", 0.5, "--max-moved", maxMoved, "--url", url, "--out", out)
+        .exits(1)
+        .err();
   }
 
   private Plan verified(URI url, Object... command) throws IOException {

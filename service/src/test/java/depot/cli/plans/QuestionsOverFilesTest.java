@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import depot.cli.CommandRun;
 import depot.formats.PlanFiles;
 import depot.plan.Plan;
-import depot.plan.SiteLabel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,31 +50,6 @@ class QuestionsOverFilesTest {
         .isEqualTo(depot("score", out.resolve("sites.csv"), drops).out());
     depot("score", today, drops, "--out", out).exits(0);
     assertThat(verified("within").radius()).isGreaterThan(proposal.radius());
-  }
-
-  @Test
-  void aWhatIfClosesSitesOfItsBaseAndTheOthersKeepTheirIds() throws IOException {
-    plan("-k", 30).exits(0);
-    Plan before = verified("Verified");
-    Path base = Files.move(out, directory.resolve("base"));
-
-    assertThat(plan("--base-plan", base, "--close", "3,5").exits(0).out())
-        .contains("closed       2 sites", "from the base plan");
-
-    Plan after = verified("Not checked: that the closed sites stood");
-    assertThat(after.k()).isEqualTo(28);
-    assertThat(after.labels()).extracting(SiteLabel::id).doesNotContain(3L, 5L);
-    assertThat(after.labels()).filteredOn(before.labels()::contains).hasSizeGreaterThan(14);
-    assertThat(out.resolve("plan.json")).content().contains("\"factorGuaranteed\": false");
-    depot("verify", out, drops, "--close", "5,3").exits(0);
-    depot("verify", out, drops, "--close", 3).exits(1);
-    assertRejectedWith("\"basePlan\": 1", "\"basePlan\": 4", "does not agree with the base plan");
-
-    plan("--close", 3).complains("over files, --close needs --base-plan=DIR");
-    plan("--base-plan", 17, "-k", 3).complains("an id needs --url");
-    plan("--base-plan", base, "-k", 3, "--fresh").complains("cannot be combined with fresh");
-    plan("--base-plan", base, "--close", 3, "--cover", "99%").complains("no other rule");
-    assertThat(plan("--base-plan", base, "--close", 99).err()).contains("no site with the id 99");
   }
 
   @Test

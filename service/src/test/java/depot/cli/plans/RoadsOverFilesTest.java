@@ -60,17 +60,6 @@ class RoadsOverFilesTest {
   }
 
   @Test
-  void underACapacityARowOffTheMapOverfillsNoDepot() throws IOException {
-    Path drops = write("0.csv", "lat,lon\n42.507,1.521\n42.509,1.538\n0,0\n");
-    byRoad("plan", drops, "-k=2", "--seconds=0", "--capacity=1", "--off-map=skip", "--out", out())
-        .exits(0);
-
-    assertThat(byRoad("assign", out(), drops, "--out=-").exits(0).err())
-        .contains("No site serves 1 more")
-        .doesNotContain("no room");
-  }
-
-  @Test
   void theOptionsOfAQuestionCombineAndAssignAgreesWithThePlan() throws IOException {
     List<String> rows = Files.readAllLines(DROPS);
     var text = new StringBuilder("lat,lon,kg,day\n42.9,1.5,1,2026-01-09\n");
@@ -190,11 +179,13 @@ class RoadsOverFilesTest {
 
   @Test
   void whatIsNotBuiltIsRefusedByName() throws IOException {
-    for (String option : List.of("--one-round", "--sites=drops")) {
+    for (String option :
+        List.of("--one-round", "--sites=drops", "--shorten-trips=5%", "--cover=99%")) {
       byRoad("plan", DROPS, "-k=2", option, "--out", out())
           .complains("roads", "cannot be combined");
     }
-
+    byRoad("plan", DROPS, "-k=4", "--from", DEPOTS, "--max-moved=1", "--out", out())
+        .complains("a limit on moves");
     byRoad("plan", write("plane.csv", "x,y\n1000,2000\n"), "-k=2", "--out", out())
         .complains("latitude");
     byRoad("plan", DROPS, "--radius=30m", "--out", out()).complains("such as 30min");

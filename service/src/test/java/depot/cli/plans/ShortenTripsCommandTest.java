@@ -59,7 +59,7 @@ class ShortenTripsCommandTest {
   @Test
   void whatIsNotBuiltOrNoShareIsRefusedByName() {
     depot("plan", DROPS, "-k", 1, "--shorten-trips", "5", "--out", out).complains("such as 5%");
-    depot("plan", DROPS, "-k", 1, "--minimise", "mean", "--shorten-trips", "5%", "--out", out)
-        .complains("the least mean", "cannot be combined with shortenTrips");
+    depot("plan", DROPS, "--radius", "400km", "--shorten-trips", "5%", "--out", out)
+        .complains("shortenTrips", "a radius");
   }
 }

@@ -2,11 +2,9 @@ package depot.cluster.archive;
 
 import depot.cluster.FormatSamples;
 import depot.formats.CertificateHeader;
-import depot.formats.PriceFile;
 import depot.geometry.Space;
 import depot.plan.Assignment;
 import depot.plan.Certificate;
-import depot.plan.PriceCertificate;
 import depot.plan.Question;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -39,11 +37,6 @@ class ArchiveFormatTest {
           CertificateCodec.write(certificate, bytes);
           return bytes.array();
         });
-    FormatSamples.checkBinary(
-        "prices",
-        PriceCertificate.class,
-        bytes -> PriceFile.read(ByteBuffer.wrap(bytes), Space.GEO),
-        PriceFile::write);
     FormatSamples.checkJson("question kinds", Question.Kind[].class);
     FormatSamples.check(
         "archive checkpoint",

@@ -28,13 +28,11 @@ import depot.cluster.tree.AggregationTree;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
-import depot.plan.BasePlan;
 import depot.plan.Capacity;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
-import depot.plan.Settings;
 import depot.plan.ShardId;
 import depot.planner.DraftHandover;
 import depot.planner.PlanPublisher;
@@ -181,49 +179,6 @@ class PlanJobRunnerTest {
   }
 
   @Test
-  void aNewQuestionStartsFromTheSchedulesPlanOrElseFromTheNewestThatHadNoBase() throws Exception {
-    long first = planOf(answer("a", Question.of(3, 0))).id();
-    assertThat(baseOf("b", Question.of(4, 0))).isEqualTo(first);
-    assertThat(baseOf("c", Question.of(5, 0))).isEqualTo(first);
-    assertThat(baseOf("d", Question.of(5, 0))).as("its own series").isZero();
-    assertThat(baseOf("e", Question.of(6, 0).withCover(0.9))).as("other rules").isZero();
-
-    long nightly = planOf(answer("f", Question.of(7, 0).withFresh(true).withName("night"))).id();
-    archives.getFirst().reserveName("n0", "night", () -> true);
-    long newest = planOf(answer("g", Question.of(8, 0).withFresh(true))).id();
-
-    assertThat(baseOf("h", Question.of(9, 0))).isEqualTo(nightly);
-    assertThat(baseOf("i", Question.of(9, 0).withSetting(Settings.BASE_PLAN, newest)))
-        .isEqualTo(newest);
-    archives.getFirst().delete(newest);
-    assertThat(answer("j", Question.of(9, 0).withSetting(Settings.BASE_PLAN, newest)))
-        .isInstanceOf(RequestState.Unanswerable.class);
-  }
-
-  @Test
-  void aPauseOfTheCatalogRefusesNoClosure() throws Exception {
-    Plan base = planOf(answer("first", QUICK));
-    failLookUpsOfTheEarlierPlan(2);
-
-    assertThat(baseOf("a", Question.closing(List.of(base.labels().getFirst().id())).withSeconds(0)))
-        .isEqualTo(base.id());
-  }
-
-  @Test
-  void noQuestionStartsFromABaseThatAPurgeIsWithdrawing() throws Exception {
-    long first = planOf(answer("a", Question.of(3, 0))).id();
-    assertThat(baseOf("b", Question.of(4, 0))).isEqualTo(first);
-    archives.getFirst().neverStartFrom(plan -> plan.id() == first);
-
-    assertThat(baseOf("c", Question.of(5, 0))).isZero();
-  }
-
-  private long baseOf(String request, Question question) throws Exception {
-    BasePlan base = planOf(answer(request, question)).base();
-    return base == null ? 0 : base.id();
-  }
-
-  @Test
   void norDoesItRefuseALimitOnMoves() throws Exception {
     planOf(answer("first", QUICK));
     failLookUpsOfTheEarlierPlan(2);
@@ -344,7 +299,7 @@ class PlanJobRunnerTest {
     loseFirstPlan();
     network.dead.add("n2");
 
-    var lookup = new EarlierPlanLookup(archives.getFirst(), QUICK, true, PlanPublisher.ALONE);
+    var lookup = new EarlierPlanLookup(archives.getFirst(), QUICK, PlanPublisher.ALONE);
     var _ = lookup.find(Deadline.after(0, System::nanoTime));
 
     KnownBug.expectFailure(

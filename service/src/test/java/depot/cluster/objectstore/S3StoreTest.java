@@ -83,38 +83,6 @@ class S3StoreTest {
             "/bucket/p/data/a", "/bucket/p/data/a?versionId=1", "/bucket/p/data/a?versionId=2");
   }
 
-  /// The SDK tries these properties first, so it asks no other host.
-  @Test
-  void withoutAKeyFileTheSdksCredentialsAreUsed() throws IOException {
-    var tokens = new CopyOnWriteArrayList<String>();
-    HttpServer server =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    servers.add(server);
-    server.createContext(
-        "/",
-        exchange -> {
-          tokens.add(exchange.getRequestHeaders().getFirst("X-Amz-Security-Token"));
-          exchange.sendResponseHeaders(204, -1);
-          exchange.close();
-        });
-    server.start();
-    var properties =
-        Map.of(
-            "aws.accessKeyId", "a",
-            "aws.secretAccessKey", "b",
-            "aws.sessionToken", "temporary",
-            "aws.disableEc2Metadata", "true");
-    properties.forEach(System::setProperty);
-    try {
-      URI url = URI.create("http://127.0.0.1:%s/bucket".formatted(server.getAddress().getPort()));
-      new S3Store(url, "us-east-1", null).delete("data/a");
-    } finally {
-      properties.keySet().forEach(System::clearProperty);
-    }
-
-    assertThat(tokens).containsExactly("temporary");
-  }
-
   @AfterEach
   void stop() {
     servers.forEach(server -> server.stop(0));

@@ -8,12 +8,10 @@ import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.plan.Assignment;
-import depot.plan.BasePlan;
 import depot.plan.Certificate;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.PlanBuilder;
-import depot.plan.PriceCertificate;
 import depot.plan.PricedBoxes;
 import depot.plan.Question;
 import depot.plan.RowBoxes;
@@ -94,15 +92,6 @@ class PlanInspectorTest {
     Question question = Question.of(1, 0).withSiting(Siting.AT_DROPS).withFixed(HOME);
 
     assertThat(isWithdrawn(plan(question, HOME, NEIGHBOUR, 1), left)).isFalse();
-  }
-
-  @Test
-  void aClosedSiteIsAGivenPlace() {
-    Plan plain = plan(NEIGHBOUR, NEIGHBOUR, 1);
-    Plan closing = plain.toBuilder().base(new BasePlan(1, HOME, 1)).build();
-
-    assertThat(isWithdrawn(plain, FAR.concat(NEIGHBOUR), erased(PLOT, 2))).isFalse();
-    assertThat(isWithdrawn(closing, FAR.concat(NEIGHBOUR), erased(PLOT, 2))).isTrue();
   }
 
   @Test
@@ -222,10 +211,6 @@ class PlanInspectorTest {
     for (PlanBuilder plan :
         List.of(
             plain.toBuilder().certificate(Certificate.ofBoxes(none, new long[0], 1, prices)),
-            plain.toBuilder()
-                .addDetails(
-                    List.of(
-                        new PriceCertificate(HOME.concat(NEIGHBOUR), weight, new double[] {1}))),
             plain.toBuilder()
                 .addDetails(List.of(new Assignment(HOME, NEIGHBOUR, new int[1], weight))))) {
       assertThat(isWithdrawn(plan.build(), FAR.concat(NEIGHBOUR))).isTrue();
