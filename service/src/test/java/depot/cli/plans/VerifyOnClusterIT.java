@@ -4,9 +4,12 @@ import static depot.cli.CommandRun.depot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cli.CommandRun;
+import depot.client.PartitionClient;
 import depot.cluster.TestCluster;
 import depot.formats.PlanFiles;
 import depot.formats.PlanJson;
+import depot.geometry.Points;
+import depot.geometry.Space;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -123,6 +126,30 @@ class VerifyOnClusterIT {
 
     save(0, "later", "[[38, -77]]");
     verify(out).exits(1);
+  }
+
+  /// CS4. The plan lists only the sealed shard 0, whose version stays as it is.
+  @Test
+  void aBatchInAShardThatThePlanDoesNotListIsAChange() throws IOException {
+    try (var splitting = TestCluster.up(directory.resolve("splitting"), 1, 1, "--single-copy");
+        var connection = splitting.connect()) {
+      var client = new PartitionClient(connection);
+      String url = "--url=" + splitting.url();
+      Path out = directory.resolve("without-children");
+      client.save(0, "a", Points.of(Space.GEO, 1, 2, 3, 4));
+      splitting.split(0, 2);
+      depot("plan", "-k=1", "--seconds=60", "--factor=3", url, "--out", out).exits(0);
+      splitting.send("node-00", "DELETE", "/v1/plans/" + PlanFiles.read(out).id(), "");
+      edit(
+          out,
+          plan ->
+              plan.withArray("/partitions/0/shards").removeIf(it -> it.path("shard").asInt() > 0));
+      assertThat(depot("verify", out, url).exits(0).out()).contains("No partition has changed");
+
+      client.save(0, "b", Points.of(Space.GEO, 50, 60));
+
+      assertThat(depot("verify", out, url).exits(1).out()).contains("no longer in the cluster");
+    }
   }
 
   @Test
