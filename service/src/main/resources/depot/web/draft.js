@@ -60,6 +60,9 @@ function fillForm(form, draft, shown, onChange) {
   }
   // A hidden field is disabled too, since a bad value in it would stop the form without a word.
   for (const label of form.querySelectorAll('[data-goal]')) label.hidden = label.control.disabled = label.dataset.goal !== fields.goal;
+  for (const section of form.querySelectorAll('details')) {
+    section.classList.toggle('in-use', [...section.querySelectorAll('[name]')].some(({name}) => fields[name]));
+  }
   const files = [...form.querySelectorAll('[type=file]')];
   for (const input of files) if (!fields[input.name]) input.value = '';
 

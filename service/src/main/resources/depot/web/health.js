@@ -5,6 +5,11 @@ const PROBLEMS_SHOWN = 3;
 
 const isAvailable = (group) => group.state !== 'unavailable';
 
+/** A split partition's own replicas are only those of its shard 0. @param {object} group @returns {object[]} */
+const raftGroupsOf = (group) => group.shards ?? [group];
+
+const holds = (node, raftGroup) => raftGroup.replicas.some((copy) => copy.node === node.id);
+
 function gradeOf({state, standing}) {
   return state === 'ready' && standing === 'draining' ? 'busy' : GRADES[state] ?? 'down';
 }
@@ -15,19 +20,30 @@ function statesText(things) {
 }
 
 function nodeWords(node, groups) {
-  const holds = node.state === 'unreachable' ? '' : ` It leads ${count(node.leads)}, and stores ${count(Math.ceil(node.storedBytes / 1e6))} MB.`;
-  return `${node.id} (${node.roles.join(', ')}) is ${node.state}${node.problem ? `: ${node.problem}` : ''}. It is in ${counted(groups.length, 'group')}.${holds}`;
+  const stores = node.state === 'unreachable' ? '' : ` It leads ${count(node.leads)}, and stores ${count(Math.ceil(node.storedBytes / 1e6))} MB.`;
+  return `${node.id} (${node.roles.join(', ')}) is ${node.state}${node.problem ? `: ${node.problem}` : ''}. It is in ${counted(groups.length, 'group')}.${stores}`;
 }
 
 const groupName = (group) => (group.partition === undefined ? 'The catalog' : `Partition ${group.partition}`);
 
-function groupWords(group) {
-  return `${groupName(group)} is ${group.state}${group.drops === undefined ? '' : `, with ${counted(group.drops, 'drop')}`}: ` +
-    `${group.replicas.map((copy) => `${copy.node} is ${copy.phase}`).join(', ')}.`;
+/** The first few of some texts, and how many are left. @param {string[]} texts @returns {string[]} */
+function firstOf(texts) {
+  const rest = texts.length - PROBLEMS_SHOWN;
+  return rest > 0 ? [...texts.slice(0, PROBLEMS_SHOWN), `And ${count(rest)} more: see “depot status”.`] : texts;
 }
 
-function dropsWords({drops, partitions, nodes}) {
+function groupWords(group) {
+  const copies = ({replicas}) => `${replicas.map((copy) => `${copy.node} is ${copy.phase}`).join(', ')}.`;
+  const opening = `${groupName(group)} is ${group.state}${group.drops === undefined || !isAvailable(group) ? '' : `, with ${counted(group.drops, 'drop')}`}`;
+  if (!group.shards) return `${opening}: ${copies(group)}`;
+  const troubled = group.shards.filter(({state}) => state !== 'healthy').map((it) => `Shard ${it.shard} is ${it.state}: ${copies(it)}`);
+  return [`${opening}. Its shards: ${statesText(group.shards)}.`, ...firstOf(troubled)].join(' ');
+}
+
+function dropsWords({partitions, nodes}) {
   const available = partitions.filter(isAvailable).length;
+  // The status's own sum includes the reachable shards of the other partitions.
+  const drops = partitions.filter(isAvailable).reduce((sum, partition) => sum + (partition.drops ?? 0), 0);
   return available === partitions.length
     ? `${counted(drops, 'drop')} in ${counted(available, 'partition')} on ${counted(nodes.length, 'node')}.`
     : `${count(partitions.length - available)} of ${counted(partitions.length, 'partition')} cannot be reached. The others hold ${counted(drops, 'drop')}.`;
@@ -50,19 +66,19 @@ function describeHealth(status) {
   Object.assign($('health-badge'), {hidden: false, textContent: `cluster ${status.state}`, className: `badge ${status.state}`});
   $('health-words').textContent = dropsWords(status);
   $('no-drops').hidden = status.drops > 0 || !status.partitions.every(isAvailable);
-  $('problems').replaceChildren(...status.problems.slice(0, PROBLEMS_SHOWN).map((problem) => element('li', {}, problem)));
+  $('problems').replaceChildren(...firstOf(status.problems).map((problem) => element('li', {}, problem)));
   const groups = [status.catalog, ...status.partitions];
   const squares = new Map();
 
   // A click on a node marks its groups, and a click on a group marks its nodes.
   const explain = (thing) => {
     explained = nameOf(thing);
-    const holds = (node, group) => group.replicas.some((copy) => copy.node === node.id);
+    const hasPart = (node, group) => raftGroupsOf(group).some((it) => holds(node, it));
     const isGroup = groups.includes(thing);
-    const related = isGroup ? status.nodes.filter((node) => holds(node, thing)) : groups.filter((group) => holds(thing, group));
+    const related = isGroup ? status.nodes.filter((node) => hasPart(node, thing)) : groups.filter((group) => hasPart(thing, group));
     const marked = new Set([thing, ...related]);
     squares.forEach((square, other) => square.classList.toggle('marked', marked.has(other)));
-    $('health-detail').textContent = isGroup ? groupWords(thing) : nodeWords(thing, related);
+    $('health-detail').textContent = isGroup ? groupWords(thing) : nodeWords(thing, related.flatMap(raftGroupsOf).filter((it) => holds(thing, it)));
   };
   const block = (title, things, peers) => {
     const grid = element('div', {className: 'squares', style: `--side: ${peers > 2000 ? 6 : peers > 200 ? 9 : 18}px`});

@@ -28,6 +28,9 @@ let densityLayer;
 let densityTimer;
 /** What a click on the map does: 'look', 'edit' or 'draw'. */
 let tool = 'look';
+/** Rises whenever the page is sent to another plan, so that a late reply for an earlier one is dropped. */
+let navigations = 0;
+let newestListed;
 
 function remember(changes, isStep = false) {
   writeAddress(Object.assign(address, changes), draft, isStep);
@@ -103,6 +106,7 @@ function showDraft() {
 
 /** Shows another of the cluster's plans, with the draft that goes with it and those ids pinned, as a step that Back undoes. */
 async function step(plan, next, pins, other) {
+  navigations++;
   draft = Object.assign(next, {pins: new Set(pins)});
   draft.plan ??= plan;
   remember({plan: plan.id, from: draft.plan.id === plan.id ? undefined : draft.plan.id, site: undefined}, true);
@@ -131,6 +135,7 @@ async function shade(again = false) {
 async function listArchive(path = '/v1/plans?limit=10', newer = []) {
   const page = await getJson(path);
   const plans = [...newer, ...page.plans];
+  newestListed = plans[0]?.id;
   $('no-plan').textContent = plans.length ? 'There is no latest plan of all the drops. Open one from the archive, or ask for one.' : 'There is no plan yet. Ask for one below.';
   const rules = new Map(plans.map((plan) => [plan.id, element('span', {}, plan.leftOut ? ' (some drops)' : '')]));
   fillTable('archive', ['Plan', 'New depots', 'Radius', 'Factor', ''], plans.map((plan) => [
@@ -141,6 +146,12 @@ async function listArchive(path = '/v1/plans?limit=10', newer = []) {
   ]));
   Object.assign($('older'), {hidden: !page.next, onclick: attempt(() => listArchive(page.next, plans))});
   nameRules(plans, rules);
+}
+
+/** Other clients publish plans too. The health panel tells of a node that does not answer. */
+async function renewArchive() {
+  const page = await getJson('/v1/plans?limit=1').catch(() => undefined);
+  if (page && page.plans[0]?.id !== newestListed) await listArchive().catch(() => {});
 }
 
 /** By a plan's id. */
@@ -189,13 +200,17 @@ async function followAddress() {
   const {plan: id, from, compare, site, view, search} = address;
   if (search) $('sites').open = true;
   showDraft();
+  const navigation = ++navigations;
   try {
     const plan = carried.plan ?? await (id === undefined ? openingPlan() : fetchPlan(id));
+    const asked = plan && isServed && from !== undefined ? await fetchPlan(from).catch(withoutQuestion) : undefined;
+    const other = plan && isServed && compare !== undefined ? await fetchPlan(compare).catch(withoutComparison) : undefined;
+    if (navigation !== navigations) return;
     $('no-plan').hidden = Boolean(plan);
     if (plan) {
       address.plan = plan.id;
-      draft.plan = isServed && from !== undefined ? await fetchPlan(from).catch(withoutQuestion) ?? plan : plan;
-      show(plan, isServed && compare !== undefined ? await fetchPlan(compare).catch(withoutComparison) : undefined);
+      draft.plan = asked ?? plan;
+      show(plan, other);
       choose(plan.sites.find((it) => it.id === site));
     } else {
       await shade();
@@ -222,6 +237,7 @@ async function whatIf() {
 async function awaitWhatIf(running, question) {
   const {seconds, measure, pins} = running;
   const bounds = [];
+  const editsAsAsked = {...draft.edits};
   let cancelled = false;
   const busy = (is) => {
     $('ask').disabled = is;
@@ -254,8 +270,9 @@ async function awaitWhatIf(running, question) {
     const plan = await answer.finally(() => sessionStorage.removeItem('running'));
     // The next what-if would otherwise take this plan's place under the name.
     delete draft.edits.name;
+    const editedSince = Object.keys(draft.edits).filter((name) => draft.edits[name] !== editsAsAsked[name]);
     // A plan holds all of its question but the columns of the candidates; a score holds no rule for new depots.
-    const next = plan.kind === 'score' ? draft : draft.startingFrom(plan, ['candidates']);
+    const next = plan.kind === 'score' ? draft : draft.startingFrom(plan, ['candidates', ...editedSince]);
     // Given depots come first and in their order, and the pinned ones first among them.
     await step(plan, next, plan.sites.slice(0, pins).map((site) => site.id));
   } catch (failure) {
@@ -388,6 +405,8 @@ $('clear-area').onclick = () => {
   showDraft();
 };
 $('question').oninput = showDraft;
+// The browser cannot point at a bad field in a closed section, and would stop the form without a word.
+$('question').addEventListener('invalid', ({target}) => target.closest('details')?.setAttribute('open', ''), true);
 $('question').onsubmit = attempt(whatIf);
 $('stop-comparing').onclick = () => compareWith(undefined);
 $('health-badge').onclick = async () => {
@@ -414,5 +433,5 @@ if (isServed) {
   // A request for a token is not shown as an error.
   if (!$('login').hidden && !storedToken()) $('trouble').hidden = true;
   // A status asks every node, so only a page that someone is looking at repeats it.
-  setInterval(() => document.hidden || $('live').hidden || checkHealth(), HEALTH_GAP_MS);
+  setInterval(() => document.hidden || $('live').hidden || Promise.all([checkHealth(), renewArchive()]), HEALTH_GAP_MS);
 }

@@ -45,6 +45,7 @@ async function questionIn(draft, space, pinned) {
     if (!mine) throw new Error('Pin some depots, or choose a file under “My depots”, to score.');
     return {...without(rules, FIELDS_OF_NEW_DEPOTS), score: mine, ...scope};
   }
+  if (candidates && field.sites === 'drops') throw new Error('Sites stand either at drops or at the candidates of a file. Set Sites to “anywhere”, or leave the file out.');
   // On a map a bare 30 would be metres; as text it is refused because it has no unit.
   const radius = (space !== 'geo' && Number(field.radius)) || field.radius;
   const {sites = field.sites, columns, candidateCapacities} =
