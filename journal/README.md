@@ -210,6 +210,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Beside an omitted replica, a batch was acknowledged before the catalog knew of it](bugs/acknowledged-before-the-mark.md) | TF3 |
 | [An erasure's advice brought its drops back](bugs/advice-after-a-lacking-removal.md) | VO8, WF1, WF2, WI1 |
 | [A first founding's member was set aside, and other stalls around a founding](bugs/after-a-second-founding.md) | KL24, in part |
+| [After a split, no alert fired for shards without a leader](bugs/alert-blind-after-a-split.md) | RV2 |
 | [A plan with a load's alias failed verification](bugs/alias-failed-verification.md) | VF1 |
 | [The allowed area gave false answers about saved batches](bugs/allowed-area-answers.md) | ST11 |
 | [Ambiguous weights and counts were guessed](bugs/ambiguous-quantities.md) | FI12, FI14 |
@@ -266,6 +267,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [`assign` and `sites.csv` changed what they copied (IN21)](bugs/copied-columns.md) | IN21 |
 | [Gzipped outputs and uncommitted parts were counted as drops](bugs/copies-in-a-directory.md) | XF2, XF3 |
 | [A reproducible plan took ninety times its seconds](bugs/counted-work-at-a-pole.md) | PL9 |
+| [A cover whose best radius is 0 was refused from five million drops](bugs/cover-of-radius-zero.md) | AW2 |
 | [Covers were refused on small heaps](bugs/covers-refused-on-small-heaps.md) | UH3 |
 | [Several values of k were late or refused after a removal](bugs/curve-budgets.md) | RQ11, PC3, DI1 |
 | [CSV that was cut within its last row (KL5, IN11)](bugs/cut-csv.md) | KL5, IN11 |
@@ -280,6 +282,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Misread dates, and parts that counted twice](bugs/dates-misread-and-parts.md) |  |
 | [A death just after the first placement stopped its partitions](bugs/death-before-founding.md) | KL24, in part |
 | [Numbers were a thousand times too small (IN12, KN8)](bugs/decimal-marks.md) | IN12, KN8 |
+| [A stale replica of a deep shard was never deleted](bugs/deep-shard-stayed.md) | CS8 |
 | [Degrees were taken for a plane, and single rows turned guesses](bugs/degrees-taken-for-a-plane.md) | FI11, FI24 |
 | [After a restore, a date whose plan was deleted got another](bugs/deleted-night-after-a-restore.md) | SU4 |
 | [A deleted plan was made again (KL15)](bugs/deleted-plan-made-again.md) | KL15 |
@@ -441,6 +444,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Thousands of strangers, each within its slice, delayed everybody](bugs/many-small-requests.md) | KL27 |
 | [The verifier was very slow when many sites tied](bugs/many-tied-sites.md) | PL10 |
 | [`restore --resume` brought back a removed road map](bugs/map-after-a-resume.md) | UL10 |
+| [The map miscounted shards, and hid parts of its form](bugs/map-and-its-state.md) | MW1 to MW11 |
 | [The map showed a late answer, and gave up on a running question](bugs/map-and-late-replies.md) | TL11, TL12 |
 | [The map asked another question than it showed](bugs/map-asked-another-question.md) | MQ1, MQ2, MQ3, MQ4, MQ5, MQ6, TH5 |
 | [The map and Python asked again under other rules](bugs/map-forgot-the-rules.md) | MP1, MP2, RV4, TH4, TL7, TL9 |
@@ -633,6 +637,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A merge took places that were out of order](bugs/segment-out-of-order.md) | KL9 |
 | [A series stopped while its last plan was only on dead nodes](bugs/series-on-dead-nodes.md) | K38, L2, VF3 |
 | [An HTTP server never stopped](bugs/server-that-never-stopped.md) |  |
+| [Shards of equal size drew the same sample](bugs/shards-drew-one-sample.md) | AW1 |
 | [A partition's share of a file counted again as floats](bugs/share-as-floats.md) | WL11 |
 | [A file's share of a partition counted again to other digits](bugs/share-counted-twice.md) | UB1, UF4 |
 | [A stranger's bytes began another caller's request](bugs/shared-buffers.md) | no id |
@@ -722,6 +727,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [`up` ignored new options, a secret among them (OP9)](bugs/up-ignored-options.md) | OP9 |
 | [`up` killed a cluster that was serving (OP7)](bugs/up-killed-a-serving-cluster.md) | OP7 |
 | [`up` ran the old release, or none (OP10)](bugs/up-ran-the-old-release.md) | OP10 |
+| [`verify --url` saw no change in a shard that the plan did not list](bugs/verify-missed-child-shards.md) | CS4 |
 | [The verifier passed over some statements](bugs/verifying-every-statement.md) | IN10, PL5, KN6 |
 | [A vote between the check of an append and its entries (RA1)](bugs/vote-during-append.md) | RA1 |
 | [A forgotten vote for a newcomer made two leaders in one term (no id)](bugs/vote-for-a-newcomer.md) | no id |

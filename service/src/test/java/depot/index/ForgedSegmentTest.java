@@ -7,6 +7,7 @@ import depot.audit.AuditRequest;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Weights;
+import depot.plan.ShardId;
 import java.io.ByteArrayOutputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
@@ -56,7 +57,7 @@ class ForgedSegmentTest {
     Segment forged = Segment.open(MemorySegment.ofArray(bytes));
     var audit = AuditRequest.counting(Points.of(PLANE, 0, 0));
 
-    assertThatThrownBy(() -> audit.run(0, List.of(forged)))
+    assertThatThrownBy(() -> audit.run(ShardId.root(0), List.of(forged)))
         .isInstanceOf(DamagedSegmentException.class);
   }
 }
