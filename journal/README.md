@@ -396,6 +396,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Ctrl-C during a build broke `./depot` for good (OP5)](bugs/interrupted-build.md) | OP5 |
 | [An interrupted demo left its nodes running (OP12)](bugs/interrupted-demo.md) | OP12 |
 | [A call of the library could not be stopped](bugs/interrupting-the-library.md) | KL26 |
+| [`LoadClient.ingest` saved part of a bad load, and counted new rows twice](bugs/java-ingest-saved-part.md) | CN6, CN9 |
 | [A short jump of all clocks left a wrong nightly plan](bugs/jump-of-all-clocks.md) | TB10, UF6 |
 | [The map kept candidates without their names](bugs/kept-candidates-lost-names.md) | TH5, WJ4 |
 | [A later plan kept a site on a removed drop](bugs/kept-sites.md) | ST3 |
@@ -565,6 +566,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A redirect passed for an acknowledgment (IN2)](bugs/redirect-as-acknowledgment.md) | IN2 |
 | [Declared reference systems were ignored (IN14)](bugs/reference-systems.md) | IN14 |
 | [A late copy of a question that had got 400 was published](bugs/refusal-before-the-key.md) | UL14 |
+| [A refused `ingest` closed another command's unfinished loads](bugs/refusal-closed-anothers-load.md) | CN5 |
 | [A refusal kept an erased drop in the catalog (ST4)](bugs/refusal-names-drop.md) | ST4 |
 | [A refused `admin lost` was carried out later](bugs/refused-command-carried-out.md) | UL7, UF3 |
 | [A question was answered `refused`, and had a plan](bugs/refused-in-doubt.md) | RE3, KL15 |
@@ -716,6 +718,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A peer that had not heard of a second process still accepted the first](bugs/unheard-of-starts.md) | KL1 |
 | [One lost disk stopped a partition after a move was called off](bugs/unhosted-member.md) | RA3 |
 | [A drain that was called off hid a catalog of one copy](bugs/unlisted-catalog-leader.md) | TO8 |
+| [After a restore, an unnamed first load was called saved though partitions lacked it](bugs/unnamed-load-after-a-restore.md) | TL2 |
 | [`assign` and `compare` overlooked dates that they did not read](bugs/unread-dates-overlooked.md) | VL2, VL2b, VH2 |
 | [An unreadable block of a road map counted as a copy](bugs/unreadable-map-block.md) | RO4 |
 | [The library and the bare jar ran with the compiler's fault](bugs/unsafe-jvm.md) | OP1 |

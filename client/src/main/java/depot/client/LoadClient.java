@@ -12,10 +12,13 @@ import depot.load.LoadPeriod;
 import depot.load.LoadTerms;
 import depot.plan.FormatLevel;
 import depot.plan.ShardId;
+import depot.spatial.Area;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
+import java.time.InstantSource;
 import java.time.YearMonth;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -40,16 +43,21 @@ public final class LoadClient {
   private final String sender = UUID.randomUUID().toString();
 
   public LoadClient(ClusterConnection connection) {
+    this(connection, new PartitionClient(connection));
+  }
+
+  private LoadClient(ClusterConnection connection, PartitionClient partitions) {
     this.connection = connection;
-    this.partitions = new PartitionClient(connection);
+    this.partitions = partitions;
   }
 
   /// Saves drops as one load, as `depot ingest` does, and returns how many rows were new. After any
   /// failure, call it again.
   ///
-  /// @throws IllegalArgumentException if a row is outside the period
-  /// @throws IOException if the load is [refused][#open], or has no name and is complete already: a
-  ///   repeat and a second day's deliveries look the same
+  /// @throws IllegalArgumentException if a row is outside the period, or over a year ahead
+  /// @throws IOException if the load is [refused][#open]; if a row is outside the allowed area, or
+  ///   of an expired month; or if the load has no name and is complete already: a repeat and a
+  ///   second day's deliveries look the same
   public long ingest(int partition, Drops drops, LoadTerms terms) throws IOException {
     var hasher = new RowHasher();
     hasher.add(drops);
@@ -62,6 +70,9 @@ public final class LoadClient {
           "the rows are of %s, which is outside the period %s"
               .formatted(days.get(), manifest.period().orElseThrow()));
     }
+    if (days.isPresent() && days.get().last() > Days.lastPlausible(InstantSource.system())) {
+      throw new IllegalArgumentException(Days.tooFarAhead(days.get().last()));
+    }
     // Releases before 0.4.0 named a load by its hash.
     String hashId = manifest.sha256().substring(0, LoadManifest.PLACES_HEX_DIGITS);
     if (terms.name().isEmpty() && find(partition, hashId).isPresent()) {
@@ -69,10 +80,15 @@ public final class LoadClient {
     }
     Optional<Load> known = find(partition, manifest.id());
     if (known.isEmpty() && terms.name().isEmpty()) {
-      Optional<String> objection = objectionToNewUnnamed();
-      if (objection.isPresent()) {
-        throw new IOException(objection.get());
-      }
+      refuse(objectionToNewUnnamed());
+    }
+    // The partition would refuse only that row's batch, and the load could never be finished.
+    if (known.isEmpty()) {
+      refuse(
+          objectionToExpired(partition, days).map(reason -> "the load was not opened: " + reason));
+    }
+    if (known.filter(Load::hasAllRows).isEmpty()) {
+      refuse(partitions.allowedArea().flatMap(area -> objectionToStray(drops.places(), area)));
     }
     Load load =
         open(partition, known.isPresent() ? terms.resuming(manifest) : manifest, drops.weight());
@@ -81,7 +97,36 @@ public final class LoadClient {
           "load '%s' of partition %s has saved these rows already, so nothing was sent. If they are new deliveries to the same places, give the load a name"
               .formatted(load.id(), partition));
     }
-    return load.hasAllRows() ? 0 : send(load, drops) - rowsSavedByThisClient(load);
+    // Each call is a sender of its own, so that two at once do not both count a row as theirs.
+    return load.hasAllRows() ? 0 : new LoadClient(connection, partitions).send(load, drops);
+  }
+
+  private static void refuse(Optional<String> objection) throws IOException {
+    if (objection.isPresent()) {
+      throw new IOException(objection.get());
+    }
+  }
+
+  private static Optional<String> objectionToStray(Points places, Area allowed) {
+    return allowed.firstOutside(places).stream()
+        .mapToObj(row ->
+            "row %s, %s, is outside the cluster's allowed area, so nothing was sent"
+                .formatted(row + 1, Arrays.toString(places.at(row))))
+        .findFirst();
+  }
+
+  /// Why a partition can take no load with rows of these days, if it cannot.
+  public Optional<String> objectionToExpired(int partition, Optional<LoadPeriod> days)
+      throws IOException {
+    if (days.isEmpty()) {
+      return Optional.empty();
+    }
+    int first = days.get().first();
+    return expiredBefore(partition)
+        .filter(month -> Days.monthOf(first) < Days.monthOf(month))
+        .map(month ->
+            "it has a row of %s, and the drops of partition %s before %s have expired. Leave those rows out"
+                .formatted(Days.text(first), partition, month));
   }
 
   /// Why no load may begin without a name yet, if none may. Through a node of release 0.3.0, its
@@ -169,7 +214,7 @@ public final class LoadClient {
     }
   }
 
-  /// The rows of a load that were first saved by this object, whatever replies were lost.
+  /// The rows of a load that were first saved by this object's `save`, whatever replies were lost.
   public long rowsSavedByThisClient(int partition, String id) throws IOException {
     return find(partition, id).map(this::rowsSavedByThisClient).orElse(0L);
   }

@@ -90,11 +90,18 @@ final class Ingestion {
     for (LoadCheck check : checks) {
       check.refusal().ifPresent(reason -> refusals.putIfAbsent(check.part().file(), reason));
     }
-    // All of a command's loads are opened before any is complete, so this is another command.
-    if (isUnnamed() && checks.stream().anyMatch(check -> check.sameId().isEmpty())) {
+    // This is another command, or the same after a restore or a loss. Only the user knows which.
+    List<Integer> lacking =
+        checks.stream()
+            .filter(check -> check.sameId().isEmpty())
+            .map(check -> check.part().partition())
+            .distinct()
+            .sorted()
+            .toList();
+    if (isUnnamed() && !lacking.isEmpty()) {
       checks.stream()
           .filter(LoadCheck::isComplete)
-          .forEach(check -> refuseRepeat(check.part(), check.sameId().orElseThrow()));
+          .forEach(check -> refusePartRepeat(check, lacking));
     }
     warn(checks.stream().filter(check -> !isRefused(check.part().file())).toList());
     return checks;
@@ -105,6 +112,19 @@ final class Ingestion {
         part.file(),
         "%s has the rows of %s. If it is the same file, they are saved already. If they are new deliveries to the same places, give a new id with --load"
             .formatted(part.file(), LoadCheck.describe(load)));
+  }
+
+  private void refusePartRepeat(LoadCheck check, List<Integer> lacking) {
+    refusals.putIfAbsent(
+        check.part().file(),
+        "%s has the rows of %s, but %s of these files, such as partition %s, %s no such load. If some of the rows are saved already, as after a restore or a loss, give --load %s to save only the rest. If all are new deliveries to the same places, give a new id with --load"
+            .formatted(
+                check.part().file(),
+                LoadCheck.describe(check.sameId().orElseThrow()),
+                PlanSummaryText.count(lacking.size(), "partition"),
+                lacking.getFirst(),
+                lacking.size() == 1 ? "has" : "have",
+                LoadManifest.UNNAMED));
   }
 
   private void warn(List<LoadCheck> checks) {
@@ -157,10 +177,15 @@ final class Ingestion {
       opened.forEach(this::refuseRepeat);
     }
     opened.values().removeIf(Load::hasAllRows);
-    // A file that one partition refuses leaves no empty load open in the others.
-    for (Map.Entry<FilePart, Load> load : opened.entrySet()) {
-      if (isRefused(load.getKey().file()) && load.getValue().savedRows() == 0) {
-        client.close(load.getKey().partition(), load.getValue().id());
+    // A file that one partition refuses leaves no empty load open in the others. One that was open
+    // before is another command's, and must go on showing as unfinished.
+    for (LoadCheck check : checks) {
+      Load load = opened.get(check.part());
+      if (load != null
+          && isRefused(check.part().file())
+          && load.savedRows() == 0
+          && check.sameId().filter(Load::isOpen).isEmpty()) {
+        client.close(load.partition(), load.id());
       }
     }
     opened.keySet().removeIf(part -> isRefused(part.file()));

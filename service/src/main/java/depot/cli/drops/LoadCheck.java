@@ -3,12 +3,9 @@ package depot.cli.drops;
 import depot.cli.common.PlanSummaryText;
 import depot.cli.drops.FileLoads.FilePart;
 import depot.client.LoadClient;
-import depot.geometry.Days;
 import depot.load.Load;
 import depot.load.LoadManifest;
-import depot.load.LoadPeriod;
 import java.io.IOException;
-import java.time.YearMonth;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -53,25 +50,13 @@ record LoadCheck(
         part,
         manifest,
         sameId,
-        objection.isPresent() ? objection : expired(part, files.shareOf(part).days(), client),
+        objection.isPresent()
+            ? objection
+            : client.objectionToExpired(part.partition(), files.shareOf(part).days()),
         client.withHash(part.partition(), manifest.sha256()).stream()
             .filter(load -> !load.id().equals(manifest.id()) && !load.isRetracted())
             .findFirst(),
         others.stream().filter(Load::isOpen).toList());
-  }
-
-  private static Optional<String> expired(
-      FilePart part, Optional<LoadPeriod> days, LoadClient client) throws IOException {
-    if (days.isEmpty()) {
-      return Optional.empty();
-    }
-    int first = days.get().first();
-    Optional<YearMonth> before = client.expiredBefore(part.partition());
-    return before
-        .filter(month -> Days.monthOf(first) < Days.monthOf(month))
-        .map(month ->
-            "it has a row of %s, and the drops of partition %s before %s have expired. Leave those rows out"
-                .formatted(Days.text(first), part.partition(), month));
   }
 
   /// Why the file must not be sent, and what to do about it.

@@ -173,7 +173,7 @@ public final class RetractCommand implements Callable<Integer> {
                 .find(part.partition(), files.manifestOf(part).id())
                 .ifPresent(load -> found.put(part, load)));
     Set<DropFile> known = FileLoads.filesOf(found.keySet());
-    // No row is sent until all are open, so such rows of an unnamed load came from another file.
+    // No row is sent until all are open, so such rows of an unnamed load may be another file's.
     Set<DropFile> begun =
         found.entrySet().stream()
             .filter(it -> it.getValue().id().equals(LoadManifest.UNNAMED))
@@ -183,7 +183,11 @@ public final class RetractCommand implements Callable<Integer> {
     for (FilePart part : files.parts()) {
       LoadManifest manifest = files.manifestOf(part);
       Load load = found.get(part);
-      if (!known.contains(part.file()) || (load == null && begun.contains(part.file()))) {
+      if (load == null && begun.contains(part.file())) {
+        throw new IOException(
+            "%s: partition %s has no load '%s', so nothing was retracted. Give the file and the options that were ingested; see 'depot loads --all'. If a restore or a loss has left a part of this file, first ingest it with --load %3$s"
+                .formatted(part.file(), part.partition(), manifest.id()));
+      } else if (!known.contains(part.file())) {
         throw refusal(part, "has no load '%s'".formatted(manifest.id()), manifest, client);
       } else if (load != null && load.manifest().lacksHashes() && !manifest.lacksHashes()) {
         if (!isGone(load)) {

@@ -2,6 +2,7 @@ package depot.cluster.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+
 import depot.cluster.catalog.CatalogState;
 import depot.cluster.rpc.GroupId;
 import depot.plan.ShardId;
