@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>depot</groupId>
   <artifactId>depot-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>Depot placement: distributed k-center with certified plans</description>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>depot</groupId>
     <artifactId>depot-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>depot-client</artifactId>
   <description>The Java client of a depot cluster</description>

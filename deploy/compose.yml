@@ -3,7 +3,7 @@
 #   depot init --url http://127.0.0.1:7400 --token-file deploy/secret     (the first time only)
 # The API is at http://127.0.0.1:7400, with the secret as its token. They share one disk, so this is no safe home for drops.
 x-node: &node
-  image: depot:0.4.0
+  image: depot:0.5.0
   restart: unless-stopped
   mem_limit: 3g
   secrets: [secret]

@@ -4,7 +4,7 @@
   <parent>
     <groupId>depot</groupId>
     <artifactId>depot-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>depot-lab</artifactId>
   <description>Benchmarks, fault runs and rival designs; not shipped</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>depot</groupId>
     <artifactId>depot-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>depot-service</artifactId>
   <description>The node and the command line</description>

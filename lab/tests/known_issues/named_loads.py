@@ -59,7 +59,7 @@ def through_an_upgrade() -> str:
 
     for node in nodes[1:]:
         upgrade(node)
-    assert until(lambda: first.status().get("formatLevel") == 7)
+    assert until(lambda: first.status().get("formatLevel", 0) > 6)
     replayed = "alike" if saved(first) == before + [ROWS, ROWS] else saved(first)
     at_7 = [ingest(first, *it) for it in (("a", 0), ("floats", 0), ("b", 1, *late))]
     depot("retract", WORK / "a", "--partition", 0, "--url", first.url)

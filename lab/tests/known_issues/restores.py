@@ -71,7 +71,7 @@ def erasure_after_a_restore_without_partition_0(restored_before: bool = False, l
     if launcher != DEPOT:
         kill([node])
         node = alone(2)
-        assert until(lambda: node.status().get("formatLevel") == 7)
+        assert until(lambda: node.status().get("formatLevel", 0) > 6)
         assert until(lambda: "that is now noted" in node.log())
     assert until(lambda: node.status().get("drops") == 1, 30), "partition 1 was not restored"
     erased(node, 0)

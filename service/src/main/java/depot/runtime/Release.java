@@ -2,7 +2,7 @@ package depot.runtime;
 
 /// Which release of depot this is.
 public final class Release {
-  public static final String VERSION = "0.4.0";
+  public static final String VERSION = "0.5.0";
 
   private Release() {}
 }
