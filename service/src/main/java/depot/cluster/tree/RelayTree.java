@@ -1,6 +1,7 @@
 package depot.cluster.tree;
 
 import depot.cluster.catalog.ClusterMap;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import java.util.ArrayList;
@@ -29,12 +30,18 @@ final class RelayTree {
   private record Place(String zone, List<String> heap, int index) {}
 
   final long epoch;
+
+  /// Below format level 8 a root may have other heaps, and send all its tasks for a zone to the
+  /// last node of that. So any node must be ready to pass on tasks outside its own subtree.
+  final boolean allShareTheseRoutes;
+
   private final int fanIn;
   private final Map<String, Place> places = new HashMap<>();
   private final Map<String, List<String>> heaps = new TreeMap<>();
 
   RelayTree(ClusterMap map, int fanIn) {
     this.epoch = map.epoch();
+    this.allShareTheseRoutes = map.formatLevel() >= FormatLevels.RELEASE_0_5;
     this.fanIn = fanIn;
     var ranks = new HashMap<String, Integer>();
     var seen = new HashMap<String, Integer>();
@@ -115,6 +122,6 @@ final class RelayTree {
       next = avoided.test(relay) ? next : relay;
     }
     // Below the root, this is a second choice outside the node's own subtree.
-    return depth == 0 ? next : target;
+    return depth <= (allShareTheseRoutes ? 0 : 1) ? next : target;
   }
 }

@@ -10,10 +10,12 @@ import static org.awaitility.Awaitility.await;
 import depot.audit.AuditRequest;
 import depot.audit.AuditResult;
 import depot.cluster.FakeNetwork;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Member;
 import depot.cluster.partition.PartitionAccess;
 import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.Peers;
+import depot.cluster.rpc.RpcException;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
@@ -272,6 +274,26 @@ class AggregationTreeTest {
                 .filter(it -> it.method().equals(BranchCaller.GATHER.name()))
                 .distinct())
         .hasSizeBetween(2, 2 + DetourBudget.MAX_NODES);
+  }
+
+  /// A root of release 0.4.0 sends all its tasks for another zone to the last node of that.
+  @Test
+  void belowLevel8ANodeWithNoChildrenPassesOnTasksForItsWholeZone() throws RpcException {
+    var old = new FakeNetwork(NODES, PARTITIONS);
+    old.setFormatLevel(FormatLevels.RELEASE_0_4);
+    old.clock = () -> 0;
+    old.members().forEach(member -> treeOn(old, member));
+    List<PartitionTask> tasks =
+        CUT.entries().stream()
+            .map(it -> new PartitionTask(it, List.of("n" + it.partition() % NODES)))
+            .toList();
+    var query = new TreeOperation.Query<>(QUERY, QUERY.encode());
+    var owner = new QueryOwner(1, AggregationTree.Priority.NORMAL);
+    var request = new TreeRequest<>(query, owner, tasks, 1, List.<String>of()).pack();
+
+    var reply = old.peersOf("n0").call("n9", BranchCaller.GATHER, request, Duration.ofMinutes(1));
+
+    assertWhole(TreeResponse.unpack(query, reply).covered());
   }
 
   private DropSource rootOn(FakeNetwork zoned) {
