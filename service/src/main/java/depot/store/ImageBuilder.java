@@ -75,6 +75,11 @@ public final class ImageBuilder implements AutoCloseable {
     store.restores().restoreShareOf(load);
   }
 
+  /// The last step for a shard that has children, from format level 8. See [Remover#passesOn].
+  public void noteChildren() throws IOException {
+    store.restores().noteRestoredSplit();
+  }
+
   /// The caller closes it.
   ///
   /// @param lineage that of the images of its ancestors
@@ -83,7 +88,6 @@ public final class ImageBuilder implements AutoCloseable {
     store.restores().finishRestore(restore.id(), store.version());
     store.recordLineage(lineage);
     if (split.isPresent()) {
-      store.restores().noteRestoredSplit();
       store.seal(split.get().id());
     }
     return store.image();

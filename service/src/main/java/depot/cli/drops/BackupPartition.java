@@ -3,6 +3,7 @@ package depot.cli.drops;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.cli.common.BackupRows;
+import depot.cluster.catalog.FormatLevels;
 import depot.formats.LoadJson;
 import depot.load.Load;
 import depot.load.LoadManifest;
@@ -32,7 +33,18 @@ import java.util.stream.Stream;
 import tools.jackson.databind.json.JsonMapper;
 
 /// One partition's files in a backup, which have passed [BackupManifest#requireIntact].
-record BackupPartition(Path directory, BackupManifest.Part part, BackupRows layout) {
+///
+/// @param formatLevel that of the cluster that takes the images
+record BackupPartition(
+    Path directory, BackupManifest.Part part, BackupRows layout, int formatLevel) {
+  BackupPartition(Path directory, BackupManifest.Part part, BackupRows layout) {
+    this(directory, part, layout, FormatLevels.supported().newest());
+  }
+
+  BackupPartition atFormatLevel(int level) {
+    return new BackupPartition(directory, part, layout, level);
+  }
+
   /// The old cluster's splits are not kept, so each gets an id that a resumed restore finds again.
   ShardTree tree() {
     var splits = new TreeMap<Integer, ShardTree.Split>();
@@ -82,6 +94,9 @@ record BackupPartition(Path directory, BackupManifest.Part part, BackupRows layo
           }
           Optional<ShardTree.Split> split =
               Optional.ofNullable(tree.splitByParent().get(id.number()));
+          if (split.isPresent() && formatLevel >= FormatLevels.RELEASE_0_5) {
+            builder.noteChildren();
+          }
           try (PartitionImage image = builder.finish(lineage, split)) {
             image
                 .shardState()

@@ -82,8 +82,10 @@ public final class RestoreCommand implements Callable<Integer> {
         terminal.warn(
             "this backup is from a version that kept no batch ids, so a batch that it holds counts twice if it is sent again");
       }
+      ClusterStatus status = ClusterStatus.fetch(connection);
+      files.replaceAll((_, partition) -> partition.atFormatLevel(status.formatLevel()));
       ParallelTasks.forEach(
-          ClusterStatus.fetch(connection).partitions(),
+          status.partitions(),
           PARTITIONS_AT_ONCE,
           group -> requireNoOtherDrops(client, group, backup));
       List<BackupManifest.Part> parts =

@@ -253,6 +253,9 @@ class PartitionRestoresTest {
       }
       builder.addReceipts(store.receipts(store.version(), Optional.empty()).orElseThrow());
       long lineage = Objects.requireNonNull(lineages.get(shard));
+      if (TREE.isSplit(shard)) {
+        builder.noteChildren();
+      }
       PartitionImage image =
           builder.finish(lineage, Optional.ofNullable(TREE.splitByParent().get(shard)));
       images.put(shard, image);
