@@ -2,26 +2,35 @@ package depot.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.client.ApiRequest;
 import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
-import depot.client.StreamSender;
 import depot.cluster.TestCluster;
 import depot.cluster.catalog.FormatLevels;
-import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.plan.Coverage;
 import java.io.IOException;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import tools.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 
 /// The stream that the samples of [StoredSamplesIT] have from level 7 on. Its partition split while
-/// it ran, its offsets have gaps, and its last range is not full.
+/// it ran, and row r has the offset 2r.
 final class StoredStream {
   private static final int PARTITION = 1;
+  private static final int SHARDS = 7;
   private static final int STORED_ROWS = 600;
-  private static final int LATER_ROWS = 200;
+
+  private record Batch(String id, int fromRow, int toRow) {}
+
+  /// As the sender of release 0.4.0 made them.
+  private static final List<Batch> BATCHES =
+      List.of(
+          new Batch("stream:orders:0:0:0", 0, 100),
+          new Batch("stream:orders:0:1:2177", 100, 250),
+          new Batch("stream:orders:500:0:0", 250, 300),
+          new Batch("stream:orders:500:1:2609", 300, 500),
+          new Batch("stream:orders:1000:0:0", 500, STORED_ROWS));
 
   private StoredStream() {}
 
@@ -29,40 +38,33 @@ final class StoredStream {
     return level >= FormatLevels.RELEASE_0_4 ? STORED_ROWS : 0;
   }
 
-  /// Reads it again from the start and past its end. Only the later rows may count.
+  /// Each of its batches must be known, so that no shard changes when they are sent again.
   static void assertGoesOn(TestCluster cluster, int level) throws IOException {
     if (rowsAt(level) == 0) {
       return;
     }
     try (ClusterConnection connection = cluster.connect()) {
-      SortedMap<Integer, Long> before = dropsByShard(connection);
-      assertThat(before).containsOnlyKeys(0, 1, 2, 3, 4, 5, 6);
+      var client = new PartitionClient(connection);
+      List<Long> before = dropsByShard(client);
+      assertThat(before).hasSize(SHARDS);
 
-      var sender = new StreamSender(new PartitionClient(connection), PARTITION, "orders", 0);
-      int rows = STORED_ROWS + LATER_ROWS;
-      for (int row = 0; row < rows; row++) {
-        sender.add(2L * row, Drops.of(Points.of(Space.GEO, 30 + row / 1024.0, -90)));
+      for (Batch batch : BATCHES) {
+        var _ = client.save(PARTITION, batch.id(), places(batch.fromRow(), batch.toRow()));
       }
-      sender.flush();
-
-      assertThat(sender.confirmedOffset()).isEqualTo(2L * rows - 1);
-      assertThat(sum(dropsByShard(connection))).isEqualTo(sum(before) + LATER_ROWS);
+      assertThat(dropsByShard(client)).isEqualTo(before);
     }
   }
 
-  private static SortedMap<Integer, Long> dropsByShard(ClusterConnection connection)
-      throws IOException {
-    JsonNode cut =
-        ClusterConnection.json(
-            connection.send(ApiRequest.get("/v1/partitions/%s/shards".formatted(PARTITION))),
-            "shards");
-    var drops = new TreeMap<Integer, Long>();
-    cut.path("shards")
-        .forEach(it -> drops.put(it.path("shard").asInt(), it.path("drops").asLong()));
-    return drops;
+  private static Points places(int fromRow, int toRow) {
+    return Points.of(
+        Space.GEO,
+        IntStream.range(fromRow, toRow)
+            .boxed()
+            .flatMapToDouble(row -> DoubleStream.of(30 + row / 1024.0, -90))
+            .toArray());
   }
 
-  private static long sum(SortedMap<Integer, Long> drops) {
-    return drops.values().stream().mapToLong(Long::longValue).sum();
+  private static List<Long> dropsByShard(PartitionClient client) throws IOException {
+    return client.shardCut(PARTITION, () -> {}).stream().map(Coverage.Entry::drops).toList();
   }
 }
