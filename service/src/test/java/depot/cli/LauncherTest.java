@@ -93,6 +93,14 @@ class LauncherTest {
     assertThat(run("./depot node --roles=data --dir planner")).contains("data.options");
   }
 
+  @Test
+  void theCallersLocaleIsKeptForTheProgramOfACommand() throws IOException, InterruptedException {
+    run("printf '#!/bin/sh\\necho \"[$DEPOT_CALLER_LC_ALL]\"' >jdk/bin/java; ./depot");
+
+    assertThat(run("LC_ALL=C ./depot ingest")).contains("[=C]");
+    assertThat(run("env -u LC_ALL LANG=C ./depot ingest")).contains("[]");
+  }
+
   private String run(String script) throws IOException, InterruptedException {
     return new Shell(directory, Map.of("DEPOT_TRAIN", "no"))
         .run("export JAVA_HOME=$PWD/jdk PATH=$PWD/jdk/bin:$PATH\n" + script);

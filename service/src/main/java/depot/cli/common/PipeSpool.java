@@ -26,10 +26,11 @@ public final class PipeSpool implements AutoCloseable {
 
   /// Runs a shell command to its end.
   ///
-  /// @throws IOException unless it exits with 0
+  /// @throws IOException unless every program that it runs exits with 0
   public DropFile outputOf(String command) throws IOException {
     Path copy = newFile();
-    ProgramOutput.save(command, copy);
+    new ProgramOutput(own(copy.resolveSibling("command")), own(copy.resolveSibling("failures")))
+        .save(command, System.getenv(), copy);
     return new DropFile(Path.of("the output of --command"), copy);
   }
 

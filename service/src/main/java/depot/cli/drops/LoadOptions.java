@@ -49,7 +49,7 @@ final class LoadOptions {
       names = "--command",
       paramLabel = "COMMAND",
       description =
-          "In place of files: reads what this bash command prints, and only if it exits with 0.")
+          "In place of files: reads what this bash command prints, and only if every program in it exits with 0.")
   private @Nullable String command;
 
   @Option(
