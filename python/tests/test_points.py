@@ -1,6 +1,8 @@
 """Needs no cluster: how rows, dates and a plan's sites are read."""
 
 import collections
+import datetime
+import decimal
 import importlib.util
 import types
 import unittest
@@ -43,6 +45,37 @@ class PointsTest(unittest.TestCase):
             row = collections.namedtuple("Row", names)(50, 10)
             self.assertEqual(_points.to_array([row], "geo").tolist(), [[50, 10]])
 
+    def test_a_column_of_structs_is_read_by_its_names(self):
+        class Structs(list):
+            """Like Polars', it gives numpy its fields by position."""
+
+            dtype = types.SimpleNamespace(fields=["lon", "lat"])
+            struct = types.SimpleNamespace(unnest=lambda: pandas.DataFrame({"lon": [8.0], "lat": [50.0]}))
+
+        class SparkRow(tuple):
+            __fields__ = ["lon", "lat"]
+
+        self.assertEqual(_points.to_array(Structs([[8.0, 50.0]]), "geo").tolist(), [[50, 8]])
+        self.assertRaisesRegex(ValueError, "in the order lon,lat", _points.to_array, [SparkRow((8, 50))], "geo")
+
+    def test_an_amount_that_is_text_is_not_guessed(self):
+        def sites(*amounts):
+            return pandas.DataFrame({"lat": 1.0, "lon": 2.0, "capacity": amounts})
+
+        for weights in ("capacity", ["850", "12.000"], np.array(["850", "12.000"])):
+            with self.assertRaisesRegex(ValueError, "row 1 .* thousands"):
+                _points.to_thousandths(sites("850", "12.000"), weights, 2)
+        self.assertRaisesRegex(ValueError, "thousands", _cluster._own_capacities, {"score": sites("12.000")})
+        self.assertEqual(_cluster._columns_of_sites({"score": sites("12.000")}), {"fixed": {"capacity": ["12.000?"]}})
+
+        clear = sites("12.5", "0.125", 12.125, decimal.Decimal("12.000"))
+        self.assertEqual(_points.to_thousandths(clear, "capacity", 4).tolist(), [12_500, 125, 12_125, 12_000])
+        self.assertEqual(_cluster._own_capacities({"score": clear}), {"fixedCapacities": ["12.5", "0.125", "12.125", "12.000"]})
+        figures = {"id": 1, "radius": 0, "drops": 1, "complete": True, "missing": [], "space": "geo"}
+        plan = depot.Plan({**figures, "sites": [{"id": 1, "at": [1, 2], "columns": {"capacity": "12.125"}}]})
+        for given in (plan, plan.to_frame()):
+            self.assertEqual(float(_cluster._own_capacities({"score": given})["fixedCapacities"][0]), 12.125)
+
     def test_a_time_zone_applies_to_timestamps_that_have_one(self):
         def day(dates, zone=None):
             return _points.first_date(_points.to_days(None, dates, 1, zone))
@@ -56,6 +89,10 @@ class PointsTest(unittest.TestCase):
             self.assertEqual(day(local, "America/Chicago"), "2026-04-01")
         self.assertRaisesRegex(ValueError, "America/Chicago", day, instant, "Chicago")
         self.assertRaisesRegex(ValueError, "IST", day, ["2026-04-01 06:00 IST"], "UTC")
+
+    def test_a_half_day_is_no_zone(self):
+        days = _points.to_days(None, ["2026-03-04 08:30 PM", "2026-03-04 08:30 PM -05:00"], 2, datetime.timezone.utc)
+        self.assertEqual(_points.period_of(days), "2026-03-04..2026-03-05")
 
     def test_a_dictionary_of_timestamps_keeps_their_zone(self):
         late = pandas.Timestamp("2026-03-31 23:30-05:00")

@@ -17,7 +17,7 @@ from urllib.parse import quote, urlencode
 
 import numpy as np
 
-from depot import _area, _points, _removals
+from depot import _area, _points, _polygons, _removals
 from depot._errors import DepotError
 from depot._http import CONDITIONAL, Connection
 from depot._plan import Plan, Progress, site_records, warn_of_misplaced_depots
@@ -272,17 +272,15 @@ class Cluster:
     def erase(self, within: Any, expect: "int | None" = None, id: "str | None" = None, dry_run: bool = False) -> int:
         """Removes the drops in some polygons, as `depot erase` does, and returns how many.
 
-        `within` is GeoJSON as a dict, or has a `__geo_interface__`. A large erasure is refused unless
-        `expect` is what a `dry_run` returned. Under an `id` that was used before it takes nothing
-        more, and fails if the area has drops. It needs an administrator's token.
+        `within` is GeoJSON as a dict, or has a `__geo_interface__`; a GeoDataFrame may be in any
+        reference system. A large erasure is refused unless `expect` is what a `dry_run` returned.
+        Under an `id` that was used before it takes nothing more, and fails if the area has drops.
+        It needs an administrator's token.
         """
         if id in ("", ".", ".."):
             raise ValueError(f"an erasure's id cannot be {id!r}")
         path = "erasures/" + quote(id or _removals.new_erasure_id(self._connection), safe="")
-        crs = getattr(within, "crs", None)
-        if crs is not None and self.space == "geo":
-            within = within.to_crs(4326)
-        area = dict(getattr(within, "__geo_interface__", within))
+        area = _polygons.to_geojson(within, lambda: self.space)
         answers = _removals.Removal(self._connection, path, area).run(expect, dry_run)
         if not dry_run:
             _removals.store_in_backups(self._connection)
@@ -456,6 +454,10 @@ def _own_capacities(fields: dict[str, object]) -> dict[str, list[str]]:
                 f"the sites' column {alike[0]!r} is not read; name it 'capacity' if it has their capacities,"
                 " and otherwise give it a name without that word"
             )
+        for column in columns:
+            if str(column).strip().lower() == "capacity" and fields.get(names[field]) is None:
+                if reason := _points.ambiguity_of_text(_points.with_index_as_columns(fields[field])[column], "capacity"):
+                    raise ValueError(reason)
     tables = [(name, _labels(fields.get(field), ["capacity"])) for field, name in names.items()]
     return {name: table["capacity"] for name, table in tables if "capacity" in table}
 
@@ -476,6 +478,9 @@ def _labels(sites, wanted):
         for name in _points.column_names(sites):
             if _CODE_HEADER.fullmatch(str(name).strip()):
                 table[name.strip()] = _points.to_objects(sites[name]).tolist()
+        # As in the commands, a question mark keeps any later question from reading it either way.
+        if "capacity" in table:
+            table["capacity"] = [_label(it) + "?" if _points.may_group_thousands(it) else it for it in table["capacity"]]
     texts = {name: [_label(value) for value in values] for name, values in table.items()}
     return {name: values for name, values in texts.items() if any(values)}
 

@@ -6,7 +6,7 @@ from typing import Any, Optional
 
 import numpy as np
 
-from depot._points import axis_names
+from depot._points import axis_names, may_group_thousands
 
 
 @dataclass(frozen=True)
@@ -43,7 +43,12 @@ class Plan:
         import pandas
 
         frame = pandas.DataFrame(self.sites, columns=axis_names(self.json["space"]))
-        return frame.join(pandas.DataFrame(site_records(self)).drop(columns="at"))
+        records = site_records(self)
+        for site in records:
+            # A fourth decimal shows that the point is a decimal one, if the frame is given back.
+            if may_group_thousands(site.get("capacity")) and "." in site["capacity"]:
+                site["capacity"] = site["capacity"].strip() + "0"
+        return frame.join(pandas.DataFrame(records).drop(columns="at"))
 
     def __repr__(self):
         partial = "" if self.complete else f", PARTIAL: without the partitions {self.missing}"

@@ -26,6 +26,7 @@ _WEIGHT_ROUNDING_ERROR = 1e-6
 _MAX_WRITTEN_BINARY_PLACES = 6
 # As in depot's files: a double with no more binary places may be meant as it stands.
 _MAX_MEANT_BINARY_PLACES = 8
+_AMBIGUOUS_NUMBER = re.compile(r"[1-9]\d{0,2}[,.]\d{3}")
 _PLACES_HEX_DIGITS = 32
 
 # Days count from 1970-01-01, which stands for none.
@@ -91,6 +92,8 @@ def to_array(points, space, columns=None, on_objection=_refuse):
     axes = axis_names(space)
     if isinstance(columns, (Mapping, set, frozenset)):
         raise ValueError(f"columns must be a list of the names for {','.join(axes)}, in that order")
+    if hasattr(getattr(points, "dtype", None), "fields") and hasattr(points, "struct"):
+        points = points.struct.unnest()  # A column of structs in Polars, which NumPy would read by position.
     frame, geometry = points, _geometry.of(points)
     usual = {_meaning(name) for name in column_names(points)}
     from_geometry = geometry is not None and not columns and not usual.issuperset(axes)
@@ -123,7 +126,7 @@ def to_array(points, space, columns=None, on_objection=_refuse):
 def _disorder_of_named_rows(rows: Any, axes: "list[str]") -> Optional[str]:
     """Rows are read by position, though named tuples and Series may say otherwise."""
     first = rows[0] if isinstance(rows, Sequence) and rows else None
-    names = list(first.keys() if hasattr(first, "keys") else getattr(first, "_fields", ()))
+    names = list(first.keys() if hasattr(first, "keys") else getattr(first, "_fields", getattr(first, "__fields__", ())))
     if all(_meaning(name) == axis or _meaning(name) not in axes for name, axis in zip(names, axes)):
         return None
     return f"the rows are in the order {','.join(map(str, names))}; give {','.join(axes)}, or a data frame"
@@ -175,6 +178,8 @@ def to_thousandths(drops: Any, weights: Any, rows: int, on_objection=_refuse) ->
     given = _floats(weights.astype(float) if hasattr(weights, "isna") else weights)
     if given.shape != (rows,):
         raise ValueError(f"expected a weight for each of {rows} rows, not the shape {given.shape}")
+    if np.asarray(weights).dtype.kind in "OUST" and (ambiguity := ambiguity_of_text(weights, "weight")):
+        on_objection(ambiguity)
     given = np.clip(np.where(np.isnan(given), 1.0, given), 0, _MAX_THOUSANDTHS)
     # As in depot's files, a float stands for its shortest decimal.
     widened = ~_is_whole(given * _UNIT) & (given * 2**_MAX_WRITTEN_BINARY_PLACES % 1 != 0)
@@ -197,6 +202,20 @@ def to_thousandths(drops: Any, weights: Any, rows: int, on_objection=_refuse) ->
             " sent. Give weights in a larger unit, or use more partitions"
         )
     return scaled.astype(np.int64)
+
+
+def may_group_thousands(value: Any) -> bool:
+    """Whether it is a text such as `12.000`, which is twelve in some countries and twelve thousand in others."""
+    text = value.decode("latin-1") if isinstance(value, bytes) else value
+    return isinstance(text, str) and bool(_AMBIGUOUS_NUMBER.fullmatch(text.strip()))
+
+
+def ambiguity_of_text(column: Any, what: str) -> Optional[str]:
+    """Why a column of amounts cannot be read, as in depot's files."""
+    for row, value in enumerate(to_objects(column)):
+        if may_group_thousands(value):
+            return f"the {what} of row {row} is the text {value!r}, which may have three decimals or a thousands separator; give numbers"
+    return None
 
 
 def _are_weights(numbers: np.ndarray) -> np.ndarray:
@@ -227,7 +246,7 @@ def to_days(drops: Any, dates: Any, rows: int, time_zone: Optional[str] = None) 
     given = np.asarray(list(dates), dtype=object) if zoned or np.ma.isMaskedArray(dates) else np.asarray(decoded(dates))
     if given.shape != (rows,):
         raise ValueError(f"expected a date for each of {rows} rows, not the shape {given.shape}")
-    zone = None if time_zone is None else _zones.named(time_zone)
+    zone = None if time_zone is None else _zones.named(str(time_zone))
     if given.dtype.kind != "M":
         given = np.array([_date_text(value, zone) for value in given])
     given = given.astype("datetime64[D]")

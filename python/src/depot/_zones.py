@@ -4,7 +4,7 @@ import datetime
 import re
 import zoneinfo
 
-_TIME = re.compile(r"[T ](\d\d)(?::?(\d\d))?(?::?\d\d)?(?:[.,]\d+)? *(.*)")
+_TIME = re.compile(r"[T ](\d\d)(?::?(\d\d))?(?::?\d\d)?(?:[.,]\d+)? *(?:([AaPp])[Mm]\b *)?(.*)")
 _OFFSET = re.compile(r"([+-])(\d\d)(?::?(\d\d))?")
 
 
@@ -26,7 +26,8 @@ def named(name: str) -> datetime.tzinfo:
 def date_in(zone: datetime.tzinfo, date: str, time: str) -> str:
     """A time with no zone of its own is local, and keeps its date."""
     parts = _TIME.fullmatch(time)
-    if not parts or not parts[3]:
+    if not parts or not parts[4]:
         return date
-    clock = datetime.time(int(parts[1]), int(parts[2] or 0), tzinfo=named(parts[3]))
+    hour = int(parts[1]) % 12 + 12 * (parts[3] in "Pp") if parts[3] else int(parts[1])
+    clock = datetime.time(hour, int(parts[2] or 0), tzinfo=named(parts[4]))
     return datetime.datetime.combine(datetime.date.fromisoformat(date), clock).astimezone(zone).date().isoformat()
