@@ -100,7 +100,7 @@ public final class DateFormat {
               "R HH:mm")
           .collect(Collectors.toMap(code -> code.substring(0, 1), code -> code.substring(2)));
 
-  /// A pattern may have the zone as a literal, as `HH:mm'Z'` does.
+  /// The only zone that releases before 0.5.0 found outside a pattern's fields.
   private static final Pattern QUOTED_UTC = Pattern.compile(".*(\\dZ| ?UTC| ?GMT)");
 
   private static final Pattern DOTTED_HALF_DAY =
@@ -115,6 +115,7 @@ public final class DateFormat {
 
   private final String name;
   private final @Nullable DateTimeFormatter formatter;
+  private final PatternZone written;
   private final Order order;
 
   /// See [RowRules#current].
@@ -132,6 +133,7 @@ public final class DateFormat {
     this.current = current;
     this.name = name;
     this.formatter = formatter;
+    this.written = PatternZone.of(formatter == null ? "" : inJavaLetters(name));
     this.order = order;
   }
 
@@ -319,6 +321,8 @@ public final class DateFormat {
       LocalTime clock = fields.query(TemporalQueries.localTime());
       if (zone == null || day == BAD || clock == null) {
         return inZone(day, rest);
+      } else if (current) {
+        return TimeOfDay.dayIn(zone, day, clock, written.zoneOf(text, fields, rest));
       }
       ZoneId own =
           QUOTED_UTC.matcher(text).matches()

@@ -32,10 +32,6 @@ final class TimeOfDay {
     if (!time.matches() || time.group(4).isEmpty()) {
       return writtenDay;
     }
-    Matcher zone = ZONE.matcher(time.group(4));
-    if (!zone.matches()) {
-      return DateFormat.AMBIGUOUS;
-    }
     int hour = Integer.parseInt(time.group(1));
     if (time.group(3) != null) {
       hour = hour % 12 + (time.group(3).equalsIgnoreCase("p") ? 12 : 0);
@@ -43,7 +39,22 @@ final class TimeOfDay {
     try {
       LocalTime clock =
           LocalTime.of(hour, time.group(2) == null ? 0 : Integer.parseInt(time.group(2)));
-      return dayIn(wanted, writtenDay, clock, zoneOf(zone));
+      return dayIn(wanted, writtenDay, clock, time.group(4));
+    } catch (DateTimeException _) {
+      return DateFormat.AMBIGUOUS;
+    }
+  }
+
+  /// The same for a clock that has been read.
+  ///
+  /// @param own the zone as it was written; empty if there is none
+  static int dayIn(ZoneId wanted, int writtenDay, LocalTime clock, String own) {
+    if (own.isEmpty()) {
+      return writtenDay;
+    }
+    Matcher zone = ZONE.matcher(own);
+    try {
+      return zone.matches() ? dayIn(wanted, writtenDay, clock, zoneOf(zone)) : DateFormat.AMBIGUOUS;
     } catch (DateTimeException _) {
       return DateFormat.AMBIGUOUS;
     }

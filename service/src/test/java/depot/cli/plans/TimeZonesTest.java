@@ -85,6 +85,19 @@ class TimeZonesTest {
           01/04/2026 00:30 +00:00                   | dd/MM/yyyy
           01/04/2026 02:30 +0200                    | %d/%m/%Y %H:%M %z
           2026-04-01T00:30:00Z                      | yyyy-MM-dd'T'HH:mm:ss'Z'
+          Wed Apr 01 00:30:00 +0000 2026            | %a %b %d %H:%M:%S +0000 %Y
+          Wed Apr 01 00:30:00 UTC 2026              | %a %b %d %H:%M:%S UTC %Y
+          Wed Apr 01 00:30:00 UTC 2026              | EEE MMM dd HH:mm:ss zzz yyyy
+          Wed Apr 01 00:30:00 GMT 2026              | %a %b %d %H:%M:%S %Z %Y
+          Wed Apr 01 06:00:00 GMT+05:30 2026        | EEE MMM dd HH:mm:ss zzz yyyy
+          Wed Apr 01 2026 02:30:00 GMT+0200         | EEE MMM dd yyyy HH:mm:ss 'GMT'Z
+          01/04/2026 06:00 +0530 IST                | dd/MM/yyyy HH:mm Z z
+          01/04/2026 09:30 Asia/Tokyo               | dd/MM/yyyy HH:mm VV
+          01/04/2026 09:30 Asia/Tokyo               | %d/%m/%Y %H:%M Asia/Tokyo
+          31/03/2026 19:30:00-05                    | dd/MM/yyyy HH:mm:ss-05
+          01/04/2026 02:30 GMT+2                    | dd/MM/yyyy HH:mm 'GMT+2'
+          01/04/2026 00:30:00 +0000                 | dd/MM/yyyy HH:mm
+          01/04/2026 00:30:00.123Z                  | dd/MM/yyyy HH:mm
           """)
   void aGivenZoneAppliesToEveryWayOfWritingAnOffset(String text, @Nullable String format)
       throws IOException {
@@ -102,6 +115,51 @@ class TimeZonesTest {
     plan(MARCH, file, "at", CHICAGO).complains("IST", "offset");
     plan(MARCH, file, "at", "--time-zone=Chicago").complains("'Chicago'", "America/Chicago");
     assertDay(APRIL, file, "at");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Wed Apr 01 06:00:00 IST 2026  | EEE MMM dd HH:mm:ss zzz yyyy
+          01/04/2026 08:30 CST          | %d/%m/%Y %H:%M %Z
+          01/04/2026 06:00 IST          | dd/MM/yyyy HH:mm 'IST'
+          01/04/2026 06:00:00 IST       | dd/MM/yyyy HH:mm
+          01/04/2026 06:00 +0530        | dd/MM/yyyy HH
+          """)
+  void soAreTheyUnderAPattern(String text, String format) throws IOException {
+    plan(MARCH, csv(text), "at", "--date-format=" + format, CHICAGO).complains("unclear", "offset");
+    assertDay(APRIL, csv(text), "at", "--date-format=" + format);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          31/03/2026 23:30:00      | dd/MM/yyyy HH:mm
+          2026-03-31-23-30-00      | yyyy-MM-dd-HH-mm-00
+          2026-03-31T23:30         | yyyy-MM-ddTHH:mm
+          31.03.2026 um 23:30 Uhr  | %d.%m.%Y um %H:%M Uhr
+          31/Mar/2026:11:30 PM     | dd/MMM/yyyy:hh:mm a
+          """)
+  void aLocalTimeKeepsItsDayUnderAPattern(String text, String format) throws IOException {
+    assertDay(MARCH, csv(text), "at", "--date-format=" + format, "--time-zone=Asia/Tokyo");
+  }
+
+  @Test
+  void aPlansZoneAppliesToAColumnOfAnotherName() throws IOException {
+    assertDay(MARCH, csv("2026-04-01T00:30:00Z"), "at", CHICAGO);
+    Path scans =
+        Files.writeString(
+            directory.resolve("scans.csv"), "lat,lon,scanned\n1,4,2026-04-01T00:30:00Z\n");
+
+    assertThat(
+            depot("assign", directory.resolve("plan"), scans, "--date-column=scanned", "--out=-")
+                .exits(0)
+                .out())
+        .endsWith(",false\n");
   }
 
   @Test
