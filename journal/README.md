@@ -44,6 +44,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Ending on time](decisions/ending-on-time.md) | A search leaves 2.5% of its time for a repair, and is skipped if it could only be late |
 | [An erasure walks down from shard 0, and the catalog does not number it](decisions/erasures-across-shards.md) | Each receipt says whether its shard was sealed, so a repeat reaches the same shards; no counter, and no polygons in the catalog |
 | [What stands behind "no known loss"](decisions/evidence-for-0-4-losses.md) | Every run after the fixes of 0.4.0, the failed ones too, and what was noticed and left |
+| [Finding every failure inside `--command`](decisions/failures-inside-a-command.md) | A trap on errors, and a `wait` that keeps the jobs' statuses |
 | [The fault suite](decisions/fault-suite.md) | Its mechanisms, its runs, the bugs that it found and its own mistakes |
 | [Fencing](decisions/fencing.md) | Two replicas promise to ignore the silent third, and the catalog records it, so that a restart need not wait |
 | [A cold plan fetches in order, and in three zones](decisions/fetching-in-order.md) | Hulls, then the bitmap, then fine nets; and one helper in each zone fetches only what its own search needs |
@@ -214,8 +215,11 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A plan with a load's alias failed verification](bugs/alias-failed-verification.md) | VF1 |
 | [The allowed area gave false answers about saved batches](bugs/allowed-area-answers.md) | ST11 |
 | [Ambiguous weights and counts were guessed](bugs/ambiguous-quantities.md) | FI12, FI14 |
+| [A capacity or a weight of `12.000`, as text, was twelve](bugs/amounts-as-text.md) | FI4 |
 | [Python gave an Arrow table's nulls another row's value](bugs/arrow-nulls.md) | VL4 |
 | [A refusal outlived its time, in the catalog and in browsers (RQ13)](bugs/asked-again.md) | RQ13 |
+| [`assign` and `compare` forgot the plan's time zone](bugs/assign-forgot-the-zone.md) | FI11 |
+| [`assign` left out the columns in directories' names](bugs/assign-lost-directory-columns.md) | FI7 |
 | [`assign` replaced the link that `--out` named](bugs/assign-to-a-link.md) |  |
 | [`assign`, run file by file, overfilled depots in silence](bugs/assigned-file-by-file.md) | AN10 |
 | [The output of `assign` was read as more drops](bugs/assignment-with-codes-read-as-drops.md) | FI3 |
@@ -234,6 +238,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Vans passed a barrier where a footpath meets the road](bugs/barrier-on-a-junction.md) | UL6 |
 | [Batches for an unavailable partition kept out the others](bugs/batches-for-a-leaderless-partition.md) | TR4 |
 | [A blocked stderr stopped a node's answers (KL17)](bugs/blocked-stderr.md) | KL17 |
+| [Borders that were cut at the 180th meridian were refused](bugs/borders-on-the-meridian.md) | FI10 |
 | [The read token got every drop from a plan's boxes](bugs/boxes-show-every-drop.md) | SE7b |
 | [`verify` passed an assignment whose boxes share drops](bugs/boxes-that-share-drops.md) | AN5 |
 | [A busy cluster was called unavailable](bugs/busy-is-not-unavailable.md) | A leader that is too busy to report is no outage; but most of the outages were real (AP1) |
@@ -258,6 +263,9 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The columns of a table of sites were taken for the drops'](bugs/columns-of-the-sites.md) | TC2 |
 | [A comb held a planner's slot](bugs/comb-polygons.md) | KL18 |
 | [A node with a comma in its path never served (OP11)](bugs/comma-in-a-path.md) | OP11 |
+| [`--command` cut off a writer in the background](bugs/command-cut-off-a-background-writer.md) | LD2 |
+| [`--command` saved the output of a list in which an export failed](bugs/command-hid-a-failed-export.md) | CN4 |
+| [`--command` ran its program in another locale](bugs/command-ran-in-another-locale.md) | CN3 |
 | [Two builds, or two calls of `up`, failed each other (OP6)](bugs/commands-at-once.md) | OP6 |
 | [`compare` ignored a capacity's assignment, and outputs ignored their names](bugs/compare-ignored-the-assignment.md) | PL3 |
 | [`compare --url` left out added partitions](bugs/compare-without-added-partitions.md) | LE1 |
@@ -463,10 +471,12 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A kept replica that blocked a move back (no id)](bugs/move-back-to-a-differing-replica.md) | no id |
 | [A partition that moved before its founding was recorded could run twice (no id)](bugs/move-before-founding.md) | no id |
 | [More sites moved than were allowed](bugs/moves-at-nanometres.md) | PL8 |
+| [Named columns silenced a `.prj` of another datum](bugs/named-columns-silenced-a-prj.md) | FI5 |
 | [A NaN in the metadata of pandas made a Parquet file "damaged"](bugs/nan-in-the-metadata-of-pandas.md) | WH8 |
 | [Sound Parquet was called damaged (OP13)](bugs/native-codecs.md) | OP13 |
 | [Depots that reached exactly the radius got a further site](bugs/needless-site-at-the-radius.md) | FL6 |
 | [One-round plans ended their planners](bugs/nets-beyond-a-slot.md) | KN4 |
+| [New relay routes and restored images did not wait for their format level](bugs/new-routes-in-a-rolling-upgrade.md) | Never released |
 | [New scans at old places were refused as a repeat](bugs/new-scans-taken-for-a-repeat.md) | WL3, WL3b, WH1, WJ1 |
 | [A dead newcomer that blocked a busy group (RA2)](bugs/newcomer-dies.md) | RA2 |
 | [One planner's clock used up the next night (RQ7, RQ14)](bugs/nightly-clock.md) | RQ7, RQ14 |
@@ -475,6 +485,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [With no locale, commands wrote to another directory (OP2)](bugs/no-locale.md) | OP2 |
 | [A 429 from a planner that had just been cut off](bugs/no-slot-on-a-cut-off-planner.md) | A request that found no slot ended there, though other planners were idle |
 | [A secured cluster's files were readable by all (SE13)](bugs/node-directory-mode.md) | SE13 |
+| [The numbers of Polars' parts were taken for partitions](bugs/numbered-parts.md) | FI6 |
 | [The backup command of 0.3.0 left out a split partition's batch ids](bugs/old-backup-of-a-split-partition.md) | SH3 |
 | [A backup of 0.2.0 that lost its road maps restores without them](bugs/old-backup-without-its-maps.md) | OR2 |
 | [A load that was listed as it ended had an old count](bugs/old-count-of-an-ending-load.md) | In a partition that has split |
@@ -547,12 +558,14 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Overlapping purges ended a partition for good](bugs/purges-out-of-order.md) | SR1 |
 | [The Python client gave a new site the id of a closed one](bugs/python-closed-site.md) | TC3 |
 | [The Python client swapped the axes of columns given as a dict](bugs/python-columns-in-no-order.md) | XF4 |
+| [Python erased drops outside a projected area](bugs/python-erased-outside-a-projected-area.md) | FI1 |
 | [Python failed on columns that it was not asked to read](bugs/python-failed-on-unread-columns.md) | WL7 |
 | [Python lost capacities, the names of axes and a zone](bugs/python-frames-and-named-rows.md) | UL8, UL9a, UL9b, UF5 |
 | [Python saved a frame in part, or twice](bugs/python-lacked-the-commands-checks.md) | CL1, CL3 |
 | [In Python a depot's capacity was lost on its way through a plan](bugs/python-plan-forgot-capacities.md) | WL8 |
 | [Python printed the token](bugs/python-printed-the-token.md) | TL5 |
 | [Python lost ids, and saved masked rows (IN18)](bugs/python-sites-and-rows.md) | IN18 |
+| [Python swapped the axes of a Polars struct](bugs/python-swapped-a-struct.md) | FI8 |
 | [The Python client did not check that its load was complete](bugs/python-unfinished-load.md) |  |
 | [A frozen planner's query ran on](bugs/query-of-a-frozen-planner.md) | TP1, IC14 |
 | [A restarted node's copies all waited in one queue](bugs/queue-of-copies.md) | IC10 |
@@ -610,6 +623,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [After a power cut, retries and polls used up the cores that recovery needed](bugs/retry-storm.md) | SL4, K35, K49, IC10, IC13 |
 | [A node that returned to its former machine ran beside a peer](bugs/return-to-a-machine.md) | TO9 |
 | [A version was used again, and the status was healthy](bugs/reused-versions.md) | KL4 |
+| [A road with `oneway` of -1 was driven the wrong way](bugs/reversed-one-way.md) | FI9 |
 | [A partition was called missing while a removal was rewritten](bugs/rewrite-taken-for-a-hang.md) | TK2 |
 | [The library took a ring that was open by a hair](bugs/ring-open-by-a-hair.md) |  |
 | [A road map was acknowledged while all its copies were in one zone](bugs/road-map-in-one-zone.md) | VC2 |
@@ -750,3 +764,4 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Zero bytes in place of rows were read as text or space](bugs/zeros-for-rows.md) | KL5 |
 | [A sector of zeros in UTF-16 was not noticed](bugs/zeros-in-utf-16.md) | TC10 |
 | [A zone that was cut off was found silent one node at a time (KL17)](bugs/zone-found-silent-slowly.md) | KL17 |
+| [A date pattern guessed a zone, or missed it](bugs/zones-under-a-date-pattern.md) | FI2, FI3 |

@@ -26,6 +26,9 @@ public record CsvLayout(
   static final char UNKNOWN_MARK = '?';
   static final CsvLayout PLAIN = new CsvLayout(',', 1, 0, '.', false, -1, List.of(), List.of());
 
+  /// Of a text in a format that has real numbers. Nothing shows how it writes its own.
+  static final CsvLayout TEXT = new CsvLayout(',', 1, 0, '.', true, -1, List.of(), List.of());
+
   /// A field that holds a weight, with a decimal point and no groups; empty if it is.
   ///
   /// @throws NumberFormatException if it is no number, or could be two

@@ -18,6 +18,11 @@ public record RowText(
     Set<String> coordinates,
     CsvLayout layout,
     boolean hasFeatureId) {
+  /// The values of a format that tells texts from numbers.
+  public interface Typed {
+    boolean isText(int column);
+  }
+
   /// Of a table.
   public RowText(
       List<String> names, List<String> values, Set<String> coordinates, CsvLayout layout) {
@@ -46,6 +51,14 @@ public record RowText(
       }
     }
     return new ArrayList<>(names);
+  }
+
+  /// How the number in a column is written.
+  public CsvLayout layoutOf(String name) {
+    int column = names.indexOf(name);
+    return column >= 0 && values instanceof Typed typed && typed.isText(column)
+        ? CsvLayout.TEXT
+        : layout;
   }
 
   /// Empty if it has no such column.

@@ -19,6 +19,7 @@ final class ArcDirections {
   private final LongStream.Builder unclear = LongStream.builder();
   private final LongStream.Builder unclearLines = LongStream.builder();
   private boolean hasColumn;
+  private long firstReversedLine = Long.MAX_VALUE;
 
   /// @param oneWay the row's field in [#COLUMN], if the table has that
   void add(int from, int to, long millis, Optional<String> oneWay, long line) {
@@ -35,6 +36,7 @@ final class ArcDirections {
           twoWay.add(arc);
           twoWayMillis.add(millis);
         }
+        case "-1", "-1.0", "reverse" -> firstReversedLine = Math.min(firstReversedLine, line);
         default -> {
           unclear.add(arc);
           unclearLines.add(line);
@@ -53,21 +55,28 @@ final class ArcDirections {
           source,
           "most of its rows have no row for the way back, so they may be two-way roads; add a column 'oneway' of true and false, or give --one-way if each row is one direction");
     }
+    if (firstReversedLine != Long.MAX_VALUE) {
+      throw new BadInputException(
+          source,
+          firstReversedLine,
+          "oneway says that the road runs against its row, as -1 does in OpenStreetMap; swap from and to, and write 1",
+          BadInputException.Fault.OTHER);
+    }
+    long[] roads = twoWay.build().toArray();
     long[] doubtful = unclear.build().toArray();
     long[] lines = unclearLines.build().toArray();
+    // Where each road has one row, a row in the other direction is another road.
+    boolean listsBoth = mostHaveWayBack(roads, sorted);
     for (int row = 0; row < doubtful.length; row++) {
-      if (!hasWayBack(doubtful[row], sorted)) {
+      if (!listsBoth || !hasWayBack(doubtful[row], sorted)) {
         throw new BadInputException(
             source,
             lines[row],
-            "oneway is none of 1, 0, true, false, yes and no, and no row has the way back; correct it, or give --one-way if each row is one direction",
+            "oneway is none of 1, 0, true, false, yes and no, and no row is known to be the way back; correct it, or give --one-way if each row is one direction",
             BadInputException.Fault.OTHER);
       }
     }
-    long[] roads = twoWay.build().toArray();
     long[] millis = twoWayMillis.build().toArray();
-    // Where each road has one row, a row in the other direction is another road.
-    boolean listsBoth = mostHaveWayBack(roads, sorted);
     IntStream.range(0, roads.length)
         .filter(row -> !listsBoth || !hasWayBack(roads[row], sorted))
         .forEach(

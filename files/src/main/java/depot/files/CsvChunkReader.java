@@ -28,8 +28,7 @@ final class CsvChunkReader implements ChunkReader {
     this.options = options;
     plane =
         ProjectionFile.beside(file.path())
-            .flatMap(
-                declared -> declared.requireAgreement(blocks.header(), options.rules().planar()));
+            .flatMap(declared -> declared.requireAgreement(blocks.header(), options.rules()));
   }
 
   @Override

@@ -198,10 +198,11 @@ public final class DropDirectory {
             .formatted(reason));
   }
 
+  /// `0.parquet` and `00000000.parquet` are twins too.
   private static List<DropFile> withoutTwins(List<DropFile> files) {
     var byStem = new HashMap<String, DropFile>();
     for (DropFile file : files) {
-      DropFile twin = byStem.put(file.stem().orElseThrow(), file);
+      DropFile twin = byStem.put(file.stem().orElseThrow().replaceFirst("^0+(?=\\d+$)", ""), file);
       if (twin != null) {
         throw new BadInputException(
             file.toString(),

@@ -1,19 +1,23 @@
 package depot.files;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.formats.OutputFile;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URLDecoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.ZipException;
 
 /// One file of drops, in any format.
@@ -27,11 +31,12 @@ public record DropFile(Path path, Path content) {
       "\\.(?i:(?:[ct]sv|geojson[ls]?)(?:\\.gz)?|(?:geo)?parquet)";
   private static final Pattern SUPPORTED_NAME = Pattern.compile("(.*)" + EXTENSION);
   private static final Pattern NUMBERED_NAME = Pattern.compile("(\\d{1,9})" + EXTENSION);
+  private static final Pattern PADDED_PART = Pattern.compile("0\\d{7}" + EXTENSION);
 
   /// As Redshift names them, and Athena with gzip.
   private static final Pattern TEXT_PART = Pattern.compile("[^.]*_part_\\d+|[^.]+\\.gz");
 
-  private static final Pattern ESCAPE = Pattern.compile("%([2-7]\\p{XDigit})");
+  private static final Pattern ESCAPE = Pattern.compile("(?:%\\p{XDigit}{2})++");
 
   public static DropFile of(Path path) {
     return new DropFile(path, path);
@@ -41,7 +46,21 @@ public record DropFile(Path path, Path content) {
   /// name, which is how Spark and Dask write a table.
   public OptionalInt partitionInName() {
     OptionalInt own = numberIn(path);
-    return own.isPresent() ? own : numberOfTable();
+    return own.isPresent() && !isNumberedPart() ? own : numberOfTable();
+  }
+
+  /// Polars numbers the parts in each directory `NAME=value` from `00000000`, or from `0.parquet`.
+  /// Beside other numbers, as in `day=2026-03-04/17.parquet`, that one is a partition's.
+  private boolean isNumberedPart() {
+    String name = String.valueOf(path.getFileName());
+    Path directory = path.toAbsolutePath().normalize().getParent();
+    if (directory == null || !String.valueOf(directory.getFileName()).contains("=")) {
+      return false;
+    } else if (!name.equals("0.parquet")) {
+      return PADDED_PART.matcher(name).matches();
+    }
+    return Stream.of(Objects.requireNonNullElse(directory.toFile().list(), new String[0]))
+        .noneMatch(other -> !other.equals(name) && NUMBERED_NAME.matcher(other).matches());
   }
 
   /// Whether it is named for one partition, and is part of a table that is named for another.
@@ -74,7 +93,7 @@ public record DropFile(Path path, Path content) {
   }
 
   /// All such columns. Of two directories for one column, the inner counts.
-  Map<String, String> valuesInPath() {
+  public Map<String, String> valuesInPath() {
     var values = new LinkedHashMap<String, String>();
     for (Path directory : path.resolveSibling("")) {
       String[] parts = directory.toString().split("=", 2);
@@ -83,12 +102,16 @@ public record DropFile(Path path, Path content) {
             parts[0],
             ESCAPE
                 .matcher(parts[1].replace("__HIVE_DEFAULT_PARTITION__", ""))
-                .replaceAll(escape ->
-                    Matcher.quoteReplacement(
-                        Character.toString(Integer.parseInt(escape.group(1), 16)))));
+                .replaceAll(escapes -> Matcher.quoteReplacement(decoded(escapes.group()))));
       }
     }
     return values;
+  }
+
+  /// They stay as they are unless they are UTF-8.
+  private static String decoded(String escapes) {
+    String text = URLDecoder.decode(escapes, UTF_8);
+    return text.indexOf('\uFFFD') < 0 ? text : escapes;
   }
 
   /// Whether its name is that of GeoJSON.

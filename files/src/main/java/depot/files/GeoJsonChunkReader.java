@@ -414,7 +414,7 @@ final class GeoJsonChunkReader implements ChunkReader {
 
   private RowText textOf(JsonNode position, JsonNode feature, double[] slots) {
     var names = new ArrayList<String>();
-    var values = new ArrayList<String>();
+    var values = new ArrayList<Object>();
     if (!axesAreProperties) {
       names.addAll(header.names().subList(0, 2));
       for (int column = 0; column < 2; column++) {
@@ -432,10 +432,13 @@ final class GeoJsonChunkReader implements ChunkReader {
         .path("properties")
         .forEachEntry((name, value) -> {
           names.add(name);
-          values.add(JsonValue.asField(value));
+          values.add(value);
         });
     return RowText.ofFeature(
-        RowText.distinctNames(names), values, header.coordinateNames(), hasFeatureId);
+        RowText.distinctNames(names),
+        new RowValues(values.toArray()),
+        header.coordinateNames(),
+        hasFeatureId);
   }
 
   private BadInputException refusal(String reason) {

@@ -6,25 +6,30 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import depot.formats.BadInputException;
 import depot.formats.ColumnHeader;
 import depot.formats.Reprojection;
+import depot.formats.RowRules;
 import depot.geometry.Space;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /// The `NAME.prj` in which GDAL and QGIS declare the reference system of `NAME.csv`, as well-known
 /// text. It seldom has a code, so nothing is converted: a table is refused unless it is read as
-/// what it is declared to be, or the user has named its columns.
+/// what it is declared to be, or the user has named its columns. Those are read as degrees on WGS
+/// 84 only if it shows no other datum.
 ///
 /// @param system its EPSG code if it has one, and otherwise its name
 /// @param geographic whether its positions are angles
-record ProjectionFile(Path table, Path path, String system, boolean geographic) {
+/// @param oldEllipsoid whether it names one that is not of the size of WGS 84's
+record ProjectionFile(
+    Path table, Path path, String system, boolean geographic, boolean oldEllipsoid) {
   private static final int MAX_BYTES = 1 << 16;
+  private static final String CONVERT =
+      "convert it, as with 'ogr2ogr -t_srs EPSG:4326', or remove the .prj if lat and lon are on WGS 84";
   private static final Pattern NAME = Pattern.compile("\"([^\"]*)\"");
 
   /// Only the last element is the code of the whole.
@@ -32,6 +37,9 @@ record ProjectionFile(Path table, Path path, String system, boolean geographic) 
       Pattern.compile("(?:AUTHORITY|ID)\\[\"EPSG\",\\s*\"?(\\d+)\"?]\\s*]\\s*$");
 
   private static final Pattern GEOGRAPHIC = Pattern.compile("\\W*GEO[GD]\\w*\\[");
+
+  private static final Pattern OLD_ELLIPSOID =
+      Pattern.compile("(?:SPHEROID|ELLIPSOID)\\[\"[^\"]*\",\\s*+(?!6378137\\b)");
 
   /// WGS 84, and the datums that are within about two metres of it.
   private static final Pattern LIKE_WGS84 =
@@ -60,29 +68,46 @@ record ProjectionFile(Path table, Path path, String system, boolean geographic) 
     return text.isBlank()
         ? Optional.empty()
         : Optional.of(
-            new ProjectionFile(table, path, system, GEOGRAPHIC.matcher(text).lookingAt()));
+            new ProjectionFile(
+                table,
+                path,
+                system,
+                GEOGRAPHIC.matcher(text).lookingAt(),
+                OLD_ELLIPSOID.matcher(text).find()));
   }
 
   /// For a table whose positions can only be longitudes and latitudes.
   void requireLonLat() {
     if (!isLonLat()) {
-      throw refusal(
-          "convert it, as with 'ogr2ogr -t_srs EPSG:4326', or remove the .prj if lat and lon are on WGS 84");
+      throw refusal(CONVERT);
     }
   }
 
   /// Returns the system of the plane that the table's positions stay on, if they do.
-  ///
-  /// @param planar whether the drops are for a Euclidean cluster or plan
-  Optional<String> requireAgreement(ColumnHeader header, BooleanSupplier planar) {
+  Optional<String> requireAgreement(ColumnHeader header, RowRules rules) {
     boolean onEarth = header.space() == Space.GEO;
-    if (header.namedByUser() || (onEarth ? isLonLat() : !geographic && planar.getAsBoolean())) {
+    if (header.namedByUser() && onEarth && rules.current() && showsOtherDatum()) {
+      requireLonLat();
+    }
+    if (header.namedByUser()
+        || (onEarth ? isLonLat() : !geographic && rules.planar().getAsBoolean())) {
       return Optional.of(system).filter(_ -> !onEarth && !geographic);
     }
     throw refusal(
         isLonLat()
             ? "name its columns of degrees, as with --columns lon=X,lat=Y"
-            : "convert it, as with 'ogr2ogr -t_srs EPSG:4326', or say what is meant: --columns x=NAME,y=NAME plans on its plane, in its own units, and --columns lon=NAME,lat=NAME reads degrees on WGS 84. A geometry's are NAME.x and NAME.y");
+            : showsOtherDatum()
+                ? CONVERT
+                : "convert it, as with 'ogr2ogr -t_srs EPSG:4326', or say what is meant: --columns x=NAME,y=NAME plans on its plane, in its own units, and --columns lon=NAME,lat=NAME reads degrees on WGS 84. A geometry's are NAME.x and NAME.y");
+  }
+
+  /// Its degrees are then up to hundreds of metres from those of WGS 84.
+  private boolean showsOtherDatum() {
+    return geographic
+        && EpsgCatalog.INSTANCE
+            .find(system)
+            .map(conversion -> !conversion.equals(Reprojection.NONE))
+            .orElse(oldEllipsoid);
   }
 
   private boolean isLonLat() {

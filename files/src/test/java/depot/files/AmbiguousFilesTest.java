@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,6 +34,59 @@ class AmbiguousFilesTest {
     Files.writeString(directory.resolve("a.prj"), "GEOGCS[\"GCS_WGS_1984\"]");
     assertThatThrownBy(() -> read("X,Y\n1,2\n", "")).hasMessageContaining("lon=X,lat=Y");
     assertThat(read("WKT\nPOINT (1 2)\n", "")).isEqualTo(Space.GEO);
+  }
+
+  @Test
+  void namedColumnsDoNotOverruleAnotherDatum() throws IOException {
+    String declared = "GEOGCS[\"%s\",DATUM[\"D\",SPHEROID[\"S\",%s,299.15]]%s]";
+    String table = "X,Y\n139.7,35.7\n";
+    for (String code : List.of("", ",AUTHORITY[\"EPSG\",\"4301\"]")) {
+      Files.writeString(directory.resolve("a.prj"), declared.formatted("Tokyo", 6377397.155, code));
+      assertThatThrownBy(() -> read(table, "lon=X,lat=Y")).hasMessageContainingAll("a.prj", "ogr");
+    }
+    Files.writeString(
+        directory.resolve("a.prj"), declared.formatted("GCS_GDA_1994", 6378137.0, ""));
+    assertThat(read(table, "lon=X,lat=Y")).isEqualTo(Space.GEO);
+  }
+
+  @Test
+  void theNumbersOfPartsAreNotThoseOfPartitions() throws IOException {
+    assertThat(partitionsInNames("a/region=2/00000000.parquet", "a/region=2/00000001.parquet"))
+        .containsOnly(-1);
+    assertThat(partitionsInNames("b/region=2/0.parquet")).containsOnly(-1);
+    assertThat(partitionsInNames("7.parquet/day=1/00000000.parquet")).containsOnly(7);
+    assertThat(partitionsInNames("c/day=1/0.parquet", "c/day=1/17.parquet", "c/day=2/0.csv"))
+        .containsExactly(0, 17, 0);
+    assertThat(partitionsInNames("d/0.parquet", "e/00000003.csv")).containsExactly(0, 3);
+  }
+
+  @Test
+  void twoNamesForOneNumberAreTwins() throws IOException {
+    var _ = partitionsInNames("region=2/0.parquet", "region=2/00000000.parquet");
+
+    assertThatThrownBy(() -> DropFiles.of(List.of(directory)))
+        .hasMessageContainingAll("00000000.parquet", "the same drops");
+  }
+
+  /// Makes the files. One that is named for no partition has -1.
+  private List<Integer> partitionsInNames(String... names) throws IOException {
+    List<Path> files = Stream.of(names).map(directory::resolve).toList();
+    for (Path file : files) {
+      Files.createDirectories(file.resolveSibling(""));
+      Files.createFile(file);
+    }
+    return files.stream().map(file -> DropFile.of(file).partitionInName().orElse(-1)).toList();
+  }
+
+  @Test
+  void aBorderARoundingErrorBeyondTheMeridianIsOnIt() {
+    byte[] noisy =
+        GeoJsonPolygons.write(List.of(Polygon.rectangle(179, -17, 180.00000000000006, -16)));
+    List<Polygon> beyond = List.of(Polygon.rectangle(179, -17, 180.001, -16));
+
+    assertThat(polygons(noisy, false)).containsExactly(Polygon.rectangle(179, -17, 180, -16));
+    assertThat(GeoJsonPolygons.write(polygons(noisy, true))).isEqualTo(noisy);
+    assertThat(polygons(GeoJsonPolygons.write(beyond), false)).isEqualTo(beyond);
   }
 
   @Test

@@ -130,6 +130,49 @@ class ReferenceSystemsTest {
   }
 
   @Test
+  void aProjectedIslandMayBeCutAtTheMeridianButNotCrossIt() {
+    String cut = "[2133150.074, 4010638.79], [2133698.681, 4099174.383]";
+    String west = "[2080209.155, 4099433.266], [2079880.094, 4010909.057]";
+    String east = "[2187196.883, 4098785.926], [2186428.539, 4010233.252]";
+
+    Area island = area("EPSG:3460", cut + "," + west, cut + "," + east);
+
+    for (double lon : new double[] {179.6, 180, -179.99999, -179.6}) {
+      assertThat(island.contains(new double[] {-16.5, lon}, 0)).as("%s", lon).isTrue();
+    }
+    for (double lon : new double[] {179.4, 0, -179.4}) {
+      assertThat(island.contains(new double[] {-16.5, lon}, 0)).as("%s", lon).isFalse();
+    }
+    assertThatExceptionOfType(BadInputException.class)
+        .isThrownBy(() -> area("EPSG:3460", west + "," + east))
+        .withMessageContaining("crosses the 180th meridian");
+  }
+
+  @Test
+  void aBandOfMercatorGoesRoundTheEarth() {
+    Area band =
+        area("EPSG:3857", "[-E, 0], [E, 0], [E, 1e6], [-E, 1e6]".replace("E", "20037508.3428"));
+
+    for (double lon : new double[] {-179.9, -90, 0, 90, 179.9}) {
+      assertThat(band.contains(new double[] {5, lon}, 0)).as("%s", lon).isTrue();
+      assertThat(band.contains(new double[] {10, lon}, 0)).as("%s", lon).isFalse();
+    }
+  }
+
+  /// @param rings the vertices of each polygon, without the first again
+  private static Area area(String system, String... rings) {
+    var polygons = new ArrayList<Polygon>();
+    for (String ring : rings) {
+      String polygon =
+          "{\"type\": \"Polygon\", \"coordinates\": [[%s, %s]]}"
+              .formatted(ring, ring.substring(0, ring.indexOf(']') + 1));
+      new PolygonReader(() -> false, new ReferenceSystemCheck())
+          .read("area", COLLECTION.formatted(system, polygon).getBytes(UTF_8), polygons::add);
+    }
+    return new Area(Space.GEO, polygons, List.of());
+  }
+
+  @Test
   void polygonsForEuclideanDropsAreNotConverted() {
     assertThat(polygons("EPSG:32632", true))
         .containsExactly(Polygon.rectangle(400_000, 6_600_000, 600_000, 6_700_000));

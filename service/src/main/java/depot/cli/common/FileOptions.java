@@ -212,6 +212,11 @@ public final class FileOptions {
     }
   }
 
+  /// Whether [#readSites] has found that depot wrote the file.
+  public boolean isOwn(DropFile sites) {
+    return editions.get(sites) == RowRules.Edition.LITERAL;
+  }
+
   private static boolean isOfPlan(DropFile file) throws IOException {
     return (PlanFiles.holdsPlan(file.path().resolveSibling("")) && PlanFiles.isOfPlan(file.path()))
         || HEADER_OF_SITES.matcher(file.firstLine()).matches()
@@ -335,7 +340,8 @@ public final class FileOptions {
       dateFormat = dateColumn == null ? null : noted.dateFormat();
       date = own ? noted.date() : null;
     }
-    if (timeZone == null && dateColumn != null && dateColumn.equals(noted.dateColumn())) {
+    // The zone belongs to the plan's window, whichever column has the dates.
+    if (timeZone == null && dateColumn != null) {
       timeZone = noted.timeZone();
     }
     if (!columns().equals(given)) {

@@ -48,6 +48,7 @@ final class AssignedTable {
       List<List<Part>> dealt;
       synchronized (this) {
         noteColumns(rows.texts());
+        seen.addAll(rows.inPath().keySet());
         names = begin();
         dealt = assigned.deal(rows);
         turn = lastWritten;

@@ -28,18 +28,22 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /// The files that are part of a question, and so are read whole.
 final class QuestionFiles {
   private QuestionFiles() {}
 
   /// Some sites in the order of their file, and its other columns.
-  record SiteTable(Points points, SiteColumns columns, Path file, CsvLayout layout) {
+  ///
+  /// @param layouts how each site's capacity is written
+  record SiteTable(Points points, SiteColumns columns, Path file, List<CsvLayout> layouts) {
     /// The columns, with the capacities read as the file's weights would be.
     SiteColumns withPlainCapacities() {
       try {
-        return withCapacities(layout::plainWeight);
+        return withCapacities(CsvLayout::plainWeight);
       } catch (NumberFormatException e) {
         throw new IllegalArgumentException(
             "%s: in the column 'capacity', %s".formatted(file, e.getMessage()), e);
@@ -48,17 +52,32 @@ final class QuestionFiles {
 
     /// The columns, with capacities that mean in a plan's files what they mean in this one.
     SiteColumns withPortableCapacities() {
-      return withCapacities(layout::portableWeight);
+      return withCapacities(CsvLayout::portableWeight);
     }
 
-    private SiteColumns withCapacities(UnaryOperator<String> rewrite) {
+    private SiteColumns withCapacities(BiFunction<CsvLayout, String, String> rewrite) {
       var rewritten = new LinkedHashMap<>(columns.valuesByName());
       rewritten.replaceAll((name, values) ->
-          name.strip().equalsIgnoreCase(Capacity.COLUMN)
-              ? values.stream().map(rewrite).toList()
+          isCapacity(name)
+              ? IntStream.range(0, values.size())
+                  .mapToObj(site -> rewrite.apply(layouts.get(site), values.get(site)))
+                  .toList()
               : values);
       return new SiteColumns(rewritten);
     }
+  }
+
+  private static boolean isCapacity(String column) {
+    return column.strip().equalsIgnoreCase(Capacity.COLUMN);
+  }
+
+  /// A plan's own files have every column as text, with decimal points.
+  private static CsvLayout layoutOfCapacity(RowText row, boolean isOwn) {
+    return row.names().stream()
+        .filter(name -> !isOwn && isCapacity(name))
+        .findFirst()
+        .map(row::layoutOf)
+        .orElse(row.layout());
   }
 
   /// The candidates of `--sites`; empty if its value is a keyword.
@@ -89,6 +108,7 @@ final class QuestionFiles {
     }
     var chunks = new ArrayList<Points>();
     var rows = new ArrayList<RowText>();
+    var layouts = new ArrayList<CsvLayout>();
     var count = new AtomicLong();
     Space space =
         reading.readSites(
@@ -98,6 +118,8 @@ final class QuestionFiles {
               if (count.getAndAdd(chunk.drops().size()) <= limit) {
                 chunks.add(chunk.drops().places());
                 rows.addAll(chunk.texts());
+                boolean isOwn = reading.isOwn(chunk.file());
+                chunk.texts().forEach(row -> layouts.add(layoutOfCapacity(row, isOwn)));
               }
             });
     if (count.get() == 0 || count.get() > limit) {
@@ -113,7 +135,7 @@ final class QuestionFiles {
                 ? rows.stream().map(QuestionFiles::unguarded).toList()
                 : rows.stream().map(withPropertyAsId(rows)).toList()),
         file,
-        rows.getFirst().layout());
+        layouts);
   }
 
   private static boolean isCsvOfPlan(Path file, RowText row) {
@@ -168,7 +190,7 @@ final class QuestionFiles {
           values.set(0, next.toString());
           columns.put(SiteColumns.NEXT_SITE_ID, values);
         });
-    return new SiteTable(table.points(), new SiteColumns(columns), table.file(), table.layout());
+    return new SiteTable(table.points(), new SiteColumns(columns), table.file(), table.layouts());
   }
 
   private static Optional<Long> nextSiteId(Path plan) {

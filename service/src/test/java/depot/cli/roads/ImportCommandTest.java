@@ -145,6 +145,16 @@ class ImportCommandTest {
   }
 
   @Test
+  void anotherRoadBetweenTheSameJunctionsIsNotTakenForTheWayBack() throws IOException {
+    String roads = "from,to,seconds,oneway\nå,b,1,0\nb,c,2,0\nc,å,500,0\n";
+
+    tables(VERTICES, roads + "å,c,10,-1\n", false).complains("a.csv:5", "swap from and to");
+    tables(VERTICES, roads + "å,c,10,T\n", false).complains("a.csv:5", "oneway is none of");
+    tables(VERTICES, "from,to,seconds,oneway\nå,c,1,1\nc,å,2,-1\n", false).complains("a.csv:3");
+    tables(VERTICES, "from,to,seconds,oneway\nå,c,1,\nc,å,2,\n", false).exits(0);
+  }
+
+  @Test
   void aBadRowIsNamed() throws IOException {
     tables(VERTICES + "b,3,3,1\n", ARCS).complains("v.csv:5", "'b' is that of an earlier vertex");
     tables(VERTICES + "d,91,3,1\n", ARCS).complains("v.csv:5", "91");
