@@ -2,6 +2,7 @@ package depot.cluster.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.CatalogMap;
@@ -11,6 +12,7 @@ import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeState;
+import depot.cluster.rpc.RpcEndpoint;
 import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.Timeouts;
 import depot.geometry.Space;
@@ -22,6 +24,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Gatherers;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,6 +113,37 @@ class BootstrapTest {
     answerGreetings(earlier(seed), mapAtLevel3());
 
     assertThat(answerGreetings(joiner, map).identify()).isEqualTo(cluster);
+  }
+
+  /// Between its polls of all the seeds, a node that is no seed asks one of them in each round.
+  @Test
+  void aSeedThatMissesItsOwnGreetingGoesOnPollingEverySeed() throws InterruptedException {
+    List<RpcEndpoint> seeds = network.members().stream().limit(3).map(Member::endpoint).toList();
+    var bootstrap =
+        new Bootstrap(
+            network.transportOf("n0"),
+            seed,
+            seeds,
+            Optional.of(map.config()),
+            Optional.empty(),
+            Optional.empty(),
+            false);
+    Thread thread = Thread.startVirtualThread(new FutureTask<>(bootstrap::identify));
+    try {
+      await().until(() -> !network.answered.isEmpty());
+      network.dead.add("n0");
+      await().until(() -> network.sent.size() >= 3 * (network.answered.size() + 12));
+    } finally {
+      thread.interrupt();
+      thread.join();
+    }
+
+    assertThat(
+            network.sent.stream()
+                .map(FakeNetwork.Sent::to)
+                .gather(Gatherers.windowFixed(3))
+                .limit(network.answered.size() + 11))
+        .allSatisfy(round -> assertThat(round).containsExactlyInAnyOrder("n0", "n1", "n2"));
   }
 
   private CatalogMap mapAtLevel3() {
