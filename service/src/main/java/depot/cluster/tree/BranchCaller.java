@@ -122,6 +122,7 @@ record BranchCaller(
                 onEnd);
     try {
       QueryExecutor.Job job = executor.start(parent.owner(), query);
+      job.whenRefused(() -> onEnd.accept(Optional.empty()));
       return new Handle(job::cancel, job::hangs);
     } catch (RejectedExecutionException full) {
       onEnd.accept(Optional.empty());

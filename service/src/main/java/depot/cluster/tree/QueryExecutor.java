@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -18,6 +19,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// Runs this node's queries in a fixed number of slots, by weighted fair queueing between their
 /// owners: a free slot goes to the owner that has had the least time.
@@ -29,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 /// This also tells a query that is slow from one that hangs. However heavy the query, slow the disk
 /// or busy the machine, a thread that makes progress uses some processor time.
 final class QueryExecutor {
+  private static final Logger log = LoggerFactory.getLogger(QueryExecutor.class);
+
   private static final int MAX_WAITING_QUERIES = 1_024;
   private static final long TIME_SLICE_NANOS = Duration.ofMillis(5).toNanos();
   private static final long HUNG_AFTER_NANOS = Duration.ofSeconds(3).toNanos();
@@ -118,7 +123,14 @@ final class QueryExecutor {
       running.add(job);
       slicesBegun.incrementAndGet();
       job.sliceEndNanos = chargedNanos + TIME_SLICE_NANOS;
-      job.resume();
+      try {
+        job.resume();
+      } catch (RejectedExecutionException | OutOfMemoryError noThread) {
+        // This thread may be another query's, which must neither end nor keep the slot taken.
+        log.warn("A query was refused for want of a thread: {}", noThread.toString());
+        release(job);
+        job.refused.complete(null);
+      }
     }
     contended = next.isPresent() && queues.size() > 1;
   }
@@ -148,11 +160,15 @@ final class QueryExecutor {
 
   private synchronized void finish(Job job) {
     chargeRunning();
+    release(job);
+    fillSlots();
+  }
+
+  private void release(Job job) {
     running.remove(job);
     if (--job.queue.unfinished == 0) {
       queues.remove(job.queue.owner);
     }
-    fillSlots();
   }
 
   /// One query of one partition.
@@ -160,6 +176,7 @@ final class QueryExecutor {
     private final OwnerQueue queue;
     private final Consumer<Runnable> query;
     private final Semaphore resumed = new Semaphore(0);
+    private final CompletableFuture<Void> refused = new CompletableFuture<>();
     private boolean begun;
     private volatile long sliceEndNanos;
     private volatile boolean cancelled;
@@ -171,6 +188,11 @@ final class QueryExecutor {
     private Job(OwnerQueue queue, Consumer<Runnable> query) {
       this.queue = queue;
       this.query = query;
+    }
+
+    /// Runs an action, which must not block, if no thread can be had. The query then never begins.
+    void whenRefused(Runnable action) {
+      var _ = refused.thenRun(action);
     }
 
     /// The query stops at its next yield point, or never begins.

@@ -3,17 +3,24 @@ package depot.cluster.tree;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// One slot, on a clock that gains a second whenever it is read.
 class QueryExecutorTest {
@@ -83,6 +90,41 @@ class QueryExecutorTest {
     ended.join();
     await().until(() -> clock.get() == 665 * 10_000_000L);
     assertThat(steps).isEqualTo(Map.of(WHAT_IF, 10, OTHER, 10, NIGHTLY, 640));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aQueryThatGetsNoThreadIsRefusedAndHarmsNoOther(boolean atTheSystemsLimit) {
+    var begun = new ArrayDeque<Runnable>();
+    var hasThreads = new AtomicBoolean(true);
+    Executor threads =
+        task -> {
+          if (hasThreads.get()) {
+            begun.add(task);
+          } else if (atTheSystemsLimit) {
+            throw new OutOfMemoryError("unable to create native thread");
+          } else {
+            throw new RejectedExecutionException("shut down");
+          }
+        };
+    var scarce = new QueryExecutor(threads, 1, () -> 0);
+    var events = new ArrayList<String>();
+    Consumer<String> start =
+        name ->
+            scarce
+                .start(WHAT_IF, _ -> events.add(name + " ran"))
+                .whenRefused(() -> events.add(name + " refused"));
+    start.accept("first");
+    start.accept("queued");
+
+    hasThreads.set(false);
+    begun.remove().run();
+    start.accept("new");
+    hasThreads.set(true);
+    start.accept("later");
+    begun.remove().run();
+
+    assertThat(events).containsExactly("first ran", "queued refused", "new refused", "later ran");
   }
 
   @Test
