@@ -63,7 +63,7 @@ class ShardedBackupsIT {
         var loads = new LoadClient(connection);
         sendLoad(loads, "whole", LOAD_BATCHES / 2);
         send(connection, 0, sent.get());
-        awaitShards(cluster, 3);
+        awaitFirstSplit(cluster);
         sendLoad(loads, "whole", LOAD_BATCHES);
         sendLoad(loads, "open", LOAD_BATCHES / 2);
         sendLoad(loads, "closed", LOAD_BATCHES / 2);
@@ -149,7 +149,7 @@ class ShardedBackupsIT {
         send(connection, 0, 2);
         backUp(cluster, Kind.STORE).exits(0);
         send(connection, 2, 40);
-        awaitShards(cluster, 3);
+        awaitFirstSplit(cluster);
         sendPrivate(connection, "early");
         assertThat(plannedDrops(cluster)).isEqualTo(40 * ROWS + 8);
         backUp(cluster, Kind.STORE).exits(0);
@@ -366,6 +366,13 @@ class ShardedBackupsIT {
     for (int index = 0; index < batches; index++) {
       loads.save(0, id, index, rows(id + index, ROWS));
     }
+  }
+
+  /// The status lists children that are still opening, and their parent takes the batches until it
+  /// is sealed. The split has begun by itself, so the command only waits for that.
+  private static void awaitFirstSplit(TestCluster cluster) throws IOException {
+    awaitShards(cluster, 3);
+    cluster.split(0, 2);
   }
 
   private static void awaitShards(TestCluster cluster, int count) {
