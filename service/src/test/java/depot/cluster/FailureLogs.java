@@ -16,9 +16,10 @@ import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
 import org.junit.jupiter.api.io.TempDirFactory;
 import org.opentest4j.TestAbortedException;
 
-/// Keeps the logs of the processes that a failed test has started in its temporary directories.
-/// They are copied to `target/failure-logs`, and their ends join the failure's message, since the
-/// output may be all that is left of a run. `junit-platform.properties` applies it to every test.
+/// Keeps the logs and [ThreadDumps] of the processes that a failed test has started in its
+/// temporary directories. They are copied to `target/failure-logs`, and their ends join the
+/// failure's message, since the output may be all that is left of a run.
+/// `junit-platform.properties` applies it to every test.
 public final class FailureLogs
     implements TempDirFactory,
         TestExecutionExceptionHandler,
@@ -71,6 +72,10 @@ public final class FailureLogs
       var message = new StringBuilder(failure.toString());
       for (Path log : logs) {
         Path copy = Files.copy(log, kept.resolve(logs.indexOf(log) + "-" + log.getFileName()));
+        if (log.toString().endsWith(ThreadDumps.SUFFIX)) {
+          message.append("\n").append(copy.toAbsolutePath()).append(" has a node's threads");
+          continue;
+        }
         List<String> lines = Files.readAllLines(copy, ISO_8859_1);
         message.append("\n").append(copy.toAbsolutePath()).append(" ends with");
         lines.stream()
@@ -89,7 +94,9 @@ public final class FailureLogs
   /// [Files#walk] fails if a node that is still running deletes a file meanwhile.
   private static Stream<Path> logsIn(Path path, int depth) {
     if (Files.isRegularFile(path)) {
-      return Stream.of(path).filter(file -> file.toString().endsWith(".log"));
+      return Stream.of(path)
+          .filter(file ->
+              file.toString().endsWith(".log") || file.toString().endsWith(ThreadDumps.SUFFIX));
     }
     return Stream.ofNullable(depth == 0 ? null : path.toFile().list())
         .flatMap(Stream::of)

@@ -16,6 +16,7 @@ class FailureLogsTest {
     Path cluster = Files.createDirectory(directory.resolve("cluster"));
     Files.writeString(
         cluster.resolve("node-00.log"), "first\n" + "more\n".repeat(99) + "the cause");
+    Files.writeString(cluster.resolve("node-00" + ThreadDumps.SUFFIX), "first thread");
 
     Throwable failure = FailureLogs.withLogs(new IOException("refused"), List.of(directory), kept);
 
@@ -23,5 +24,6 @@ class FailureLogsTest {
         .hasMessageContainingAll("refused", "the cause")
         .hasMessageNotContaining("first");
     assertThat(kept).isDirectoryRecursivelyContaining("glob:**node-00.log");
+    assertThat(kept).isDirectoryRecursivelyContaining("glob:**node-00.threads");
   }
 }

@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.awaitility.core.ConditionTimeoutException;
 import tools.jackson.databind.json.JsonMapper;
 
 /// Real processes, started by the packaged `depot up`. Nodes are named by their ids, `node-00` on.
@@ -58,8 +59,15 @@ public final class TestCluster implements AutoCloseable {
     var arguments = new ArrayList<>(List.of(usual.split(" ", -1)));
     arguments.add(directory.toString());
     arguments.addAll(List.of(options));
-    succeed(arguments.toArray(String[]::new));
+    runUp(directory, arguments.toArray(String[]::new));
     return new TestCluster(directory);
+  }
+
+  /// `depot up` ends the nodes of a founding that it gives up, so their threads are dumped before.
+  private static void runUp(Path directory, String... arguments) throws IOException {
+    try (var _ = ThreadDumps.after(TIMEOUT, directory)) {
+      succeed(arguments);
+    }
   }
 
   /// The command line that runs the packaged jar.
@@ -154,6 +162,18 @@ public final class TestCluster implements AutoCloseable {
     return sendOnce(id, method, path, body, withRevision);
   }
 
+  /// Like [#send], but repeats the request for as long as the node says to, as every client must.
+  public HttpResponse<String> ask(
+      String id, String method, String path, String body, String... headers) {
+    return await()
+        .atMost(TIMEOUT)
+        .pollInSameThread()
+        .pollDelay(Duration.ZERO)
+        .until(
+            () -> send(id, method, path, body, headers),
+            reply -> reply.statusCode() != 429 && reply.statusCode() != 503);
+  }
+
   private HttpResponse<String> sendOnce(
       String id, String method, String path, String body, String... headers) throws IOException {
     var request =
@@ -177,11 +197,16 @@ public final class TestCluster implements AutoCloseable {
 
   /// Waits until the assertions hold. Nodes that have just been started may not be listening yet.
   public void awaitStatus(Consumer<ClusterStatus> assertions) {
-    await()
-        .atMost(TIMEOUT)
-        .pollInterval(Duration.ofMillis(250))
-        .ignoreExceptionsMatching(TestCluster::isConnectionRefused)
-        .untilAsserted(() -> assertions.accept(status()));
+    try {
+      await()
+          .atMost(TIMEOUT)
+          .pollInterval(Duration.ofMillis(250))
+          .ignoreExceptionsMatching(TestCluster::isConnectionRefused)
+          .untilAsserted(() -> assertions.accept(status()));
+    } catch (ConditionTimeoutException stuck) {
+      ThreadDumps.write(directory);
+      throw stuck;
+    }
   }
 
   private static boolean isConnectionRefused(Throwable failure) {
@@ -249,7 +274,8 @@ public final class TestCluster implements AutoCloseable {
   /// @param options such as `--nodes 5`, to add nodes
   public void upAgain(String... options) throws IOException {
     try {
-      succeed(
+      runUp(
+          directory,
           Stream.concat(Stream.of("up", "--dir", directory.toString()), Stream.of(options))
               .toArray(String[]::new));
     } finally {
