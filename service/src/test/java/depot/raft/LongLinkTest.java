@@ -40,8 +40,10 @@ class LongLinkTest {
     }
   }
 
+  /// A follower that has been cut off may be starting again.
   private static int mostInFlight(Node node) {
-    return Stalls.running(node).adapter().senders().values().stream()
+    return Stalls.runningNow(node).stream()
+        .flatMap(replica -> replica.adapter().senders().values().stream())
         .mapToInt(it -> ((Collection<?>) Stalls.read(Stalls.read(it, "window"), "inFlight")).size())
         .max()
         .orElse(0);
