@@ -31,7 +31,7 @@ public final class CallCancellationCheck {
       BooleanSupplier abandoned = signal.join();
       await().during(Duration.ofMillis(200)).until(() -> !abandoned.getAsBoolean());
       assertThat(call.cancel(true)).isTrue();
-      await().until(abandoned::getAsBoolean);
+      await().atMost(Waits.PROMPTLY).until(abandoned::getAsBoolean);
     } finally {
       checked.complete(new byte[0]);
     }

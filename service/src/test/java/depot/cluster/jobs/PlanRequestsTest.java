@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
+import depot.cluster.Waits;
 import depot.cluster.archive.ArchiveUnavailableException;
 import depot.cluster.archive.FakeCatalog;
 import depot.cluster.archive.PlanArchive;
@@ -496,7 +497,7 @@ class PlanRequestsTest {
     start(3, "a", LONG);
     job("a on n1");
     job("other on n0").outcome().complete(PUBLISHED);
-    await().until(() -> nodes.get(4).list().requests().size() == 1);
+    await().atMost(Waits.PROMPTLY).until(() -> nodes.get(4).list().requests().size() == 1);
 
     assertThat(start(4, "a", LONG))
         .isInstanceOfSatisfying(
@@ -733,7 +734,7 @@ class PlanRequestsTest {
 
     var submission = new PlanRequests.Submission("night", true, Question.of(5, 10), SCHEDULE);
     var night = inBackground(() -> nodes.get(4).answer(submission, () -> false).state());
-    await().until(() -> whatIf.deadline().passed());
+    await().atMost(Waits.PROMPTLY).until(() -> whatIf.deadline().passed());
     skippedNanosOnPlanners = 2_000_000_000L;
     assertThat(job("night on n0").threads()).isEqualTo(16);
 
@@ -873,7 +874,7 @@ class PlanRequestsTest {
           .isEqualTo("n1");
       assertThat(job(id + " on n1").threads()).isEqualTo(4);
       job(id + " on n1").outcome().complete(PUBLISHED);
-      await().until(() -> servers.get(1).openRequests().length == 1);
+      await().atMost(Waits.PROMPTLY).until(() -> servers.get(1).openRequests().length == 1);
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
+import depot.cluster.Waits;
 import depot.cluster.catalog.Member;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,7 +44,7 @@ class PeersTest {
 
     network.dead.clear();
     network.paused.clear();
-    await().until(() -> round(Map.of()).getFirst().equals("n1"));
+    await().atMost(Waits.PROMPTLY).until(() -> round(Map.of()).getFirst().equals("n1"));
   }
 
   /// After some stalls a ping has up to 24 s.
@@ -109,7 +110,7 @@ class PeersTest {
   void aFailedCallToALiveNodeLeavesItUnsuspected() {
     assertThat(peers.tryCall("n1", ECHO, "not served", Timeouts.CALL)).isEmpty();
     await().until(() -> network.sent.contains(new FakeNetwork.Sent("n0", "n1", "node.ping")));
-    await().until(() -> !peers.detector().isSuspected("n1"));
+    await().atMost(Waits.PROMPTLY).until(() -> !peers.detector().isSuspected("n1"));
   }
 
   @Test

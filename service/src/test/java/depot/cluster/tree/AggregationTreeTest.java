@@ -10,6 +10,7 @@ import static org.awaitility.Awaitility.await;
 import depot.audit.AuditRequest;
 import depot.audit.AuditResult;
 import depot.cluster.FakeNetwork;
+import depot.cluster.Waits;
 import depot.cluster.catalog.Member;
 import depot.cluster.partition.PartitionAccess;
 import depot.cluster.rpc.GroupId;
@@ -356,6 +357,7 @@ class AggregationTreeTest {
 
     network.paused.clear();
     await()
+        .atMost(Waits.PROMPTLY)
         .until(() -> {
           assertWhole(trees.getFirst().drops().ask(CUT, QUERY, deadline(60)));
           return requestsTo(inner) > 0;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
+import depot.cluster.Waits;
 import depot.cluster.catalog.Member;
 import depot.cluster.partition.PartitionAccess;
 import depot.geometry.Points;
@@ -73,7 +74,7 @@ class HeavyQueryTest {
   @Test
   void itStopsOnEveryNodeWhenItIsWithdrawn() {
     withdrawn.set(true);
-    await().until(() -> reading.get() == 0 && network.underWay.get() == 0);
+    await().atMost(Waits.PROMPTLY).until(() -> reading.get() == 0 && network.underWay.get() == 0);
   }
 
   /// A frozen root answers no ping and closes no call, so it cannot pass a withdrawal on.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import depot.cluster.Waits;
 import depot.formats.RequestIntegrity;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -245,7 +246,9 @@ class HttpServerTest {
     for (int i = 0; i < 2; i++) {
       slow.add(open(head + body.substring(0, sentFirst)));
     }
-    await().until(() -> send(put("/v1/partitions/0/large", 1 << 20)).endsWith("" + (1 << 20)));
+    await()
+        .atMost(Waits.PROMPTLY)
+        .until(() -> send(put("/v1/partitions/0/large", 1 << 20)).endsWith("" + (1 << 20)));
     for (Socket socket : slow) {
       socket.getOutputStream().write(body.substring(sentFirst).getBytes(ISO_8859_1));
       assertThat(reply(socket)).endsWith("" + Arrays.hashCode(body.getBytes(ISO_8859_1)));
