@@ -162,16 +162,15 @@ public final class TestCluster implements AutoCloseable {
     return sendOnce(id, method, path, body, withRevision);
   }
 
-  /// Like [#send], but repeats the request for as long as the node says to, as every client must.
+  /// Like [#send], for a request that must be served. It is repeated if [Starvation] explains a 429
+  /// or 503.
   public HttpResponse<String> ask(
-      String id, String method, String path, String body, String... headers) {
-    return await()
-        .atMost(TIMEOUT)
-        .pollInSameThread()
-        .pollDelay(Duration.ZERO)
-        .until(
-            () -> send(id, method, path, body, headers),
-            reply -> reply.statusCode() != 429 && reply.statusCode() != 503);
+      String id, String method, String path, String body, String... headers) throws IOException {
+    return Starvation.outlast(
+        () -> send(id, method, path, body, headers),
+        reply ->
+            Optional.of(reply.body())
+                .filter(_ -> reply.statusCode() == 429 || reply.statusCode() == 503));
   }
 
   private HttpResponse<String> sendOnce(
