@@ -6,13 +6,15 @@ import os
 import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
-from urllib.parse import unquote
+from typing import Any
+from unittest import mock
+from urllib.parse import parse_qsl, unquote, urlsplit
 
 import numpy as np
 import pandas
 
 import depot
-from depot import _stream
+from depot import _stream_range
 
 IDENTITY = "aaaaaaaa-0000-0000-0000-000000000000"
 
@@ -52,8 +54,8 @@ class StreamTest(unittest.TestCase):
         for offsets in (1, [5, 5], [2.0, 3.0], [7], -1):
             with self.subTest(offsets), self.assertRaises(ValueError):
                 first.add(offsets, [[1, 2], [3, 4]])
-        with self.assertRaisesRegex(ValueError, "read it from 1000"):
-            self.cluster.stream(1, "refusals", 1234)
+        with self.assertRaisesRegex(ValueError, "cannot begin at offset -1"):
+            self.cluster.stream(1, "refusals", -1)
         second = self.cluster.stream(1, "refusals")
         second.add(0, [[1, 2]])
         self.assertEqual(second.flush(), 0)
@@ -61,22 +63,58 @@ class StreamTest(unittest.TestCase):
         with self.assertRaisesRegex(depot.DepotError, "other rows for its offsets 0 to 499"):
             second.flush()
 
-    def test_a_batch_names_its_last_offset(self) -> None:
-        """That is all by which a row that has gone from the source shows after a purge."""
+    def read(self, name: str, from_offset: int, offsets: Any) -> depot.StreamSender:
+        sender = self.cluster.stream(1, name, from_offset)
+        sender.add(list(offsets), [[offset / 1e3, 2] for offset in offsets])
+        sender.flush()
+        return sender
+
+    def save_link(self, name: str, links: int, offsets: Any) -> None:
+        """As a sender of release 0.4 saves it."""
+        rows = "lat,lon\n" + "".join(f"{offset / 1e3},2\n" for offset in offsets)
+        path = f"/v1/partitions/1/batches/{_stream_range.batch_id(name, 0, links)}"
+        self.cluster._connection.json("PUT", path, rows.encode(), {"Content-Type": "text/csv"})
+
+    def test_it_goes_on_past_rows_that_have_left_the_source_and_fills_gaps(self) -> None:
+        self.assertEqual(self.read("retained", 1000, range(1000, 1100)).resume_offset, 1100)
+        before = self.drops()
+        self.read("retained", 1200, range(1200, 1300))
+        self.assertEqual(self.read("retained", 1000, range(1060, 1400)).resume_offset, 1400)
+        self.assertEqual(self.drops() - before, 300)
+
+    def test_a_later_row_at_the_place_of_a_compacted_one_is_saved(self) -> None:
         first = self.cluster.stream(1, "compacted")
         first.add([0, 1], [[1, 2], [1, 2]])
         first.flush()
+        before = self.drops()
         second = self.cluster.stream(1, "compacted")
         second.add([1, 2], [[1, 2], [1, 2]])
-        with self.assertRaisesRegex(depot.DepotError, "other rows for its offsets 0 to 499"):
-            second.flush()
+        self.assertEqual((second.flush(), self.drops() - before), (3, 1))
+
+    def test_a_row_that_a_saved_batch_left_out_is_not_confirmed(self) -> None:
+        self.read("left-out", 0, [0, 2])
+        with self.assertRaisesRegex(depot.DepotError, "only below offset 0.*other rows"):
+            self.read("left-out", 0, range(5))
+
+    def test_a_chain_without_offsets_is_matched_once_and_then_needs_none_of_its_rows(self) -> None:
+        self.save_link("chain", 0, range(10))
+        self.save_link("chain", 1, range(12, 20))
+        before = self.drops()
+        for start, reason in ((5, "began after the first"), (0, "changed or left the source")):
+            with self.assertRaisesRegex(depot.DepotError, reason):
+                self.read("chain", start, range(5, 30))
+        self.assertEqual(self.read("chain", 0, [*range(10), *range(12, 20)]).resume_offset, 0)
+        self.assertEqual(self.read("chain", 0, [*range(10), *range(12, 30)]).resume_offset, 30)
+        self.assertEqual(self.read("chain", 30, range(30, 40)).resume_offset, 40)
+        self.assertEqual(self.read("chain", 0, range(19, 41)).resume_offset, 41)
+        self.assertEqual(self.drops() - before, 21)
 
     def test_the_ids_are_those_of_java(self):
-        self.assertEqual(_stream.batch_id("orders", 500, 1), "stream:orders:500:1:2609")
+        self.assertEqual(_stream_range.batch_id("orders", 500, 1), "stream:orders:500:1:2609")
 
 
 class StubTest(unittest.TestCase):
-    def cluster(self, status=200, hang_up=False):
+    def cluster(self, status=200, hang_up=False, level=8):
         self.peers = peers = set()
         self.paths = paths = []
         self.arrived = arrived = threading.Semaphore(0)
@@ -93,8 +131,9 @@ class StubTest(unittest.TestCase):
                     paths.append(unquote(self.path))
                     arrived.release()
                     answering.wait()
+                span = {name: int(value) for name, value in parse_qsl(urlsplit(self.path).query)}
                 drops = int.from_bytes(sent[6:10], "little")
-                body = json.dumps({"space": "geo", "partition": 0, "version": 1, "drops": drops}).encode()
+                body = json.dumps({"space": "geo", "formatLevel": level, "partition": 0, "version": 1, "drops": drops, **span}).encode()
                 self.send_response(status if sent else 200)
                 self.send_header("Depot-Identity", IDENTITY)
                 self.send_header("Content-Length", str(len(body)))
@@ -127,12 +166,37 @@ class StubTest(unittest.TestCase):
         self.send_singly(self.cluster())
         self.assertEqual(len(self.peers), 1)
 
-    def test_a_batch_names_the_one_that_it_follows(self) -> None:
-        self.send_singly(self.cluster())
-        self.assertEqual(
-            [path.partition("&follows=")[2] for path in self.paths],
-            ["", *(_stream.batch_id("a", 0, index) for index in range(4))],
-        )
+    def test_below_format_level_8_batches_make_a_chain(self) -> None:
+        self.send_singly(self.cluster(level=7))
+        chain = [f"/v1/partitions/0/batches/{_stream_range.batch_id('a', 0, links)}" for links in range(5)]
+        self.assertEqual(self.paths, chain)
+
+    def test_a_forgotten_batch_without_offsets_is_not_matched_across_a_gap(self) -> None:
+        cluster = self.cluster(410, level=7)
+        self.send_singly(cluster)
+        sender = cluster.stream(0, "a")
+        sender.add([0, 2], [[1, 2], [1, 2]])
+        with self.assertRaisesRegex(depot.DepotError, "a purge has forgotten"):
+            sender.flush()
+
+    def test_a_flush_does_not_wait_for_later_rows(self) -> None:
+        sender = self.cluster().stream(0, "a")
+        send, held = sender._batches.send, threading.Event()
+        self.addCleanup(held.set)
+
+        def add_and_send(batch: str, columns: Any, *more: Any) -> Any:
+            if columns[0][0] == 0:
+                sender.add(500, [[1, 2]])
+            else:
+                held.wait(60)
+            return send(batch, columns, *more)
+
+        # The lock keeps the later row out until the flush waits.
+        with mock.patch.object(sender._batches, "send", add_and_send), sender._changed:
+            sender.add(0, [[1, 2]])
+            self.assertEqual(sender.flush(), 500)
+        held.set()
+        self.assertEqual(sender.flush(), 501)
 
     def test_a_connection_that_the_node_has_closed_is_no_failure(self):
         self.send_singly(self.cluster(hang_up=True))

@@ -202,7 +202,7 @@ class Cluster:
         """A sender for rows that have offsets, such as those of one partition of a Kafka topic.
 
         `partition` and `name` must be the same in every run. `from_offset` is where the caller begins
-        to read: 0, or a `resume_offset` of an earlier run.
+        to read: a `resume_offset` of an earlier run, if there was one.
         """
         return StreamSender(self._connection, self.space, partition, name, from_offset)
 

@@ -3,23 +3,17 @@
 from __future__ import annotations
 
 import dataclasses
-import hashlib
-import itertools
 import operator
 import re
 import threading
 from typing import Any
-from urllib.parse import quote
 
 import numpy as np
 
 from depot import _points
 from depot._errors import DepotError
 from depot._http import Connection
-
-# These two are part of every batch's id, so they can never change.
-OFFSETS_PER_RANGE = 500
-_PATH_BITS = 13
+from depot._stream_range import OFFSETS_PER_RANGE, RangeSender, StreamBatches
 
 _MAX_RANGES_IN_FLIGHT = 16
 # How long a batch that is not full waits for more rows.
@@ -32,11 +26,8 @@ class _Range:
 
     first_offset: int
     columns: list[np.ndarray]
+    sender: RangeSender
     full: threading.Event = dataclasses.field(default_factory=threading.Event)
-    saved_batches: int = 0
-    last_saved_id: str | None = None
-    # Those that an earlier sender saved as the next batch; 0 if none is known.
-    earlier_rows: int = 0
     sending: bool = False
 
     @property
@@ -54,16 +45,12 @@ class StreamSender:
         if not re.fullmatch(r"[\w.-]{1,200}", name, re.ASCII):
             raise ValueError(f"a stream's name is 1 to 200 letters, digits, '_', '.' or '-', not {name!r}")
         from_offset = operator.index(from_offset)
-        if from_offset < 0 or from_offset % OFFSETS_PER_RANGE:
-            raise ValueError(
-                f"a stream cannot resume at offset {from_offset}: read it from {_range_of(max(from_offset, 0))},"
-                " and store resume_offset in future"
-            )
-        self._connection = connection
+        if from_offset < 0:
+            raise ValueError(f"a stream cannot begin at offset {from_offset}")
+        self._batches = StreamBatches(connection, operator.index(partition), name)
         self._space = space
-        self._partition = operator.index(partition)
         self._name = name
-        self._next_offset = from_offset
+        self._from_offset = self._next_offset = from_offset
         # By offset. Only the last can be open to more rows.
         self._ranges: list[_Range] = []
         self._failure: Exception | None = None
@@ -106,9 +93,15 @@ class StreamSender:
                 self._append([column[start:end].copy() for column in table])
 
     def flush(self) -> int:
-        """Waits until every row so far has been answered, and returns `confirmed_offset`."""
+        """Waits until every row so far has been answered, and returns `confirmed_offset`.
+
+        It does not wait for the rows that are added meanwhile.
+        """
         with self._changed:
-            self._changed.wait_for(lambda: self._failure or not any(it.sending for it in self._ranges))
+            end = self._next_offset
+            self._changed.wait_for(
+                lambda: self._failure or not any(it.sending and it.offsets[0] < end for it in self._ranges)
+            )
             self._require_no_failure()
             return self.confirmed_offset
 
@@ -123,8 +116,16 @@ class StreamSender:
 
     @property
     def resume_offset(self) -> int:
-        """Where the next run can begin: the offset to store, or to commit. Any earlier value is safe too."""
-        return _range_of(self.confirmed_offset)
+        """Where the next run can begin: the offset to store, or to commit. Any earlier value is safe too.
+
+        It is the confirmed offset, except in a range whose batches have named no offsets.
+        """
+        with self._changed:
+            confirmed = self.confirmed_offset
+            first = _range_of(confirmed)
+            if any(it.first_offset == first and it.sender.has_spans for it in self._ranges):
+                return confirmed
+            return max(first, self._from_offset)
 
     def _append(self, columns: list[np.ndarray]) -> None:
         """Takes rows of one range."""
@@ -145,7 +146,8 @@ class StreamSender:
                 last.full.set()
                 self._advance(last)
             if len(self._ranges) < _MAX_RANGES_IN_FLIGHT:
-                last = _Range(_range_of(offset), columns)
+                first = _range_of(offset)
+                last = _Range(first, columns, RangeSender(self._batches, first, self._from_offset > first))
                 self._ranges.append(last)
                 break
             self._require_no_failure()
@@ -159,68 +161,31 @@ class StreamSender:
         """Starts the range's next batch, if it has the rows for one."""
         if rows.sending or self._failure:
             return
-        if len(rows.offsets) >= max(1, rows.earlier_rows):
-            rows.sending = True
-            threading.Thread(target=self._send_next, args=(rows,), daemon=True).start()
-        elif rows.full.is_set() and rows.earlier_rows:
-            self._failure = self._other_rows(rows)
+        if rows.sender.is_ready(rows.offsets, self._next_offset):
+            try:
+                threading.Thread(target=self._send_next, args=(rows,), daemon=True).start()
+                rows.sending = True
+            except RuntimeError as error:
+                self._failure = error
         elif rows.full.is_set():
             self._ranges.remove(rows)
 
     def _send_next(self, rows: _Range) -> None:
+        saved = 0
         try:
             rows.full.wait(_LINGER_SECONDS)
             with self._changed:
-                count = rows.earlier_rows or len(rows.offsets)
-                body = _points.encode(*(column[:count] for column in rows.columns[1:]))
-                last_offset = int(rows.offsets[count - 1])
-            batch = batch_id(self._name, rows.first_offset, rows.saved_batches)
-            under_its_id = self._save(rows, batch, body, count, last_offset)
-            with self._changed:
-                if under_its_id == count:
-                    rows.columns = [column[count:] for column in rows.columns]
-                    rows.saved_batches += 1
-                    rows.last_saved_id = batch
-                    rows.earlier_rows = 0
-                else:
-                    rows.earlier_rows = under_its_id
+                columns = rows.columns
+            saved = rows.sender.send_next(columns)
         except Exception as error:
             with self._changed:
                 self._failure = self._failure or error
         finally:
             with self._changed:
+                rows.columns = [column[saved:] for column in rows.columns]
                 rows.sending = False
                 self._advance(rows)
                 self._changed.notify_all()
-
-    def _save(self, rows: _Range, batch: str, body: bytes, count: int, last_offset: int) -> int:
-        """Returns how many rows the batch's id has now. If as many as were sent, they are those."""
-        follows = f"&follows={quote(rows.last_saved_id, safe='')}" if rows.last_saved_id else ""
-        try:
-            self._connection.json(
-                "PUT",
-                f"/v1/partitions/{self._partition}/batches/{quote(batch, safe='')}?lastOffset={last_offset}{follows}",
-                body,
-                {"Content-Type": _points.MEDIA_TYPE},
-                expect={"partition": self._partition, "version": int, "drops": count},
-            )
-        except DepotError as error:
-            saved = error.problem.get("drops")
-            if error.status not in (409, 410) or not isinstance(saved, int) or saved < 1:
-                raise
-            if saved > OFFSETS_PER_RANGE or (saved == count and error.status == 409):
-                raise self._other_rows(rows) from None
-            # With 410, a purge has left only their number and their last offset to compare.
-            return saved
-        return count
-
-    def _other_rows(self, rows: _Range) -> DepotError:
-        detail = (
-            f"partition {self._partition} has other rows for its offsets {rows.first_offset} to"
-            f" {rows.first_offset + OFFSETS_PER_RANGE - 1}. Send the same rows as before, or give another"
-            " stream a name of its own"
-        )
-        return DepotError(detail, 409, {"detail": detail})
 
     def _require_no_failure(self) -> None:
         if cause := self._failure:
@@ -230,17 +195,6 @@ class StreamSender:
                 getattr(cause, "status", None),
                 getattr(cause, "problem", None),
             ) from cause
-
-
-def batch_id(name: str, first_offset: int, index: int) -> str:
-    """Its last number is the least that takes it down the same path of shards as its range's first batch."""
-    prefix = f"stream:{name}:{first_offset}:"
-    path = _path_of(prefix + "0:0")
-    return next(it for salt in itertools.count() if _path_of(it := f"{prefix}{index}:{salt}") == path)
-
-
-def _path_of(batch: str) -> int:
-    return int.from_bytes(hashlib.sha256(batch.encode()).digest()[:8], "big") >> (64 - _PATH_BITS)
 
 
 def _range_of(offset: int) -> int:

@@ -152,17 +152,14 @@ public final class PartitionClient {
     return put(partition, batchPath(partition, id), id.getBytes(UTF_8), drops);
   }
 
-  /// The same for the rows of a stream up to an offset.
-  ///
-  /// @param follows the id of the batch before it in its chain
-  void save(int partition, String id, Drops drops, long lastOffset, Optional<String> follows)
-      throws IOException {
-    String path =
-        batchPath(partition, id)
-            + "?lastOffset="
-            + lastOffset
-            + follows.map(earlier -> "&follows=" + pathSegment(earlier)).orElse("");
-    var _ = put(partition, path, id.getBytes(UTF_8), drops);
+  /// The same for a batch of a stream, whose query may name its offsets.
+  void save(int partition, String id, String query, Drops drops) throws IOException {
+    var _ = put(partition, batchPath(partition, id) + query, id.getBytes(UTF_8), drops);
+  }
+
+  /// 0 from a node of release 0.3 or earlier, which does not say.
+  int formatLevel() throws IOException {
+    return shapeJson().path("formatLevel").asInt(0);
   }
 
   private static String batchPath(int partition, String id) {

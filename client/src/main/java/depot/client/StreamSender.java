@@ -1,36 +1,27 @@
 package depot.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import depot.formats.BadInputException;
-import depot.formats.RequestIntegrity;
 import depot.geometry.Drops;
 import depot.geometry.Space;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
-import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 
 /// Saves a stream of drops, such as a partition of a Kafka topic, so that each counts once however
 /// often the stream is read again. Safe for any number of threads.
 ///
-/// The offsets are divided into fixed ranges, which are sent side by side. A range's rows go in a
-/// chain of batches, each sent only once the one before it is saved, and named by its place in that
-/// chain. A later sender cuts the rows elsewhere. But the refusal of its batch says how many rows
-/// were saved under that id, so it sends just those, and the partition compares them. Partitions
-/// keep nothing for this beyond each batch's receipt. See journal/decisions/stream-sender.md.
+/// The offsets are divided into fixed ranges, which are sent side by side. Each batch names its
+/// offsets, and the partition refuses one that overlaps a saved batch: see [RangeSender].
 public final class StreamSender {
   /// Part of every batch's id, so it can never change.
   public static final int OFFSETS_PER_RANGE = 500;
 
   static final int MAX_RANGES_IN_FLIGHT = 64;
-
-  /// As many as the tree of shards has levels. Part of the ids too.
-  static final int PATH_BITS = 13;
 
   /// How long a batch that is not full waits for more rows.
   private static final int LINGER_MILLIS = 20;
@@ -41,18 +32,18 @@ public final class StreamSender {
     final Drops.Builder rows;
     final long[] offsets = new long[OFFSETS_PER_RANGE];
     final CountDownLatch full = new CountDownLatch(1);
+    final RangeSender sender;
     int savedRows;
-    int savedBatches;
-    Optional<String> lastSavedId = Optional.empty();
-
-    /// Those that an earlier sender saved as the next batch; 0 if none is known.
-    int earlierRows;
-
     boolean sending;
 
-    Range(long firstOffset, Space space) {
+    Range(long firstOffset, Space space, RangeSender sender) {
       this.firstOffset = firstOffset;
       this.rows = new Drops.Builder(space, OFFSETS_PER_RANGE);
+      this.sender = sender;
+    }
+
+    long[] unsavedOffsets() {
+      return Arrays.copyOfRange(offsets, savedRows, rows.size());
     }
 
     int unsavedRows() {
@@ -64,9 +55,9 @@ public final class StreamSender {
     }
   }
 
-  private final PartitionClient client;
-  private final int partition;
+  private final StreamBatches batches;
   private final String name;
+  private final long fromOffset;
 
   /// By offset. Only the last can be open to more rows.
   private final Deque<Range> ranges = new ArrayDeque<>();
@@ -76,21 +67,19 @@ public final class StreamSender {
   private @Nullable Exception failure;
 
   /// @param name of the stream. With the partition, it must be the same in every run
-  /// @param fromOffset where the caller begins to read: 0, or a [#resumeOffset] of an earlier run
+  /// @param fromOffset where the caller begins to read: a [#resumeOffset] of an earlier run, if any
   public StreamSender(PartitionClient client, int partition, String name, long fromOffset) {
     if (!name.matches("[\\w.-]{1,200}")) {
       throw new IllegalArgumentException(
           "a stream's name is 1 to 200 letters, digits, '_', '.' or '-', not "
               + BadInputException.quote(name));
     }
-    if (fromOffset < 0 || fromOffset % OFFSETS_PER_RANGE != 0) {
-      throw new IllegalArgumentException(
-          "a stream cannot resume at offset %s: read it from %s, and store resumeOffset() in future"
-              .formatted(fromOffset, rangeOf(Math.max(fromOffset, 0))));
+    if (fromOffset < 0) {
+      throw new IllegalArgumentException("a stream cannot begin at offset " + fromOffset);
     }
-    this.client = client;
-    this.partition = partition;
+    this.batches = new StreamBatches(client, partition, name);
     this.name = name;
+    this.fromOffset = fromOffset;
     this.nextOffset = fromOffset;
   }
 
@@ -122,15 +111,20 @@ public final class StreamSender {
       }
       if (opens) {
         space = rows.space();
-        ranges.addLast(new Range(rangeOf(at), rows.space()));
+        var sender = new RangeSender(batches, rangeOf(at), fromOffset > rangeOf(at));
+        ranges.addLast(new Range(rangeOf(at), rows.space(), sender));
       }
       row += append(ranges.getLast(), at, rows, row);
     }
   }
 
-  /// Waits until every row so far has been answered, and returns [#confirmedOffset].
+  /// Waits until every row so far has been answered, and returns [#confirmedOffset]. It does not
+  /// wait for the rows that are added meanwhile.
   public synchronized long flush() throws IOException {
-    while (failure == null && ranges.stream().anyMatch(range -> range.sending)) {
+    long end = nextOffset;
+    while (failure == null
+        && ranges.stream()
+            .anyMatch(range -> range.sending && range.offsets[range.savedRows] < end)) {
       awaitChange();
     }
     requireNoFailure();
@@ -149,8 +143,14 @@ public final class StreamSender {
 
   /// Where the next run can begin: the offset to store, or to commit to the source. Any earlier one
   /// that this method has returned is safe too.
-  public long resumeOffset() {
-    return rangeOf(confirmedOffset());
+  ///
+  /// It is the confirmed offset, except in a range whose batches have named no offsets.
+  public synchronized long resumeOffset() {
+    long confirmed = confirmedOffset();
+    long first = rangeOf(confirmed);
+    return ranges.stream().anyMatch(range -> range.firstOffset == first && range.sender.hasSpans())
+        ? confirmed
+        : Math.max(first, fromOffset);
   }
 
   private static long rangeOf(long offset) {
@@ -184,95 +184,35 @@ public final class StreamSender {
     if (range.sending || failure != null) {
       return;
     }
-    if (range.unsavedRows() >= Math.max(1, range.earlierRows)) {
+    if (range.sender.isReady(range.unsavedOffsets(), nextOffset)) {
       range.sending = true;
       Thread.startVirtualThread(() -> sendNext(range));
-    } else if (range.isFull() && range.earlierRows > 0) {
-      failure = otherRows(range);
     } else if (range.isFull()) {
       ranges.remove(range);
     }
   }
 
   private void sendNext(Range range) {
+    int saved = 0;
     try {
       var _ = range.full.await(LINGER_MILLIS, MILLISECONDS);
-      Drops batch;
-      int index;
-      long lastOffset;
-      Optional<String> follows;
+      long[] offsets;
+      Drops rows;
       synchronized (this) {
-        int count = range.earlierRows > 0 ? range.earlierRows : range.unsavedRows();
-        batch = range.rows.build().slice(range.savedRows, range.savedRows + count);
-        index = range.savedBatches;
-        lastOffset = range.offsets[range.savedRows + count - 1];
-        follows = range.lastSavedId;
+        offsets = range.unsavedOffsets();
+        rows = range.rows.build().slice(range.savedRows, range.rows.size());
       }
-      String id = idOf(name, range.firstOffset, index);
-      int underItsId = save(range, id, batch, lastOffset, follows);
-      synchronized (this) {
-        if (underItsId == batch.size()) {
-          range.savedRows += underItsId;
-          range.savedBatches++;
-          range.lastSavedId = Optional.of(id);
-          range.earlierRows = 0;
-        } else {
-          range.earlierRows = underItsId;
-        }
-      }
+      saved = range.sender.sendNext(offsets, rows);
     } catch (IOException | InterruptedException | RuntimeException cause) {
       fail(cause);
     } finally {
       synchronized (this) {
+        range.savedRows += saved;
         range.sending = false;
         advance(range);
         notifyAll();
       }
     }
-  }
-
-  /// Returns how many rows the batch's id has now. If as many as were sent, they are those.
-  private int save(Range range, String id, Drops batch, long lastOffset, Optional<String> follows)
-      throws IOException {
-    try {
-      client.save(partition, id, batch, lastOffset, follows);
-      return batch.size();
-    } catch (ClusterException refusal) {
-      long saved = PartitionClient.wholeNumber(refusal.problem(), "drops");
-      if (saved < 1 || (refusal.status() != 409 && refusal.status() != 410)) {
-        throw refusal;
-      } else if (saved > OFFSETS_PER_RANGE || (saved == batch.size() && refusal.status() == 409)) {
-        throw otherRows(range);
-      }
-      // With 410, a purge has left only their number and their last offset to compare.
-      return (int) saved;
-    }
-  }
-
-  /// The last number is the least that takes the batch down the same path of shards as the first of
-  /// its chain. Shards are backed up at different moments, and a backup could otherwise hold a
-  /// batch without the one before it, whose successor would then take in its rows too.
-  static String idOf(String name, long firstOffset, int index) {
-    String range = "stream:" + name + ":" + firstOffset + ":";
-    long path = pathOf(range + "0:0");
-    for (int salt = 0; ; salt++) {
-      String id = range + index + ":" + salt;
-      if (pathOf(id) == path) {
-        return id;
-      }
-    }
-  }
-
-  private static long pathOf(String id) {
-    long hash = ByteBuffer.wrap(RequestIntegrity.sha256(id.getBytes(UTF_8))).getLong();
-    return hash >>> (Long.SIZE - PATH_BITS);
-  }
-
-  private IOException otherRows(Range range) {
-    return ClusterException.of(
-        409,
-        "partition %s has other rows for its offsets %s to %s. Send the same rows as before, or give another stream a name of its own"
-            .formatted(partition, range.firstOffset, range.firstOffset + OFFSETS_PER_RANGE - 1));
   }
 
   private synchronized void fail(Exception cause) {

@@ -57,10 +57,11 @@ record BatchReceipt(BatchKey batch, long version, int drops, boolean restored, b
     return restored ? 0 : batch.content().high();
   }
 
-  /// The answer to a batch with this receipt's id.
+  /// The answer to a batch with this receipt's id, or one that [collides][OffsetSpan#collide] with
+  /// it.
   SaveResult answer(BatchKey offered) {
-    if (offered.endsElsewhereThan(batch)) {
-      return new SaveResult.Conflict(version, drops);
+    if (!offered.id().equals(id())) {
+      return new SaveResult.Overlap(id(), version, drops);
     } else if (batch.matches(offered)) {
       return new SaveResult.Saved(version, drops);
     }

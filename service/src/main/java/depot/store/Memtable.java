@@ -60,6 +60,11 @@ final class Memtable {
     return receipts.values().stream();
   }
 
+  /// Those with this id or a later one.
+  Stream<BatchReceipt> receiptsFrom(Digest id) {
+    return receipts.tailMap(id).values().stream();
+  }
+
   /// The drops up to a version, to be gathered later, on any thread.
   Supplier<Drops> upTo(long version) {
     List<Drops> wanted = List.copyOf(batches.subList(0, (int) (version - from)));

@@ -10,6 +10,10 @@ public sealed interface SaveResult {
   /// The batch that made this version has the same id and other content, of so many drops.
   record Conflict(long version, int drops) implements SaveResult {}
 
+  /// The batch that made this version has another id, which [collides][OffsetSpan#collide] with
+  /// this one. Nothing changed.
+  record Overlap(Digest id, long version, int drops) implements SaveResult {}
+
   /// The part is kept, but counts for nothing until the others come.
   record Incomplete() implements SaveResult {}
 

@@ -83,7 +83,12 @@ final class SortedRun {
   }
 
   Optional<BatchReceipt> find(Digest id) {
-    return receiptsIn(file.outgrowsMemory() ? file.random : bytes).find(id);
+    return receiptsToSearch().find(id);
+  }
+
+  /// For reading a few.
+  ReceiptTable receiptsToSearch() {
+    return receiptsIn(file.outgrowsMemory() ? file.random : bytes);
   }
 
   ReceiptTable receipts() {

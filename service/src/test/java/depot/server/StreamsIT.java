@@ -2,8 +2,8 @@ package depot.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
+import depot.KnownBug;
 import depot.client.PartitionClient;
 import depot.client.StreamSender;
 import depot.cluster.TestCluster;
@@ -19,7 +19,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,56 +51,55 @@ class StreamsIT {
       read(last, 0, OFFSETS, random);
       assertThat(last.flush()).isEqualTo(OFFSETS);
 
-      List<Long> saved = new ArrayList<>();
-      client.exportCurrent(
-          0,
-          page -> {
-            Drops rows = page.toDrops();
-            for (int row = 0; row < rows.size(); row++) {
-              double latitude = rows.places().coordinates()[rows.places().offset(row)];
-              LongStream.range(0, rows.count(row))
-                  .forEach(_ -> saved.add(Math.round(latitude * 1e3)));
-            }
-          });
-      assertThat(saved.stream().sorted())
+      assertThat(saved(client, 1e3))
           .containsExactlyElementsOf(
               LongStream.range(0, OFFSETS).filter(StreamsIT::exists).boxed().toList());
     }
   }
 
   @Test
-  void aRowThatIsGoneFromTheSourceIsNoticedAfterAPurge() throws IOException {
+  void aStreamGoesOnThoughRowsHaveLeftItsSourceAndAPurgeHasForgottenThem() throws IOException {
     try (var cluster = TestCluster.up(directory.resolve("cluster"), 1, 1, "--single-copy");
         var connection = cluster.connect()) {
       var client = new PartitionClient(connection);
-      var first = new StreamSender(client, 0, "orders", 0);
-      first.add(0, Drops.of(Points.of(Space.GEO, 1, 1, 5, 5, 2, 2)));
-      assertThat(first.flush()).isEqualTo(3);
+      // As a sender of release 0.4 begins it.
+      var _ = client.save(0, "stream:orders:500:0:0", rows(1, 2));
+      assertThat(readOnce(client, 500, 500, rows(1, 2, 3, 5, 7)).resumeOffset()).isEqualTo(505);
+      assertThat(readOnce(client, 505, 505, rows(8, 9)).resumeOffset()).isEqualTo(507);
+      String node = cluster.nodes().getFirst();
       String area = "{\"type\":\"Polygon\",\"coordinates\":[[[4,4],[6,4],[6,6],[4,6],[4,4]]]}";
-      assertThat(
-              cluster
-                  .send(cluster.nodes().getFirst(), "PUT", "/v1/partitions/0/erasures/e", area)
-                  .body())
+      assertThat(cluster.send(node, "PUT", "/v1/partitions/0/erasures/e", area).body())
           .contains("\"removed\":1");
       TestCluster.succeed("purge", "--url=" + cluster.url());
 
-      var compacted = new StreamSender(client, 0, "orders", 0);
-      compacted.add(0, Drops.of(Points.of(Space.GEO, 1, 1)));
-      compacted.add(2, Drops.of(Points.of(Space.GEO, 2, 2, 3, 3)));
-      assertThatThrownBy(compacted::flush).hasMessageContaining("other rows for its offsets");
+      assertThat(readOnce(client, 500, 504, rows(7, 8, 9, 10)).resumeOffset()).isEqualTo(508);
+      assertThat(readOnce(client, 500, 500, rows(1, 2, 3, 5, 7, 8, 9, 10, 11)).resumeOffset())
+          .isEqualTo(509);
+      assertThat(saved(client)).containsExactly(1L, 2L, 3L, 7L, 8L, 9L, 10L, 11L);
 
-      var whole = new StreamSender(client, 0, "orders", 0);
-      whole.add(0, Drops.of(Points.of(Space.GEO, 1, 1, 5, 5, 2, 2, 3, 3)));
-      assertThat(whole.flush()).isEqualTo(4);
-      var drops = new LongAdder();
-      client.exportCurrent(0, page -> drops.add(page.drops()));
-      assertThat(drops.sum()).isEqualTo(3);
+      assertThatThrownBy(() -> client.save(0, "stream:orders:500:1:2609", rows(3)))
+          .hasMessageContaining("has been saved by offsets");
+      for (String query :
+          List.of(
+              "firstOffset=1",
+              "firstOffset=-1&lastOffset=5",
+              "firstOffset=499&lastOffset=500",
+              "firstOffset=1&lastOffset=1",
+              "firstOffset=1&lastOffset=2&onlyIfSaved=no")) {
+        String path = "/v1/partitions/0/batches/b?" + query;
+        assertThat(
+                cluster
+                    .send(node, "PUT", path, "[[1,1],[2,2]]", "Content-Type", "application/json")
+                    .statusCode())
+            .as(query)
+            .isEqualTo(400);
+      }
     }
   }
 
   /// The only disk is put back from a copy, while a sender is in the middle of a range.
   @Test
-  void aSenderStopsAtALostBatchSoThatEachRowCountsOnceWhenItIsReadAgain() throws IOException {
+  void eachRowCountsOnceWhenItIsReadAgainThoughASenderWentOnPastALostBatch() throws IOException {
     try (var cluster = TestCluster.up(directory.resolve("cluster"), 1, 1, "--single-copy");
         var connection = cluster.connect()) {
       String node = cluster.nodes().getFirst();
@@ -111,26 +110,60 @@ class StreamsIT {
       cluster.start(node);
       cluster.awaitHealthy();
       var client = new PartitionClient(connection);
-      var running = new StreamSender(client, 0, "orders", 0);
-      running.add(0, Drops.of(Points.of(Space.GEO, 1, 1)));
-      assertThat(running.flush()).isEqualTo(1);
+      StreamSender running = readOnce(client, 0, 0, rows(1));
+      var _ = client.save(0, "stream:orders:500:0:0", rows(11));
       cluster.kill(node);
       DurableFiles.deleteTree(disk);
       Files.move(copy, disk);
       cluster.start(node);
       cluster.awaitHealthy();
 
-      running.add(1, Drops.of(Points.of(Space.GEO, 2, 2)));
-      Throwable refusal = catchThrowable(running::flush);
-      var again = new StreamSender(client, 0, "orders", 0);
-      again.add(0, Drops.of(Points.of(Space.GEO, 1, 1, 2, 2)));
-      assertThat(again.flush()).isEqualTo(2);
+      running.add(1, rows(2));
+      assertThat(running.flush()).isEqualTo(2);
+      assertThat(readOnce(client, 0, 0, rows(1, 2, 3)).confirmedOffset()).isEqualTo(3);
+      assertThat(saved(client)).containsExactly(1L, 2L, 3L);
 
-      var drops = new LongAdder();
-      client.exportCurrent(0, page -> drops.add(page.drops()));
-      assertThat(drops.sum()).isEqualTo(2);
-      assertThat(refusal).hasMessageContaining("lacks the batch 'stream:orders:0:0:0'");
+      // The same with the batches of a sender of release 0.4.
+      var _ = client.save(0, "stream:orders:500:1:2609", rows(12));
+      var _ = readOnce(client, 500, 500, rows(11, 12));
+      List<Long> saved = saved(client);
+      KnownBug.expectFailure(
+          "N12b", "[1L, 2L, 3L, 11L, 12L, 12L]", () -> assertThat(saved).doesNotHaveDuplicates());
     }
+  }
+
+  private static StreamSender readOnce(PartitionClient client, long from, long first, Drops rows)
+      throws IOException {
+    var sender = new StreamSender(client, 0, "orders", from);
+    sender.add(first, rows);
+    sender.flush();
+    return sender;
+  }
+
+  private static Drops rows(double... degrees) {
+    return Drops.of(
+        Points.of(
+            Space.GEO, DoubleStream.of(degrees).flatMap(it -> DoubleStream.of(it, it)).toArray()));
+  }
+
+  private static List<Long> saved(PartitionClient client) throws IOException {
+    return saved(client, 1);
+  }
+
+  /// The latitude of each drop, times a factor, in order.
+  private static List<Long> saved(PartitionClient client, double factor) throws IOException {
+    List<Long> saved = new ArrayList<>();
+    client.exportCurrent(
+        0,
+        page -> {
+          Drops rows = page.toDrops();
+          for (int row = 0; row < rows.size(); row++) {
+            double latitude = rows.places().coordinates()[rows.places().offset(row)];
+            LongStream.range(0, rows.count(row))
+                .forEach(_ -> saved.add(Math.round(latitude * factor)));
+          }
+        });
+    return saved.stream().sorted().toList();
   }
 
   private static void read(StreamSender sender, long from, long to, SplittableRandom random)

@@ -13,13 +13,14 @@ import depot.shard.ShardState;
 import depot.shard.ShardTree;
 import depot.store.BackupReceipt;
 import depot.store.Digest;
+import depot.store.OffsetSpan;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -93,7 +94,7 @@ record LineageRepair(RecordCheck records, PartitionHost partitions) {
 
   /// A store cannot tell one batch's drops from another's, so neither copy can be given up.
   private void requireNoneTwice(ShardId shard, Coverage cut) throws ArchiveUnavailableException {
-    var own = new HashSet<Digest>();
+    var own = new TreeSet<Digest>();
     forEachReceipt(
         shard,
         after -> partitions.exporter().receipts(shard, cut.versionOf(shard), after),
@@ -105,7 +106,7 @@ record LineageRepair(RecordCheck records, PartitionHost partitions) {
           above,
           after -> partitions.exporter().sealedReceipts(above, cut.versionOf(above), after),
           it -> {
-            if (it.mayBeOfBatch() && own.contains(it.batch().id())) {
+            if (it.mayBeOfBatch() && OffsetSpan.collidesWithAny(it.batch().id(), own)) {
               twice.add(it);
             }
           });

@@ -32,14 +32,14 @@ public record Batch(BatchKey key, int drops, List<byte[]> blocks) {
     return blocks.stream().map(ByteBuffer::wrap).anyMatch(DropBinary::hasColumns);
   }
 
-  /// The same drops, as a stream's rows up to an offset.
-  public Batch withLastOffset(long offset) {
-    return new Batch(key.withLastOffset(offset), drops, blocks);
-  }
-
   /// The same drops, under the id that follows from a position in a load.
   Batch in(LoadBatch position) {
-    return new Batch(new BatchKey(position.batchId(), key.content()), drops, blocks);
+    return under(position.batchId());
+  }
+
+  /// The same drops, for a receipt with another id.
+  public Batch under(Digest id) {
+    return new Batch(new BatchKey(id, key.content()), drops, blocks);
   }
 
   /// Encodes drops as they come, so that a large batch is never on the heap as doubles.

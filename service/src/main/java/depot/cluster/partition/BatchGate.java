@@ -8,11 +8,11 @@ import depot.shard.WriteRules.Outcome;
 import depot.store.Digest;
 import depot.store.PartitionStore;
 import java.io.IOException;
-import java.util.List;
 import java.util.Optional;
 
 /// Applies the [WriteRules] to one replica's store: whether a batch, or its retraction, belongs in
-/// this shard. [BatchRouter] is the other end.
+/// this shard. A batch does if it [collides][OffsetSpan#collide] with one that is saved here.
+/// [BatchRouter] is the other end.
 final class BatchGate {
   private static final WriteRules RULES = new WriteRules();
 
@@ -39,14 +39,14 @@ final class BatchGate {
   }
 
   /// The answer of any running replica: [Kind#PASSED], or else [Kind#DONE], which leaves all to the
-  /// leader. It is marked as replayed if this replica has the batch's receipt.
+  /// leader.
   static PartitionReply lookUp(PartitionStore store, Digest batchId) throws IOException {
     // The state is read first: after a seal, the receipts of batches no longer change.
     ShardState state = store.shardStateForBatches();
-    boolean here = store.hasReceipt(batchId);
-    Outcome outcome = RULES.lookUp(lookupOf(batchId), state, state.isSealed() && here);
-    Kind kind = outcome instanceof Outcome.Pass ? Kind.PASSED : Kind.DONE;
-    return new PartitionReply(kind, 0, 0, 0, "", here, List.of()).withState(state);
+    Outcome outcome =
+        RULES.lookUp(lookupOf(batchId), state, state.isSealed() && store.hasCollision(batchId));
+    return PartitionReply.of(outcome instanceof Outcome.Pass ? Kind.PASSED : Kind.DONE, "")
+        .withState(state);
   }
 
   /// The answer of the log, unless the entry is for this shard to carry out.
@@ -57,11 +57,11 @@ final class BatchGate {
     if (store.shard().isRoot() && !state.isSealed()) {
       return Optional.empty();
     }
-    boolean here = store.hasReceipt(batch.part().batch().id());
+    Digest id = batch.part().batch().id();
     Outcome outcome =
         entry instanceof RemovalCommand.Retract
-            ? RULES.retract(lookup, state, here)
-            : RULES.write(lookup, 0, state, here);
+            ? RULES.retract(lookup, state, store.hasReceipt(id))
+            : RULES.write(lookup, 0, state, store.hasCollision(id));
     return switch (outcome) {
       case Outcome.Here _, Outcome.New _ -> Optional.empty();
       case Outcome.Pass _ -> Optional.of(PartitionReply.of(Kind.PASSED, "").withState(state));

@@ -23,6 +23,7 @@ import depot.shard.ShardTree;
 import depot.store.BackupReceipt;
 import depot.store.Digest;
 import depot.store.LoadQuery;
+import depot.store.OffsetSpan;
 import depot.store.PartitionStore;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -223,8 +224,9 @@ public final class DropExporter {
     return readPage(READ_RECEIPTS, new ReceiptsRequest(shard, version, after));
   }
 
-  /// Whether any shard on a batch's path has its id. Empty if one does not answer.
-  public Optional<Boolean> hasReceipt(int partition, Digest id) {
+  /// Whether any shard on a batch's path has its id, or one that [collides][OffsetSpan#collide]
+  /// with it. Empty if one does not answer.
+  public Optional<Boolean> hasCollision(int partition, Digest id) {
     for (ShardId shard = ShardId.root(partition); ; ) {
       CoveredResult<ShardStates> pinned =
           host.leaders().pinWithState(shard, Timing.CLIENT_READ).orElse(null);
@@ -232,8 +234,13 @@ public final class DropExporter {
         return Optional.empty();
       }
       Optional<Boolean> here =
-          receipts(shard, pinned.coverage().versionOf(shard), Optional.of(id.previous()))
-              .map(page -> page.length > 0 && Digest.read(ByteBuffer.wrap(page)).equals(id));
+          receipts(
+                  shard,
+                  pinned.coverage().versionOf(shard),
+                  Optional.of(OffsetSpan.groupOf(id).previous()))
+              .map(page ->
+                  BackupReceipt.decode(ByteBuffer.wrap(page)).stream()
+                      .anyMatch(it -> OffsetSpan.collide(it.batch().id(), id)));
       if (here.orElse(true) || !pinned.result().get(shard).isSealed()) {
         return here;
       }

@@ -93,9 +93,6 @@ sealed interface PartitionCommand
 
     @Override
     public int formatLevel() {
-      if (part.batch().hasLastOffset()) {
-        return FormatLevels.RELEASE_0_4;
-      }
       return DropBinary.hasColumns(block) ? FormatLevels.RELEASE_0_2 : FormatLevels.FIRST;
     }
 

@@ -75,11 +75,6 @@ public final class PartitionLeaders {
         : Optional.of(PartitionReply.of(Kind.UNKNOWN, "it has no leader"));
   }
 
-  /// See [ShardLookups#findsReceipt]. It writes nothing.
-  public boolean findsReceipt(int partition, Digest batchId) {
-    return lookups.findsReceipt(partition, batchId);
-  }
-
   /// Has the partition's leader save a batch, from any node. Never answers [Kind#NOT_LEADER].
   ///
   /// @param timeout for each part of the batch

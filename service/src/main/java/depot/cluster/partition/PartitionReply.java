@@ -6,7 +6,9 @@ import depot.load.Load;
 import depot.plan.ShardId;
 import depot.shard.ShardState;
 import depot.shard.ShardTree;
+import depot.store.Digest;
 import depot.store.LoadFormat;
+import depot.store.SaveResult;
 import depot.store.ShardStateFormat;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -18,7 +20,7 @@ import java.util.Optional;
 /// @param drops those of the batch that was saved, or of the whole partition for a pin; those that
 ///   a removal took; the leader's applied index, for a purge; or the month of the latest expiry,
 ///   for a list of loads
-/// @param digest of the version, for a pin; or see [#removedBefore]
+/// @param digest of the version, for a pin; or see [#removedBefore] and [#savedId]
 /// @param text the id of the node that leads, if the kind is [Kind#DONE], [Kind#CONFLICT] or
 ///   [Kind#NOT_LEADER], and otherwise the reason; empty if unknown
 /// @param replayed whether an earlier request saved the batch
@@ -90,6 +92,11 @@ public record PartitionReply(
     return new PartitionReply(kind, 0, 0, 0, text);
   }
 
+  static PartitionReply of(SaveResult.Overlap saved, Digest offered) {
+    long difference = saved.id().low() ^ offered.low();
+    return new PartitionReply(Kind.CONFLICT, saved.version(), saved.drops(), difference, "");
+  }
+
   static PartitionReply decode(byte[] answer) {
     var bytes = ByteBuffer.wrap(answer);
     if (answer.length < FIXED_BYTES || Byte.toUnsignedInt(answer[0]) >= Kind.values().length) {
@@ -124,6 +131,12 @@ public record PartitionReply(
   /// For the dry run of an erasure or an expiry, the drops that it took when it was first made.
   public long removedBefore() {
     return digest;
+  }
+
+  /// For a batch that was refused, the id of the receipt in its way. It is the batch's own, unless
+  /// one of the two has an [OffsetSpan].
+  public Digest savedId(Digest offered) {
+    return new Digest(offered.high(), offered.low() ^ digest);
   }
 
   PartitionReply withRemovedBefore(long removed) {

@@ -67,21 +67,6 @@ final class ShardLookups {
     }
   }
 
-  /// Whether a replica on a batch's path has its receipt. False proves nothing: all that answer may
-  /// be behind, and so may this node's tree.
-  boolean findsReceipt(int partition, Digest batch) {
-    for (int shard : topology.map().tree(partition).pathOf(batch.high()).reversed()) {
-      var request = new Request(new ShardId(partition, shard).code(), batch);
-      if (peers
-          .select(() -> replicasFor(request))
-          .firstAnswer(node -> ask(node, request).filter(PartitionReply::replayed))
-          .isPresent()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   Optional<ShardState> stateOf(ShardId shard) {
     return ask(new Request(shard.code(), new Digest(0, 0))).map(PartitionReply::state);
   }

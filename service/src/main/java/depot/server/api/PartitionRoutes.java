@@ -2,13 +2,13 @@ package depot.server.api;
 
 import depot.client.PartitionClient;
 import depot.cluster.catalog.ClusterConfig;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.Batch;
 import depot.cluster.partition.DropExporter;
 import depot.cluster.partition.PartitionLeaders;
 import depot.cluster.partition.PartitionReply;
 import depot.cluster.rpc.RpcEndpoint;
-import depot.formats.BadInputException;
 import depot.formats.ColumnMapping;
 import depot.formats.DateSource;
 import depot.formats.GeoJsonPolygons;
@@ -48,8 +48,6 @@ public final class PartitionRoutes {
   static final List<String> COLUMN_PARAMETERS =
       List.of("weightColumn", "dateColumn", "dateFormat", "date", "timeZone");
 
-  private static final String LAST_OFFSET = "lastOffset";
-  private static final String FOLLOWS = "follows";
   private static final int MAX_ID_CHARS = 256;
   private static final Pattern NUMBER = Pattern.compile("\\d{1,9}");
 
@@ -108,45 +106,60 @@ public final class PartitionRoutes {
   private HttpReply save(HttpCall call) throws InterruptedException {
     int partition = partition(call);
     String id = id(call);
-    Optional<Long> lastOffset = call.query(LAST_OFFSET).map(PartitionRoutes::offset);
+    String name = "batch '%s'".formatted(id);
+    Digest hash = Batch.hashOf(id);
+    Optional<StreamBatch> ofStream = StreamBatch.of(call, hash);
+    if (ofStream.isPresent()) {
+      return saveOfStream(call, partition, name, ofStream.get());
+    }
     PartitionReply outcome =
         submit(
             call,
             partition,
             id,
             true,
-            Batch.hashOf(id),
-            batch -> {
-              call.query(FOLLOWS).ifPresent(earlier -> requireSaved(partition, earlier));
-              return leaders.save(
-                  partition,
-                  lastOffset.map(batch::withLastOffset).orElse(batch),
-                  Timing.CLIENT_COMMIT);
+            hash,
+            batch -> leaders.save(partition, batch, Timing.CLIENT_COMMIT));
+    if (outcome.kind() == PartitionReply.Kind.CONFLICT && !outcome.savedId(hash).equals(hash)) {
+      throw StreamBatch.refusalWithoutOffsets(name, partition);
+    }
+    return replyToBatch(call, partition, name, outcome);
+  }
+
+  private HttpReply saveOfStream(HttpCall call, int partition, String name, StreamBatch stream)
+      throws InterruptedException {
+    // Before any replica is asked: one of an earlier release would let the batch pass an overlap.
+    Optional<String> tooEarly = topology.objectionToFormatLevel(FormatLevels.RELEASE_0_5);
+    if (tooEarly.isPresent()) {
+      throw new ProblemException(503, "the batch names its offsets, and " + tooEarly.get());
+    }
+    PartitionReply outcome =
+        submit(
+            call,
+            partition,
+            id(call),
+            true,
+            stream.receiptId(),
+            rows -> {
+              Batch batch = stream.of(rows);
+              if (stream.onlyIfSaved() && !hasCollision(partition, stream.receiptId())) {
+                throw new ProblemException(
+                    404, "%s of partition %s has none of these offsets".formatted(name, partition));
+              }
+              return leaders.save(partition, batch, Timing.CLIENT_COMMIT);
             },
-            LAST_OFFSET,
-            FOLLOWS);
-    return replyToBatch(call, partition, "batch '%s'".formatted(id), outcome);
+            StreamBatch.FIRST_OFFSET,
+            StreamBatch.LAST_OFFSET,
+            StreamBatch.ONLY_IF_SAVED);
+    if (outcome.kind() == PartitionReply.Kind.CONFLICT
+        || outcome.kind() == PartitionReply.Kind.FORGOTTEN) {
+      throw stream.refusal(name, partition, outcome);
+    }
+    return replyToBatch(call, partition, name, outcome);
   }
 
-  /// A stream that went on past a lost batch would leave a gap in its chain, and whoever read it
-  /// again would save the rows behind that gap a second time.
-  private void requireSaved(int partition, String earlier) {
-    Digest id = Batch.hashOf(earlier);
-    if (!leaders.findsReceipt(partition, id)
-        && !exporter.hasReceipt(partition, id).orElseThrow(() -> unavailable(partition))) {
-      throw new ProblemException(
-          409,
-          "partition %s lacks the batch %s, which this one follows. If that was confirmed, it has been lost: see 'depot status', and read the stream again from before the loss, with a new sender"
-              .formatted(partition, BadInputException.quote(earlier)));
-    }
-  }
-
-  private static long offset(String text) {
-    if (!text.matches("\\d{1,19}")) {
-      throw new ProblemException(
-          400, "lastOffset is a whole number, from 0; nothing of this batch was saved");
-    }
-    return Long.parseUnsignedLong(text);
+  private boolean hasCollision(int partition, Digest receiptId) {
+    return exporter.hasCollision(partition, receiptId).orElseThrow(() -> unavailable(partition));
   }
 
   /// Of a batch or an erasure.
@@ -222,9 +235,13 @@ public final class PartitionRoutes {
               allowedArea.filter(_ -> checkArea),
               checkArea ? lastPlausibleDay() : Days.LAST);
     } catch (ProblemException unreadable) {
-      List<Batch> readings = asSaved.get();
-      if (readings.isEmpty()
-          || !exporter.hasReceipt(partition, receiptId).orElseThrow(() -> unavailable(partition))) {
+      List<Batch> readings =
+          Stream.concat(
+                  BatchBodyParser.parseAsSaved(space, id, type, body, columns, Edition.CURRENT)
+                      .stream(),
+                  asSaved.get().stream())
+              .toList();
+      if (readings.isEmpty() || !hasCollision(partition, receiptId)) {
         throw unreadable;
       }
       return untilOneMatches(readings, change).orElseThrow();

@@ -17,6 +17,7 @@ import depot.store.Digest;
 import depot.store.EntryRules;
 import depot.store.LoadBatch;
 import depot.store.LoadQuery;
+import depot.store.OffsetSpan;
 import depot.store.PartitionStore;
 import depot.store.RemovalResult;
 import depot.store.Salt;
@@ -90,6 +91,22 @@ class ForgettingTest {
     assertThat(save("later", at(2))).isEqualTo(new SaveResult.Saved(5, 1));
     assertThat(save("later", at(3))).isEqualTo(new SaveResult.Conflict(5, 1));
     assertThat(retract("later", at(2))).isEqualTo(new RemovalResult.Removed(6, 1, false));
+  }
+
+  @Test
+  void aStreamsOffsetsOutlastAPurgeAndARestore() throws Exception {
+    Digest saved = new OffsetSpan(3, 7).receiptId(idOf("range"));
+    Digest overlapping = new OffsetSpan(7, 9).receiptId(idOf("range"));
+    salted(() -> partition().save(part(saved, at(1, 2)), Optional.empty(), at(1, 2)));
+    erase("e", 1);
+
+    purge();
+    cluster.restore(cluster.take(1).id());
+
+    assertThat(partition().save(part(saved, at(1, 2)), Optional.empty(), at(1, 2)))
+        .isEqualTo(new SaveResult.Forgotten(1, 2));
+    assertThat(partition().save(part(overlapping, at(2, 3)), Optional.empty(), at(2, 3)))
+        .isEqualTo(new SaveResult.Overlap(saved, 1, 2));
   }
 
   @Test

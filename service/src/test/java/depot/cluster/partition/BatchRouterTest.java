@@ -55,19 +55,6 @@ class BatchRouterTest {
   }
 
   @Test
-  void replicasFindAReceiptInAnyShardOnItsPath() throws Exception {
-    done(save("first"));
-    assertThat(shards.leaders.findsReceipt(0, Batch.hashOf("first"))).isTrue();
-    shards.split(0);
-    done(save("second"));
-    shards.updateMap();
-
-    assertThat(shards.leaders.findsReceipt(0, Batch.hashOf("first"))).isTrue();
-    assertThat(shards.leaders.findsReceipt(0, Batch.hashOf("second"))).isTrue();
-    assertThat(shards.leaders.findsReceipt(0, Batch.hashOf("never saved"))).isFalse();
-  }
-
-  @Test
   void aBatchThatMeetsASealBetweenItsPartsStartsAgainInTheChild() throws Exception {
     var builder = new Batch.Builder(Space.EUCLIDEAN_2);
     builder.add(Drops.of(Points.of(Space.EUCLIDEAN_2, new Random(1).doubles(300_000).toArray())));

@@ -494,6 +494,57 @@ class PartitionHostTest {
   }
 
   @Test
+  void aSavedBatchKeepsItsAnswerOutsideALaterAreaInAFormThatEarlierReleasesRefused()
+      throws IOException {
+    String multipoint =
+        "geometry\n010400000001000000" + "0101000000" + "0000000000002440".repeat(2) + "\n";
+    String path = "/v1/partitions/0/batches/";
+    try (var before = new RouteFixture(routesAllowing()::addTo);
+        var after = new RouteFixture(routesAllowing(Polygon.rectangle(0, 0, 1, 1))::addTo)) {
+      assertThat(before.putCsv(path + "a", multipoint).join().statusCode()).isEqualTo(200);
+
+      assertThat(after.putCsv(path + "a", multipoint).join().statusCode()).isEqualTo(200);
+      assertThat(after.putCsv(path + "b", multipoint).join().body()).contains("allowed area");
+    }
+  }
+
+  @Test
+  void aBatchNamesItsOffsetsOnlyFromFormatLevel8AndLearnsOfAnOverlapOutsideALaterArea()
+      throws IOException {
+    String path = "/v1/partitions/0/batches/a?firstOffset=%s&lastOffset=%s";
+    String row = "x,y\n5,5\n";
+    try (var before = new RouteFixture(routesAllowing()::addTo);
+        var after = new RouteFixture(routesAllowing(Polygon.rectangle(0, 0, 1, 1))::addTo)) {
+      network.setFormatLevel(FormatLevels.RELEASE_0_4);
+      assertThat(before.putCsv(path.formatted(502, 504), row).join().body())
+          .contains("needs format level 8");
+      network.setFormatLevel(FormatLevels.RELEASE_0_5);
+      assertThat(
+              before
+                  .putCsv(path.formatted(502, 504) + "&onlyIfSaved=true", row)
+                  .join()
+                  .statusCode())
+          .isEqualTo(404);
+      assertThat(group.applied).noneMatch(it -> it.unwrapped() instanceof PartitionCommand.Save);
+      assertThat(before.putCsv(path.formatted(502, 504), row).join().statusCode()).isEqualTo(200);
+
+      assertThat(after.putCsv(path.formatted(504, 509), row).join().body())
+          .containsIgnoringWhitespaces("\"firstOffset\":502", "\"lastOffset\":504", "\"drops\":1");
+      assertThat(after.putCsv(path.formatted(505, 509), row).join().statusCode()).isEqualTo(400);
+    }
+  }
+
+  private PartitionRoutes routesAllowing(Polygon... area) {
+    return new PartitionRoutes(
+        network.topologyOf("n3"),
+        outsider().leaders(),
+        exporters.get(3),
+        _ -> "",
+        List.of(area),
+        Optional::empty);
+  }
+
+  @Test
   void noMonthExpiresByHandUntilEveryNodeKeepsThatFromTheBackups() throws Exception {
     var leaders = outsider().leaders();
     var batches =

@@ -36,7 +36,9 @@ import depot.planner.DraftHandover;
 import depot.query.CountQuery;
 import depot.search.Deadline;
 import depot.shard.ShardTree;
+import depot.store.Digest;
 import depot.store.LoadBatch;
+import depot.store.OffsetSpan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -276,6 +278,40 @@ class ShardedCutsTest {
   }
 
   @Test
+  void norAreOffsetsThatWereSavedTwiceInOtherPortions() throws Exception {
+    Path old = checkpointOf(ROOT);
+    split();
+    assertThat(saveSpan(5, 9).shard()).isOne();
+    groups.getFirst().putBack(old);
+    List.of(network.trees, network.treesInCatalog).forEach(Map::clear);
+    assertThat(saveSpan(0, 5).shard()).isZero();
+    split();
+
+    assertThatThrownBy(this::acceptLoss).hasMessageContaining("saved 6 drops that shard 1 has too");
+  }
+
+  @Test
+  void aSpanIsRefusedByWhicheverShardOverlapsItAndALostOneCanBeSavedAgain() throws Exception {
+    assertThat(saveSpan(0, 4).shard()).isZero();
+    Path old = checkpointOf(ROOT);
+    assertThat(saveSpan(5, 9).shard()).isZero();
+    split();
+    assertThat(saveSpan(10, 14).shard()).isOne();
+    assertThat(saveSpan(9, 20).savedId(spanId(9, 20))).isEqualTo(spanId(5, 9));
+    records().recordAll();
+    groups.getFirst().putBack(old);
+    assertThat(acceptLoss()).containsExactly(0);
+
+    assertThat(saveSpan(0, 20).savedId(spanId(0, 20))).isEqualTo(spanId(0, 4));
+    assertThat(saveSpan(5, 20).savedId(spanId(5, 20))).isEqualTo(spanId(10, 14));
+    assertThat(saveSpan(5, 9).kind()).isEqualTo(PartitionReply.Kind.DONE);
+    assertThat(leaders().save(0, batch(idFor(1, 0), 7), TIMEOUT))
+        .returns(PartitionReply.Kind.CONFLICT, PartitionReply::kind)
+        .returns(0, PartitionReply::shard);
+    assertThat(plan(QUESTION).coverage().drops()).isEqualTo(1 + 2 + 15);
+  }
+
+  @Test
   void anOldMapAndALostSealTogetherHideNoChild() throws Exception {
     loseSealAfterSaving(3);
     network.trees.clear();
@@ -399,6 +435,14 @@ class ShardedCutsTest {
     assertThat(reply)
         .returns(PartitionReply.Kind.DONE, PartitionReply::kind)
         .returns(shard, PartitionReply::shard);
+  }
+
+  private PartitionReply saveSpan(int first, int last) throws InterruptedException {
+    return leaders().save(0, batch("any", last - first + 1).under(spanId(first, last)), TIMEOUT);
+  }
+
+  private static Digest spanId(int first, int last) {
+    return new OffsetSpan(first, last).receiptId(Batch.hashOf(idFor(1, 0)));
   }
 
   private void saveInLoad(int index) throws InterruptedException {
