@@ -59,8 +59,10 @@ class Era:
         self.events = sorted((event for event in events if event["era"] == number), key=lambda event: event.get("t1", 0))
         self.of: dict[str, list[Event]] = defaultdict(list)
         for event in self.events:
-            if "stream" in event.get("spec", {}) and event["code"] in (409, 410) and event["reply"].get("drops", event["spec"]["n"]) != event["spec"]["n"]:
-                event["kind"] = "portion"  # An earlier sender gave this id more of the stream, or less.
+            if "stream" in event.get("spec", {}) and event["code"] in (409, 410):
+                event["met"] = event["id"].partition("@")[0] + world.span_suffix(event["reply"])
+                if (event["met"], event["reply"].get("drops")) != (event["id"], event["spec"]["n"]):
+                    event["kind"] = "portion"  # An earlier sender cut the stream elsewhere.
             self.of[event["kind"]].append(event)
         self.partition_count = 1 + max([world.FIRST_PARTITIONS - 1] + [event["p"] for event in self.events if "p" in event])
         self.first: dict[Key, Event] = {}  # the first acknowledgment of each change; a 410 after a purge is one too

@@ -25,6 +25,6 @@ def check(era: Era, partitions: list[Partition]) -> None:
             unsaved = offsets[(offsets < life["confirmed"]) & (saved_at > life["t1"])]
             era.must(PROMISE, not len(unsaved), "stream", seed, "confirmed", life["confirmed"], "without", unsaved[:5])
             era.must(PROMISE, not life["failure"], life["failure"])
-    for event in era.of["portion"]:
-        saved = partitions[event["p"]].inherited.get(event["id"]) or era.first.get((event["p"], event["id"]))
+    for event in (event for event in era.of["portion"] if "drops" in event["reply"]):
+        saved = partitions[event["p"]].inherited.get(event["met"]) or era.first.get((event["p"], event["met"]))
         era.must("the same answer", saved and saved["spec"]["n"] == event["reply"]["drops"], event["path"], event["reply"])

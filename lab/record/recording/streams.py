@@ -2,13 +2,13 @@
 import random
 import threading
 import time
-from dataclasses import dataclass
 from random import Random
 from typing import Any
-from urllib.parse import parse_qs, urlsplit
+from urllib.parse import parse_qsl, urlsplit
 
 import numpy as np
 from depot import DepotError, StreamSender
+from depot._stream_range import StreamBatches
 
 import world
 from world import Event
@@ -16,20 +16,28 @@ from world import Event
 from .session import Session, Stream, is_settled
 
 
-@dataclass
-class RecordedConnection:
-    """Stands in for the client's connection. Once `crashed` is set it sends nothing more, so a batch may stay unanswered."""
-    session: Session
-    stream: Stream
-    crashed: threading.Event
+class RecordedBatches(StreamBatches):
+    """Stands in for the sender's requests. Once `crashed` is set it sends nothing more, so a batch may stay unanswered."""
 
-    def json(self, method: str, path: str, body: bytes, headers: Event, expect: Event) -> None:
-        spec = dict(stream=self.stream.seed, last=int(parse_qs(urlsplit(path).query)["lastOffset"][0]), n=expect["drops"])
-        batch = dict(kind="batch", p=self.stream.p, id=path.split("?")[0].split("/", 4)[4], spec=spec)
+    def __init__(self, session: Session, stream: Stream, crashed: threading.Event) -> None:
+        connection: Any = self
+        super().__init__(connection, stream.p, f"s{stream.seed}")
+        self.session, self.stream, self.crashed, self.sending = session, stream, crashed, threading.local()
+
+    def send(self, batch: str, columns: list[Any], count: int, query: str = "") -> Any:
+        self.sending.spec = dict(stream=self.stream.seed, last=int(columns[0][count - 1]), n=count)
+        return super().send(batch, columns, count, query)
+
+    def json(self, method: str, path: str, body: bytes = b"", headers: Event | None = None, expect: Event | None = None) -> Event:
+        if method == "GET":
+            return dict(self.session.get(dict(kind="level"), path, 5)["reply"])
+        asked = dict(parse_qsl(urlsplit(path).query))
+        name = path.split("?")[0].split("/", 4)[4] + world.span_suffix(asked)
+        batch = dict(kind="portion" if "onlyIfSaved" in asked else "batch", p=self.stream.p, id=name, spec=self.sending.spec)
         while not self.crashed.is_set():
             event = self.session.send(batch, method, path, body, headers, timeout=random.choice([0.02, 0.5, 3, 3, 10]))
             if event["code"] == 200:
-                return
+                return event
             if is_settled(event["code"]):
                 raise DepotError(event["reply"]["detail"], event["code"], event["reply"])
             self.crashed.wait(0.2)
@@ -38,9 +46,11 @@ class RecordedConnection:
 
 def consume(session: Session, stream: Stream, r: Random, end: int, seconds: float) -> bool:
     """One life of a consumer, which reads the offsets below `end`, and crashes after `seconds`. Returns whether all those were confirmed."""
-    crashed, start = threading.Event(), max(0, stream.stored - r.choice([0, 0, 0, 500, 1500]))
-    connection: Any = RecordedConnection(session, stream, crashed)
+    crashed, back = threading.Event(), r.choice([0, 0, 0, 500, 1500])
+    start = max(0, stream.stored - back) // 500 * 500 if back else stream.stored
+    connection: Any = RecordedBatches(session, stream, crashed)
     sender, offsets = StreamSender(connection, "geo", stream.p, f"s{stream.seed}", start), world.stream_offsets(stream.seed)
+    sender._batches = connection
     unread, failure = offsets[(start <= offsets) & (offsets < end)], None
     (crash := threading.Timer(seconds, crashed.set)).start()
     try:
