@@ -161,6 +161,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Splitting a partition into shards](decisions/splitting-partitions.md) | A child remembers its ancestors' seals, and every cut checks them; a start needs no rule of its own |
 | [A standby for each planner](decisions/standby-planner.md) | It holds the latest draft in memory, and resumes on the lost planner's cut |
 | [Starting commands sooner](decisions/starting-commands.md) | The nodes' AOT cache now serves commands over small inputs: a third less, and only `verify` is under a second |
+| [A stream's receipts have their offsets](decisions/stream-offsets.md) | In the last bits of the receipt's id, so that a shard's log refuses overlaps with no new entry or table |
 | [A stream's rows count once, with no new state in the partitions](decisions/stream-sender.md) | Fixed ranges of offsets, each a chain of batches whose sizes a later sender learns from refusals |
 | [A replica's copy is streamed](decisions/streaming-a-copy.md) | A window of pieces that grows while they come quickly; old versions are left out only while writes wait |
 | [Summaries during a backfill](decisions/summaries-during-a-backfill.md) | The data nodes lacked only the scales; a planner now forecasts them from the shards that have stopped growing |
@@ -345,6 +346,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [After five starts, the wrong one of two processes ended](bugs/five-starts.md) | KL1, in part |
 | [A flood of batches got plans refused](bugs/flood-at-a-planner.md) | KL25 |
 | [One token's replays shut an administrator out](bugs/flood-of-replays.md) | SE9 |
+| [A stream's flush never returned while another thread added rows](bugs/flush-beside-a-producer.md) | CN7 |
 | [Each node gave a request a deadline of its own (RQ4, PC8, RQ6, KL17)](bugs/follower-deadline.md) | RQ4, PC8, RQ6, KL17 |
 | [Another user's cluster.json was believed](bugs/foreign-cluster-file.md) | Suspected in the review of security |
 | [A node with a foreign disk and silent seeds served the other cluster](bugs/foreign-disk-silent-seeds.md) | KL7 |
@@ -623,6 +625,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The same rows counted twice under another hash](bugs/same-rows-under-another-hash.md) | FI1, CL13, K16 |
 | [An opening's sample missed the rows that had changed](bugs/sample-missed-the-changed-rows.md) | WL6, WH7, WJ2, WJ5 |
 | [A saved batch with weights or dates lost its answer](bugs/saved-batch-outside-a-later-area.md) | CL8 |
+| [A saved batch was told that nothing was saved, if only today's rules could read it](bugs/saved-batch-that-only-new-rules-read.md) | TC1 |
 | [A batch below shard 0 lost its answer outside a later area](bugs/saved-below-shard-0.md) | SH2 |
 | [A former member still ran its nightly schedule](bugs/schedule-of-a-former-member.md) | SU3 |
 | [Damage that the page cache hid (KL6)](bugs/scrub-reads-the-disk.md) | KL6 |
@@ -676,8 +679,8 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [What is still open in the store](bugs/store-still-open.md) | ST7, ST3, KN2 |
 | [A store whose node was down during the upgrade missed an erasure](bugs/store-unrecorded-at-an-upgrade.md) | UB3 |
 | [A stray quote swallowed rows (KL5, IN15)](bugs/stray-quotes.md) | KL5, IN15 |
-| [After a purge, a stream confirmed a row that it never saved](bugs/stream-after-a-purge.md) | SH1 |
-| [A stream that was read again after a loss counted rows twice](bugs/stream-past-a-lost-batch.md) | A sender now stops at a gap. One gap, across a lost seal, needs other ids |
+| [A stream confirmed rows that it never saved, once others had left its source](bugs/stream-after-a-purge.md) | SH1, CN1, CN2, RV1, N10, TO1, TO2 |
+| [A stream that was read again after a loss counted rows twice](bugs/stream-past-a-lost-batch.md) | LD3, N12, N13, TL1; N12b is open |
 | [A move that could not finish kept its group from being repaired](bugs/stuck-move.md) | RA8 |
 | [What was suspected of callers](bugs/suspicions-callers.md) | no ids |
 | [Suspicions about files and commands](bugs/suspicions-commands.md) |  |

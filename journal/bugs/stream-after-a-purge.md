@@ -1,28 +1,33 @@
-# After a purge, a stream confirmed a row that it never saved
+# A stream confirmed rows that it never saved, once others had left its source
 
-> SH1
+> SH1, CN1, CN2, RV1, N10, TO1, TO2
 
-**Found by** an independent tester.
+**Found by** independent testers.
 
-**How it showed.** Offsets 0 to 9 were saved. The drop of offset 3 was erased and purged, and the topic forgot it too. A restarted sender confirmed offsets up to 14, and 10 was in no export. Without the purge it stopped with 409.
+**How it showed.**
 
-**Cause.** The purge had forgotten the batch's hash, so the 410 gave only its size. The sender took its next ten rows for that batch.
-
-**Fix.** A batch names its last offset, and the receipt keeps ten bits of that in place of ten of its 64 random ones. No receipt or command grows, and both kinds of backup carry it. The same count with the same end means the same offsets.
-
-| Rejected | Why |
+| Id | What happened |
 |---|---|
-| Stop at any 410 over a gap | Gaps are usual, so a purge would stop most streams that restart |
-| The first offset in the id | A sender that lacks that row makes a new id, and saves the others twice |
-| Resume at the confirmed offset | It cannot tell rows that have gone from rows that were saved just before a crash |
+| SH1, CN1 | Offsets 1000 to 1199 were saved, and a purge ran. Retention took 1000 to 1059. A restarted sender confirmed 1300, and 1200 to 1259 were in no partition |
+| CN2 | Compaction took offset 9, since 10 was at the same place. The sender confirmed 20, with 19 drops saved |
+| RV1 | With a real Kafka broker, a consumer had saved up to 1490 and stored 1000. Retention took that offset. By Kafka's default it jumped to the end, and 30 rows were lost; with `earliest` it got 409 for good |
 
-**A changed row** of a forgotten batch cannot be noticed, and no count is wrong for it: its offset counts once, with the row that was first saved, as any id does. Each way to notice it is worse.
+**Cause.** A receipt had a count and a hash, and no offsets. So a later sender matched rows by their position in a range, and had to read the range from its start.
+
+**Fix.** [A receipt's id has its offsets](../decisions/stream-offsets.md), and a stream resumes at its confirmed offset. No sender can tell a gap from rows that Kafka jumped over, so the guide asks for `auto.offset.reset=earliest`.
+
+**A first fix was never released.** It kept ten bits of the last offset in place of ten of the salt's, at format level 7. That stopped the stream where it could have gone on.
+It also took the salt of every older receipt for an offset (TO1), and gave one entry two digests in a cluster of two releases (TO2).
+
+**Cost.** See the decision.
+
+**A changed row** of a forgotten batch (N10) cannot be noticed, and no count is wrong for it: its offset counts once, with the row that was first saved, as any id does. Each way to notice it is worse.
 
 | Option | Why not |
 |---|---|
 | Keep any hash of the rows, however short or salted | Whatever tells a changed row from the saved one tests a guess at an erased place. A few bits for each of several batches confirm one |
 | Forget only the batches that lost a drop | No run knows which batch a drop came from |
 | Look the rows up among the drops | An erased row and a changed one are both absent |
-| Stop at every 410 | A restart reads its last range again, so after a purge it would stop sound streams too |
+| Stop at every 410 | It would stop every sound stream that is read again after a purge |
 
-**Tests.** `StreamsIT.aRowThatIsGoneFromTheSourceIsNoticedAfterAPurge`; Python's `test_a_batch_names_its_last_offset`.
+**Tests.** `StreamsIT.aStreamGoesOnThoughRowsHaveLeftItsSourceAndAPurgeHasForgottenThem`, `StreamSenderTest`, `ForgettingTest.aStreamsOffsetsOutlastAPurgeAndARestore`, and Python's `test_stream.py`.

@@ -2,6 +2,8 @@
 
 > Fixed ranges of offsets, each a chain of batches whose sizes a later sender learns from refusals
 
+Format level 8 replaced these chains: see [offsets in receipts](stream-offsets.md).
+
 **Problem.** A batch counts once under its id. But a consumer that crashes polls its rows again in other portions, so ids made of "first and last offset" count the overlap twice.
 
 **Options.**
@@ -20,6 +22,6 @@ After a restore, a new batch 0 could then take in the rows of batch 1. So an id 
 The chain then follows one path down the tree, and a cut holds a prefix of it. That takes 8,192 hashes on average, and only for a range's later batches.
 No test restores a backup in the middle of a stream; one checks the path. A loss beyond the fault model can still [leave a gap in a chain](../bugs/stream-past-a-lost-batch.md).
 
-**Where it met purges.** A purge may forget a small batch's hash, and the 410 then gives only its size. The sender takes that many rows as saved, if they [end at the same offset](../bugs/stream-after-a-purge.md).
+**Where it met purges.** A purge may forget a small batch's hash, and the 410 then gives only its size. The sender took that many rows as saved, which [lost rows](../bugs/stream-after-a-purge.md).
 
 **Tests.** `StreamsIT` abandons 19 senders in mid-flight on real nodes, kills a node, lets the partition split, reads everything again, and compares the export row by row.
