@@ -626,7 +626,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [An opening's sample missed the rows that had changed](bugs/sample-missed-the-changed-rows.md) | WL6, WH7, WJ2, WJ5 |
 | [A saved batch with weights or dates lost its answer](bugs/saved-batch-outside-a-later-area.md) | CL8 |
 | [A saved batch was told that nothing was saved, if only today's rules could read it](bugs/saved-batch-that-only-new-rules-read.md) | TC1 |
-| [A batch below shard 0 lost its answer outside a later area](bugs/saved-below-shard-0.md) | SH2 |
+| [A batch below shard 0 lost its answer outside a later area](bugs/saved-below-shard-0.md) | SH2, CN8, CN11 |
 | [A former member still ran its nightly schedule](bugs/schedule-of-a-former-member.md) | SU3 |
 | [Damage that the page cache hid (KL6)](bugs/scrub-reads-the-disk.md) | KL6 |
 | [A second faulty disk that shows no damage (KL1)](bugs/second-faulty-disk.md) | KL1 |

@@ -1,6 +1,6 @@
 # A batch below shard 0 lost its answer outside a later area
 
-> SH2
+> SH2, CN8, CN11
 
 **Found by** an independent tester.
 

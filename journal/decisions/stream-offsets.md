@@ -17,6 +17,8 @@ and [counted 400 as 700](../bugs/stream-past-a-lost-batch.md) after a loss. We h
 A batch is refused if its id *collides* with a receipt's: the first 109 bits agree, and the spans overlap or one of the two has none (`OffsetSpan`). That takes the place of "has this id" in the log, in the look-ups of sealed ancestors, and in the check before a lost seal is accepted.
 The refusal names the lowest such span in that shard. The sender saves the rows below it, sends just the span's rows so that the partition compares them, and goes on.
 
+We first took every neighbour of an id for a span. But a backup in files keeps the time of each batch under its id plus 1, which reads as a span of one offset more: after such a restore, a sender would have passed over a new row.
+
 **Chains that exist.** Senders of 0.4 may run beside new ones, and a cluster takes no span below format level 8, so a new sender adds to the chain until then.
 
 | To keep a chain and spans from sharing rows | |

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.load.LoadManifest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -75,6 +76,27 @@ class OffsetSpanTest {
         assertThat(offer(fixture, parts))
             .isEqualTo(new SaveResult.Overlap(span.receiptId(parts), 2L * id + 2, 1));
       }
+    }
+  }
+
+  /// That record has its batch's id plus 1, which reads as a span of one offset more.
+  @Test
+  void theRestoredTimeOfABatchIsNoSpan() throws IOException {
+    Digest saved = idOf(new OffsetSpan(0, 4));
+    try (var fixture = new StoreFixture(Space.EUCLIDEAN_2, StoreFixture.TINY)) {
+      var restore = new LoadManifest("restore", 0, 1, "ab".repeat(32), true);
+      fixture.store.openLoad(restore);
+      var time = new BatchKey(saved.next(), new Digest(0, 1));
+      List<BackupReceipt> page =
+          List.of(
+              new BackupReceipt(new BatchKey(saved, hashOf("rows")), 5),
+              new BackupReceipt(time, ErasureHistory.RECORD_DROPS));
+      fixture.store.restores().restore(restore.id(), page, List.of());
+      fixture.store.restores().finishRestore(restore.id(), fixture.store.version());
+
+      assertThat(offer(fixture, idOf(new OffsetSpan(0, 5))))
+          .isEqualTo(new SaveResult.Overlap(saved, 1, 5));
+      assertThat(offer(fixture, idOf(new OffsetSpan(5, 9)))).isInstanceOf(SaveResult.Saved.class);
     }
   }
 
