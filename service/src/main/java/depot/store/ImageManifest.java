@@ -53,6 +53,28 @@ public final class ImageManifest {
     return state.walks().erasure().isPresent();
   }
 
+  /// Whether a [RunRewrite] has taken drops from its runs.
+  public boolean hasRewrittenRuns() {
+    return state.removals().stream().anyMatch(removal -> removal.takenEarly() > 0);
+  }
+
+  /// Whether these runs lie end to end up to its version, and hold exactly its drops. A restore
+  /// refuses any others.
+  public boolean addsUp(List<RunChanges.Count> runs) {
+    var removals = new RemovalTable(state.removals());
+    long version = 0;
+    long drops = 0;
+    for (RunChanges.Count run : runs) {
+      if (run.from() != version) {
+        return false;
+      }
+      Optional<Removal> pending = removals.at(run.to()).filter(_ -> run.to() == run.from() + 1);
+      drops += pending.map(removal -> -removal.dropsLeft()).orElse(run.drops());
+      version = run.to();
+    }
+    return version == state.version() && drops == state.drops();
+  }
+
   /// The version of the latest removal that took drops, or 0.
   public long lastTakingRemoval() {
     return lastTakingRemovalUpTo(state.version());

@@ -16,7 +16,11 @@ public final class PartitionImage implements AutoCloseable {
   /// The file with the versions after `from`, up to `to`.
   ///
   /// @param pendingRemoval whether it is a [Removal] whose drops are still in the runs before it
-  public record Run(String name, long from, long to, boolean pendingRemoval, MemorySegment bytes) {}
+  public record Run(String name, long from, long to, boolean pendingRemoval, MemorySegment bytes) {
+    public RunChanges.Count count() throws IOException {
+      return RunChanges.countOf(partsOf(bytes), bytes.byteSize());
+    }
+  }
 
   private final StoreManifest state;
   private final List<SortedRun> held;
@@ -58,12 +62,6 @@ public final class PartitionImage implements AutoCloseable {
     return digests.digestAt(version);
   }
 
-  public boolean hasRunEndingAt(long version, long digest) {
-    return digest != 0
-        && held.stream().anyMatch(run -> run.range().to() == version)
-        && digestAt(version) == digest;
-  }
-
   /// See [PartitionContents#lastRemoval].
   public long lastRemoval() {
     return lastRemoval;
@@ -83,18 +81,15 @@ public final class PartitionImage implements AutoCloseable {
         .toList();
   }
 
-  /// Reads the runs after a version against their checksums.
+  /// Reads one of its runs against its checksums.
   ///
-  /// @throws DamagedSegmentException if one fails
-  public void checkRunsAfter(long version) {
-    held.stream().filter(run -> run.range().to() > version).forEach(run -> run.check(_ -> {}));
+  /// @throws DamagedSegmentException if it fails
+  public void check(Run run) {
+    held.stream().filter(it -> it.fileName().equals(run.name())).forEach(it -> it.check(_ -> {}));
   }
 
-  /// @param runs their names. Up to the end of any of its own runs, they may be those of an earlier
-  ///   image of any replica, if none of those is a pending removal: a removal that has been applied
-  ///   here took no drop from before the run that holds it
-  public byte[] manifest(List<String> runs) {
-    return state.withOnly(runs, state.loads()).encode();
+  public byte[] manifest() {
+    return state.withOnly(held.stream().map(SortedRun::fileName).toList(), state.loads()).encode();
   }
 
   /// Sends all its files, for a restore.
@@ -102,17 +97,16 @@ public final class PartitionImage implements AutoCloseable {
     for (SortedRun run : held) {
       send(run.fileName(), run.bytes(), receiver);
     }
-    byte[] manifest = manifest(held.stream().map(SortedRun::fileName).toList());
-    send(MANIFEST, MemorySegment.ofArray(manifest), receiver);
+    send(MANIFEST, MemorySegment.ofArray(manifest()), receiver);
   }
 
   private static void send(String name, MemorySegment file, ImageChunk.Receiver receiver)
       throws IOException, InterruptedException {
-    ImageChunk.send(
-        name,
-        file.byteSize(),
-        (at, length) -> file.asSlice(at, length).toArray(ValueLayout.JAVA_BYTE),
-        receiver);
+    ImageChunk.send(name, file.byteSize(), partsOf(file), receiver);
+  }
+
+  private static RunChanges.Bytes partsOf(MemorySegment file) {
+    return (at, length) -> file.asSlice(at, length).toArray(ValueLayout.JAVA_BYTE);
   }
 
   @Override

@@ -1,10 +1,8 @@
 package depot.store;
 
 import depot.geometry.Days;
+import depot.index.SegmentEnd;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /// Reads which batches and removals a run holds, from a copy that is not on this disk. It reads the
@@ -28,27 +26,27 @@ public final class RunChanges {
     byte[] read(long offset, int length) throws IOException;
   }
 
+  /// @param drops those that its file holds. A pending retraction's are to be subtracted
+  public record Count(long from, long to, long drops) {}
+
   private RunChanges() {}
 
-  /// A hash of the ids, contents and versions in a run. Those of consecutive runs add up to that of
-  /// their merge.
-  public static long hashOf(Bytes file, long fileBytes) throws IOException {
-    var sum = new LongAdder();
-    forEach(
-        file,
-        fileBytes,
-        change -> {
-          var bytes = ByteBuffer.allocate(BatchKey.BYTES + Long.BYTES);
-          change.key().write(bytes.putLong(change.version()));
-          sum.add(Digest.of(List.of(bytes.array())).high());
-        });
-    return sum.sum();
+  public static Count countOf(Bytes file, long fileBytes) throws IOException {
+    RunFooter footer = footerOf(file, fileBytes);
+    return new Count(
+        footer.range().from(),
+        footer.range().to(),
+        SegmentEnd.drops(file::read, footer.segmentBytes()));
+  }
+
+  private static RunFooter footerOf(Bytes file, long fileBytes) throws IOException {
+    long body = fileBytes - RunFooter.BYTES;
+    return RunFooter.decode(file.read(body, RunFooter.BYTES), body);
   }
 
   /// In order of id.
   public static void forEach(Bytes file, long fileBytes, Consumer<Change> sink) throws IOException {
-    long body = fileBytes - RunFooter.BYTES;
-    RunFooter footer = RunFooter.decode(file.read(body, RunFooter.BYTES), body);
+    RunFooter footer = footerOf(file, fileBytes);
     for (long row = 0; row < footer.receiptsBytes() / ReceiptTable.ROW_BYTES; row++) {
       long offset = footer.segmentBytes() + row * ReceiptTable.ROW_BYTES;
       BatchReceipt receipt = ReceiptTable.decodeRow(file.read(offset, ReceiptTable.ROW_BYTES), row);

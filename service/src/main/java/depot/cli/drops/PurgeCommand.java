@@ -69,6 +69,14 @@ public final class PurgeCommand implements Callable<Integer> {
       description = "Also deletes, unread, the files of other clusters that nodes have set aside.")
   private boolean deleteForeign;
 
+  // Gains a purge that can finish after a loss; there is nothing to measure. Off, because such a
+  // backup may be the only copy of acknowledged batches. Turn it on once nobody needs those. See
+  // journal/bugs/purge-deleted-the-only-copy.md.
+  @Option(
+      names = "--accept-risk",
+      description = "Also deletes backups that have batches which the cluster lacks.")
+  private boolean acceptRisk;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (Terminal terminal = Terminal.of(spec);
@@ -92,7 +100,7 @@ public final class PurgeCommand implements Callable<Integer> {
       if (left.isEmpty()) {
         new BackupJobClient(connection, terminal)
             .runIfThereIsAStore(
-                new BackupJob.Purge(),
+                BackupJob.Purge.of(acceptRisk),
                 "Replacing the backups",
                 "the nodes are purged, but the backup store is not")
             .ifPresent(backup ->

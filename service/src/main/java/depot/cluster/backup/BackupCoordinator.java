@@ -89,9 +89,9 @@ final class BackupCoordinator {
       return TaskState.stale(index.lastId());
     }
     return switch (request.job()) {
-      case BackupJob.Take(boolean full) -> take(request, forClient, full, settings.kept(), task);
-      case BackupJob.Purge() -> {
-        TaskState end = take(request, forClient, false, 1, task);
+      case BackupJob.Take _ -> take(request, forClient, task);
+      case BackupJob.Purge _ -> {
+        TaskState end = take(request, forClient, task);
         if (end.phase() == TaskState.Phase.DONE) {
           task.report("deleting old versions");
           Claim.deleteOldVersions(cluster.store());
@@ -123,7 +123,7 @@ final class BackupCoordinator {
   }
 
   private TaskState take(
-      Backups.Request request, boolean forClient, boolean full, int kept, PolledTasks.Task task)
+      Backups.Request request, boolean forClient, PolledTasks.Task task)
       throws IOException {
     Instant now = cluster.now().truncatedTo(ChronoUnit.SECONDS);
     String key = request.keyIn(cluster.identity());
@@ -144,7 +144,7 @@ final class BackupCoordinator {
       return TaskState.done(earlier.get());
     }
     var update = new StoreUpdate(cluster, backups, task);
-    BackupSummary backup = update.take(full, kept, now);
+    BackupSummary backup = update.take(request.job(), settings.kept(), now);
     update.commit(Optional.of(new BackupIndex.FinishedJob(key, backup)).filter(_ -> forClient));
     log.info(
         "Backup {} has {} drops and {} plans; {} bytes were sent",

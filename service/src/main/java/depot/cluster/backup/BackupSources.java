@@ -25,6 +25,7 @@ record BackupSources(
     PartitionHost partitions,
     PartitionTransfers transfers,
     FileCheck.Senders senders,
+    ImageAudit audit,
     ArchiveBackup archive,
     RecordCheck records,
     ClusterRoads roads,
@@ -62,7 +63,7 @@ record BackupSources(
         .map(BackupStoreMark::claim);
   }
 
-  /// A backup, if the newest is too old. One from the future shows that a clock has been wrong.
+  /// A backup, if the newest is too old, or spoilt. One from the future shows that a clock has been wrong.
   Optional<BackupJob> dueBackup(Duration interval) throws IOException {
     Optional<BackupIndex.Entry> newest = ownIndex().newest();
     boolean due =
@@ -72,7 +73,7 @@ record BackupSources(
                 : Duration.between(newest.get().summary().takenAt(), now())
                         .abs()
                         .compareTo(interval)
-                    >= 0)
+                    >= 0 || !audit.spoiltIn(newest.get()).isEmpty())
             && !records.isRestoring();
     return due ? Optional.of(new BackupJob.Take(false)) : Optional.empty();
   }
@@ -86,7 +87,7 @@ record BackupSources(
       throw new IOException("the catalog does not answer; see 'depot status'");
     }
     long seen = seenClaim().orElse(0L);
-    var backups = new StoredBackups(store, owner, this::formatLevel, senders);
+    var backups = new StoredBackups(store, owner, this::formatLevel, senders, audit);
     var _ = requireReached(seen, backups.index());
     return backups;
   }

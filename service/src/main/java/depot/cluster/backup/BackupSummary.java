@@ -2,7 +2,10 @@ package depot.cluster.backup;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 
 /// What is listed of a backup.
 ///
@@ -20,6 +23,16 @@ public record BackupSummary(
     long bytes,
     long sentBytes,
     @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<BackupDefects> defects) {
+  /// See [ImageAudit].
+  BackupSummary withSpoilt(Set<Integer> spoilt) {
+    if (spoilt.isEmpty()) {
+      return this;
+    }
+    var lacking = new TreeSet<>(spoilt);
+    defects.ifPresent(known -> lacking.addAll(known.lacksRemovalsIn()));
+    return with(new BackupDefects(true, List.copyOf(lacking)));
+  }
+
   BackupSummary with(BackupDefects found) {
     return new BackupSummary(
         id,

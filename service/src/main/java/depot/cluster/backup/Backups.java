@@ -83,6 +83,7 @@ public final class Backups implements AutoCloseable {
   private final Topology topology;
   private final Peers peers;
   private final Optional<ObjectStore> store;
+  private final Optional<ImageAudit> audit;
   private final Optional<BackupCoordinator> coordinator;
   private final Optional<BackupSchedule> schedule;
   private final PeriodicTask rounds;
@@ -104,6 +105,7 @@ public final class Backups implements AutoCloseable {
     this.topology = topology;
     this.peers = peers;
     store = settings.map(BackupSettings::store);
+    audit = store.map(ImageAudit::new);
     var transfers = new PartitionTransfers(identity, topology, peers, partitions, store);
     var senders = new RemoteFileCheck(topology, peers, store);
     Callable<Marks> uncompared;
@@ -118,6 +120,7 @@ public final class Backups implements AutoCloseable {
               partitions,
               transfers,
               senders,
+              audit.orElseThrow(),
               archive,
               records,
               roads,
@@ -130,6 +133,7 @@ public final class Backups implements AutoCloseable {
               List.of(
                   rollbacks,
                   new UnstoredRemovals(cluster),
+                  new StrayFiles(given.store(), cluster::ownIndex),
                   () -> cluster.dueBackup(given.interval())),
               jobs::runToEnd);
       coordinator = Optional.of(jobs);
@@ -233,7 +237,7 @@ public final class Backups implements AutoCloseable {
         new Listing(
             store.get().toString(),
             index.isWritableBy(identity),
-            index.backups().stream().map(BackupIndex.Entry::summary).toList(),
+            audit.orElseThrow().summariesOf(index),
             problem));
   }
 

@@ -59,7 +59,7 @@ record Claim(String name) {
   }
 
   /// 0 for an object that depot did not write.
-  private static long numberOf(String key) {
+  static long numberOf(String key) {
     Matcher parts = KEY.matcher(key);
     return parts.matches() ? Long.parseLong(parts.group(2)) : 0;
   }

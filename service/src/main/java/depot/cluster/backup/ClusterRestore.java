@@ -23,6 +23,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedSet;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -235,6 +236,12 @@ final class ClusterRestore {
     Optional<StoredFile> missing = contents.files().filter(file -> !file.isIn(sizes)).findFirst();
     if (missing.isPresent()) {
       throw missing.get().damaged(cluster.store());
+    }
+    SortedSet<Integer> spoilt = cluster.audit().spoiltIn(entry);
+    if (!spoilt.isEmpty()) {
+      throw new BackupRefusedException(
+          "backup %s is damaged: the files of partition %s do not add up, so nothing was restored. Use another backup, or take one with 'depot backups take'"
+              .formatted(backup.id(), spoilt.first()));
     }
   }
 

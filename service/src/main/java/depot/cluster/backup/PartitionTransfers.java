@@ -223,7 +223,7 @@ final class PartitionTransfers {
             request.pinned(),
             image ->
                 StoredPartition.of(
-                    image, identity, topology.self().id(), request.earlier(), store, uploader))
+                    image, identity, topology.self().id(), request.earlier(), uploader))
         .map(it -> topology.map().formatLevel() >= FormatLevels.RELEASE_0_4 ? it : it.belowLevel7())
         .map(TaskState::done)
         .orElseThrow(() -> new IOException(BEHIND));

@@ -78,6 +78,12 @@ final class RemovalPropagation {
     return outcomeInSameHistory(stored, onEmpty);
   }
 
+  /// Whether the present image is known to have every change of a stored one.
+  boolean canReplace(StoredPartition stored) throws IOException {
+    SortedMap<Integer, StoredPartition> past = stored.shards();
+    return descendsFrom(past) || files.tryRead(_ -> hasEveryChangeOf(past)).orElse(false);
+  }
+
   /// An erasure's receipt says whether it went on to the children. So receipts are appended only
   /// under the same seals, and only once the erasure has reached every shard.
   private Outcome outcomeInSameHistory(StoredPartition stored, OnEmptyRemovals onEmpty)

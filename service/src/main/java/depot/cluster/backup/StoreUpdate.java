@@ -44,12 +44,18 @@ final class StoreUpdate {
   }
 
   /// Adds a backup. The caller commits it.
-  BackupSummary take(boolean full, int kept, Instant takenAt) throws IOException {
+  ///
+  /// @param kept how many stay, unless it is a purge
+  BackupSummary take(BackupJob job, int kept, Instant takenAt) throws IOException {
     try {
-      BackupContents contents = storeCut(full, kept, takenAt);
+      BackupContents contents = storeCut(job.equals(new BackupJob.Take(true)), takenAt);
       task.report("reading the new files back");
-      return backups.add(contents, takenAt, cluster.topology().map().space().toString(), kept);
-    } catch (IOException failure) {
+      if (job instanceof BackupJob.Purge purge && !purge.acceptsRisk()) {
+        backups.requireNoOnlyCopyBeside(contents);
+      }
+      String space = cluster.topology().map().space().toString();
+      return backups.add(contents, takenAt, space, job instanceof BackupJob.Purge ? 1 : kept);
+    } catch (IOException | BackupRefusedException failure) {
       claim.abandon(store);
       throw failure;
     }
@@ -61,7 +67,7 @@ final class StoreUpdate {
     return today.minusDays(2).datesUntil(today.plusDays(2)).toList();
   }
 
-  private BackupContents storeCut(boolean full, int kept, Instant takenAt) throws IOException {
+  private BackupContents storeCut(boolean full, Instant takenAt) throws IOException {
     // The plans come first, so that none of them is ahead of the drops.
     ArchiveBackup.Listed archive = cluster.archive().list(nightsAround(takenAt));
     int count = cluster.partitionCount();
@@ -71,7 +77,7 @@ final class StoreUpdate {
     cluster.records().requireNoneBeyond(count);
 
     task.report("checking the stored files");
-    Optional<BackupContents> earlier = full ? Optional.empty() : backups.shareable(kept);
+    Optional<BackupContents> earlier = full ? Optional.empty() : backups.shareable();
     List<BackupContents.StoredPlan> plans = storePlans(archive.plans(), earlier);
     var images = new ConcurrentSkipListMap<Integer, StoredPartition>();
     Runnable counter = task.counter(count, "partitions");

@@ -26,14 +26,11 @@ import java.util.stream.Stream;
 /// The store's backups under one [Claim], and the rules by which they change. No change counts
 /// before [#commit].
 ///
-/// A backup, or one of its partitions, gives way to a newer one only once this job has read every
-/// file of the newer that it does not have itself. So if it could be restored, the newer one can. A
-/// damaged one stays until then, and so does a partition with batches that the cluster lacks:
-/// either may be their only copy.
+/// A new backup is listed only once this job has read every file of it. A stored partition gives
+/// way to a newer one only once this job has read every file of the newer that it does not have
+/// itself. So if it could be restored, the newer one can. A damaged one stays until then, and so
+/// does a partition with batches that the cluster lacks: either may be their only copy.
 final class StoredBackups {
-  /// Each backup scrubs one slice of the old files. It takes a week at the default interval.
-  private static final int MAX_SCRUB_SLICES = 28;
-
   /// @param contents empty if they cannot be read
   private record Backup(BackupIndex.Entry entry, Optional<BackupContents> contents) {
     BackupDefects defects() {
@@ -45,6 +42,13 @@ final class StoredBackups {
           new BackupIndex.Entry(entry.summary().with(defects), entry.contents()), contents);
     }
 
+    String whyItStays(int partition) {
+      return contents.isEmpty()
+          ? "backup %s is damaged".formatted(entry.summary().id())
+          : "backup %s has batches in partition %s that this cluster lacks"
+              .formatted(entry.summary().id(), partition);
+    }
+
     Stream<StoredFile> knownFiles() {
       return contents.stream()
           .flatMap(it -> Stream.concat(Stream.of(entry.contents()), it.files()));
@@ -54,6 +58,7 @@ final class StoredBackups {
   private final ObjectStore store;
   private final Claim claim;
   private final FileCheck files;
+  private final ImageAudit audit;
   private final BackupIndex index;
   private final IntSupplier formatLevel;
   private final Set<String> damagedKeys;
@@ -65,17 +70,21 @@ final class StoredBackups {
 
   /// @param owner the cluster whose store it must be
   /// @param formatLevel the cluster's, which may rise at any time
-  StoredBackups(ObjectStore store, String owner, IntSupplier formatLevel, FileCheck.Senders senders)
+  StoredBackups(ObjectStore store, String owner, IntSupplier formatLevel, FileCheck.Senders senders, ImageAudit audit)
       throws IOException {
     this.store = store;
     this.formatLevel = formatLevel;
+    this.audit = audit;
     // A stranger's claim would stop the owner's backup.
     var _ = Claim.readIndex(store).requireWritableBy(owner);
     claim = Claim.take(store);
     files = new FileCheck(store, claim, senders);
     index = Claim.readIndex(store).requireWritableBy(owner);
     for (BackupIndex.Entry entry : index.backups()) {
-      backups.add(new Backup(entry, files.tryRead(entry::read)));
+      // A spoilt partition counts as lacking removals, so the next image of it takes its place.
+      BackupSummary summary = entry.summary().withSpoilt(audit.spoiltIn(entry));
+      backups.add(
+          new Backup(new BackupIndex.Entry(summary, entry.contents()), files.tryRead(entry::read)));
       backups.getLast().contents().map(BackupContents::partitions).ifPresent(files::noteSenders);
     }
     damagedKeys = Set.copyOf(index.damagedFiles().orElse(List.of()));
@@ -90,25 +99,13 @@ final class StoredBackups {
     return index;
   }
 
-  /// The newest backup, less the files that prove damaged. It reads those that are suspect, those
-  /// that a backup which is about to go lacks, and a slice of the rest. So each file is read at
-  /// least once in the life of a backup.
-  Optional<BackupContents> shareable(int kept) throws IOException {
+  /// The newest backup, less the files that prove damaged. It reads them all.
+  Optional<BackupContents> shareable() throws IOException {
     if (newest().isEmpty()) {
       return Optional.empty();
     }
     BackupContents all = newest().get();
-    boolean small = all.files().mapToLong(StoredFile::bytes).sum() <= StoredFile.BLOCK_BYTES;
-    int slices = small ? 1 : Math.min(kept, MAX_SCRUB_SLICES);
-    List<Backup> leaving = backups.subList(0, Math.max(0, backups.size() + 1 - kept));
-    Predicate<StoredFile> doubted =
-        doubtedInPlaceOf(
-                Stream.concat(
-                        leaving.stream(),
-                        backups.stream().filter(it -> !it.defects().lacksRemovalsIn().isEmpty()))
-                    .toList())
-            .or(file -> Math.floorMod(file.key().hashCode() - index.lastId(), slices) == 0);
-    var _ = files.findDamaged(all.files().filter(doubted));
+    var _ = files.findDamaged(all.files());
     Predicate<StoredFile> sound = Predicate.not(files::hasFailed);
     return Optional.of(
         new BackupContents(
@@ -120,22 +117,22 @@ final class StoredBackups {
             all.partitionCounts()));
   }
 
-  /// The same for some of its partitions, which may replace those of any backup. It scrubs nothing.
+  /// The same for some of its partitions, which may replace those of any backup. It reads only
+  /// the files that are suspect, or that some backup lacks.
   Map<Integer, StoredPartition> shareable(List<Integer> partitions) throws IOException {
     var stored = new TreeMap<Integer, StoredPartition>();
     for (int partition : partitions) {
       newest().flatMap(it -> it.partition(partition)).ifPresent(it -> stored.put(partition, it));
     }
-    var _ = files.findDamaged(filesOf(stored).filter(doubtedInPlaceOf(backups)));
+    var _ = files.findDamaged(filesOf(stored).filter(doubted()));
     stored.replaceAll((_, image) -> image.withRunsWhile(Predicate.not(files::hasFailed)));
     return stored;
   }
 
-  /// The files that must be read before they are shared, if they may replace those of some backups.
-  private Predicate<StoredFile> doubtedInPlaceOf(List<Backup> replaced) throws IOException {
+  private Predicate<StoredFile> doubted() throws IOException {
     Map<String, Long> sizes = store.list(Claim.DATA);
     List<Set<StoredFile>> held =
-        replaced.stream().map(it -> it.knownFiles().collect(Collectors.toSet())).toList();
+        backups.stream().map(it -> it.knownFiles().collect(Collectors.toSet())).toList();
     Set<StoredFile> suspect =
         backups.stream().flatMap(it -> suspectsIn(it, sizes)).collect(Collectors.toSet());
     return file -> suspect.contains(file) || held.stream().anyMatch(it -> !it.contains(file));
@@ -158,28 +155,79 @@ final class StoredBackups {
     return backups.reversed().stream().flatMap(it -> it.contents().stream()).findFirst();
   }
 
-  /// Adds a backup once its new files have been read back. The oldest then go, and the others get
-  /// its removals.
+  /// Adds a backup once its files have been read back. The oldest then go. The others get its
+  /// removals, and are read too.
   BackupSummary add(BackupContents contents, Instant takenAt, String space, int kept)
       throws IOException {
     long sentBytes =
         contents.files().filter(file -> claim.wrote(file.key())).mapToLong(StoredFile::bytes).sum();
     BackupSummary summary = contents.summary(index.lastId() + 1, takenAt, space, sentBytes);
     files.noteSenders(contents.partitions());
-    requireSound(contents.files().filter(file -> claim.wrote(file.key())));
+    requireSound(contents.files());
     backups.add(write(summary, contents));
     backups.subList(0, Math.max(0, backups.size() - kept)).clear();
     storeRemovals(
         IntStream.range(0, summary.partitions())
             .boxed()
             .collect(Collectors.toMap(it -> it, contents.partitions()::get)));
+    var _ = files.findDamaged(backups.stream().flatMap(Backup::knownFiles));
     return summary;
+  }
+
+  /// For a purge, before it [adds][#add] a backup in place of all these.
+  ///
+  /// @throws BackupRefusedException if one may have batches that the new one lacks
+  void requireNoOnlyCopyBeside(BackupContents contents) throws IOException {
+    var lackedByBackup = new ConcurrentSkipListMap<Long, Integer>();
+    int partitions =
+        backups.stream().mapToInt(it -> it.entry().summary().partitions()).max().orElse(0);
+    InParallel.readEach(
+        IntStream.range(0, partitions).boxed().toList(),
+        partition -> {
+          for (long id : backupsAheadOf(partition, contents.partition(partition))) {
+            lackedByBackup.merge(id, partition, Math::min);
+          }
+        });
+    var reasons = new ArrayList<String>();
+    for (Backup backup : backups) {
+      Integer partition = lackedByBackup.get(backup.entry().summary().id());
+      if (partition != null || backup.contents().isEmpty()) {
+        reasons.add(backup.whyItStays(Objects.requireNonNullElse(partition, 0)));
+      }
+    }
+    if (!reasons.isEmpty()) {
+      throw new BackupRefusedException(
+          "%s, so it may be the only copy of some drops, and no backup was deleted. Send any lost batches again, or give them up with 'depot purge --accept-risk'"
+              .formatted(String.join(", and ", reasons)));
+    }
+  }
+
+  /// The ids of those that may have changes of a partition which its present image lacks.
+  ///
+  /// @param image empty if only backups have that partition
+  private List<Long> backupsAheadOf(int partition, Optional<StoredPartition> image)
+      throws IOException {
+    RemovalPropagation present =
+        image.isEmpty() ? null : new RemovalPropagation(store, files, image.get());
+    var ids = new ArrayList<Long>();
+    for (Backup backup : backups) {
+      Optional<StoredPartition> stored =
+          backup.contents().flatMap(it -> it.partition(partition)).filter(it -> it.allDrops() > 0);
+      if (stored.isPresent() && (present == null || !present.canReplace(stored.get()))) {
+        ids.add(backup.entry().summary().id());
+      }
+    }
+    return ids;
   }
 
   /// Gives every backup the removals of these images of the cluster's partitions.
   void storeRemovals(Map<Integer, StoredPartition> images) throws IOException {
     files.noteSenders(images.values());
     requireSound(filesOf(images).filter(file -> claim.wrote(file.key())));
+    if (!audit.spoiltAmong(List.copyOf(images.values())).isEmpty()) {
+      throw new IOException(
+          "a node of release 0.4.0 has sent a shard whose files do not add up; finish the upgrade, or run 'depot backups take --full'");
+    }
     var outcomes = new ConcurrentSkipListMap<Integer, List<Outcome>>();
     InParallel.readEach(
         List.copyOf(images.entrySet()),
@@ -279,15 +327,11 @@ final class StoredBackups {
                 backup.defects().lacksRemovalsIn().stream()
                     .filter(partitions)
                     .limit(1)
-                    .map(partition ->
-                        backup.contents().isEmpty()
-                            ? "backup %s is damaged".formatted(backup.entry().summary().id())
-                            : "backup %s has batches in partition %s that this cluster lacks"
-                                .formatted(backup.entry().summary().id(), partition)))
+                    .map(backup::whyItStays))
             .toList();
     if (!reasons.isEmpty()) {
       throw new BackupRefusedException(
-          "%s, so the removal is only in the others. Send any lost batches again, or give up the old backups with 'depot purge'. An erasure that came before such a batch has missed its drops: make it again afterwards, under a new --id"
+          "%s, so the removal is only in the others. Send any lost batches again, or give up the old backups with 'depot purge --accept-risk'. An erasure that came before such a batch has missed its drops: make it again afterwards, under a new --id"
               .formatted(String.join(", and ", reasons)));
     }
   }
@@ -334,7 +378,10 @@ final class StoredBackups {
   }
 
   private boolean isDamaged(Backup backup, Map<String, Long> sizes) throws IOException {
-    return backup.contents().isEmpty() || files.findDamaged(suspectsIn(backup, sizes)).isPresent();
+    return backup.contents().isEmpty()
+        || files.findDamaged(suspectsIn(backup, sizes)).isPresent()
+        || (!backup.defects().lacksRemovalsIn().isEmpty()
+            && !audit.spoiltIn(backup.entry()).isEmpty());
   }
 
   private Backup write(BackupSummary summary, BackupContents contents) throws IOException {

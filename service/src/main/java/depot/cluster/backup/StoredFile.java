@@ -60,10 +60,22 @@ record StoredFile(String key, long bytes, List<String> digests) {
         claim,
         offset -> {
           stillWanted.run();
-          return content
-              .asSlice(offset, Math.min(BLOCK_BYTES, content.byteSize() - offset))
-              .toArray(JAVA_BYTE);
+          return blockOf(content, offset);
         });
+  }
+
+  private static byte[] blockOf(MemorySegment content, long offset) {
+    return content
+        .asSlice(offset, Math.min(BLOCK_BYTES, content.byteSize() - offset))
+        .toArray(JAVA_BYTE);
+  }
+
+  /// Whether exactly these bytes were written to it. It does not read the store.
+  boolean holds(MemorySegment content) {
+    return bytes == content.byteSize()
+        && IntStream.range(0, digests.size())
+            .allMatch(block ->
+                digestOf(blockOf(content, (long) block * BLOCK_BYTES)).equals(digests.get(block)));
   }
 
   static StoredFile write(ObjectStore store, Claim claim, byte[] content) throws IOException {

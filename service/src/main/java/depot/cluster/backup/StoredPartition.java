@@ -13,7 +13,6 @@ import depot.store.PartitionImage;
 import depot.store.RunChanges;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -60,7 +59,7 @@ record StoredPartition(
 
   /// @param to its last version
   /// @param digest of that version
-  /// @param changes its [RunChanges#hashOf], so that no later backup reads it. From format level 7
+  /// @param changes a hash of its receipts. Only release 0.4.0 wrote it
   record Run(
       String name,
       long to,
@@ -68,8 +67,8 @@ record StoredPartition(
       boolean pendingRemoval,
       StoredFile file,
       @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Long> changes) {
-    Run with(Optional<Long> hash) {
-      return new Run(name, to, digest, pendingRemoval, file, hash);
+    Run withoutChanges() {
+      return new Run(name, to, digest, pendingRemoval, file, Optional.empty());
     }
   }
 
@@ -79,34 +78,33 @@ record StoredPartition(
     StoredFile write(MemorySegment content) throws IOException;
   }
 
-  /// Stores an image, but for the runs that it can share with an earlier one.
+  /// Stores an image, but for the runs whose very bytes an earlier one has.
+  ///
+  /// @throws IllegalStateException if it does not add up
   static StoredPartition of(
       PartitionImage image,
       String cluster,
       String node,
       Optional<StoredPartition> earlier,
-      ObjectStore store,
       Uploader uploader)
       throws IOException {
     var runs = new ArrayList<Run>();
-    if (earlier.isPresent() && earlier.get().cluster.equals(cluster)) {
-      runs.addAll(earlier.get().sharedWith(image, store));
-    }
-    long shared = runs.isEmpty() ? 0 : runs.getLast().to();
-    image.checkRunsAfter(shared);
+    var counts = new ArrayList<RunChanges.Count>();
     for (PartitionImage.Run run : image.runs()) {
-      if (run.to() > shared) {
-        runs.add(
-            new Run(
-                run.name(),
-                run.to(),
-                image.digestAt(run.to()),
-                run.pendingRemoval(),
-                uploader.write(run.bytes()),
-                Optional.of(changesIn(run))));
+      StoredFile file = earlier.flatMap(it -> it.fileOf(run)).orElse(null);
+      if (file == null) {
+        image.check(run);
+        file = uploader.write(run.bytes());
       }
+      long digest = image.digestAt(run.to());
+      runs.add(new Run(run.name(), run.to(), digest, run.pendingRemoval(), file, Optional.empty()));
+      counts.add(run.count());
     }
-    byte[] manifest = image.manifest(runs.stream().map(Run::name).toList());
+    byte[] manifest = image.manifest();
+    if (!new ImageManifest(manifest).addsUp(counts)) {
+      throw new IllegalStateException(
+          "the runs %s do not add up to %s drops".formatted(counts, image.drops()));
+    }
     return new StoredPartition(
         cluster,
         node,
@@ -132,47 +130,24 @@ record StoredPartition(
         drops,
         lastRemoval,
         manifest,
-        runs.stream().map(run -> run.with(Optional.empty())).toList(),
+        runs.stream().map(Run::withoutChanges).toList(),
         emptyRemovals,
         Optional.empty(),
         lineage,
         split);
   }
 
-  /// The most of its first runs that end where one of the image's does, in the same history.
-  private List<Run> sharedWith(PartitionImage image, ObjectStore store) throws IOException {
-    var shared = new ArrayList<>(runs.stream().takeWhile(run -> !run.pendingRemoval()).toList());
-    while (!shared.isEmpty()
-        && !image.hasRunEndingAt(shared.getLast().to(), shared.getLast().digest())) {
-      shared.removeLast();
-    }
-    for (int at = 0; at < shared.size(); at++) {
-      Run run = shared.get(at);
-      if (run.changes().isEmpty()) {
-        shared.set(
-            at,
-            run.with(Optional.of(RunChanges.hashOf(run.file().parts(store), run.file().bytes()))));
-      }
-    }
-    return shared.isEmpty() || haveSameChanges(shared, image) ? shared : List.of();
+  private Optional<StoredFile> fileOf(PartitionImage.Run run) {
+    return runs.stream()
+        .filter(it -> it.to() == run.to() && it.file().holds(run.bytes()))
+        .map(Run::file)
+        .findFirst();
   }
 
-  /// Lost changes that are sent again reach the same digest under other ids, or in another order.
-  private static boolean haveSameChanges(List<Run> stored, PartitionImage image)
-      throws IOException {
-    long difference = stored.stream().mapToLong(run -> run.changes().orElseThrow()).sum();
-    for (PartitionImage.Run run : image.runs()) {
-      if (run.to() <= stored.getLast().to()) {
-        difference -= changesIn(run);
-      }
-    }
-    return difference == 0;
-  }
-
-  private static long changesIn(PartitionImage.Run run) throws IOException {
-    return RunChanges.hashOf(
-        (at, length) -> run.bytes().asSlice(at, length).toArray(ValueLayout.JAVA_BYTE),
-        run.bytes().byteSize());
+  /// Whether its sender took a stored run for its own without comparing their bytes. See
+  /// [ImageAudit].
+  boolean wasSharedByVersions() {
+    return runs.stream().anyMatch(run -> run.changes().isPresent());
   }
 
   Marks.Mark markOf(ShardId shard) {

@@ -10,7 +10,6 @@ import depot.store.Digest;
 import depot.store.EntryRules;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -54,16 +53,36 @@ class BackupReadsTest {
   }
 
   @Test
-  void eachOldFileIsReadOnceInTheLifeOfABackup() throws IOException {
+  void eachBackupReadsEveryFileThatItShares() throws IOException {
     Set<String> runs = runsOf(1);
-    var all = new ArrayList<String>();
-    for (int backup = 0; backup < KEPT; backup++) {
+    for (int backup = 2; backup <= KEPT; backup++) {
       read.clear();
       cluster.take(KEPT);
-      read.stream().filter(runs::contains).forEach(all::add);
-    }
 
-    assertThat(all).containsExactlyInAnyOrderElementsOf(runs);
+      assertThat(read).containsAll(runs);
+      assertThat(runsOf(backup)).isEqualTo(runs);
+    }
+  }
+
+  @Test
+  void noNewBackupSharesARottenFileAndEveryOneThatHasItIsNamed() throws IOException {
+    cluster.take(KEPT);
+    runsOf(1).forEach(key -> cluster.objects.get(key).orElseThrow()[9] ^= 1);
+
+    cluster.take(KEPT);
+
+    assertThat(cluster.dropsOfBackup(3)).isEqualTo(cluster.drops());
+    assertThat(cluster.listed()).map(it -> it.defects().isPresent()).containsExactly(true, true, false);
+  }
+
+  @Test
+  void aRottenFileThatOnlyAnOlderBackupHasIsFound() throws IOException {
+    cluster.takeInFull();
+    cluster.objects.get(runsOf(1).iterator().next()).orElseThrow()[9] ^= 1;
+
+    cluster.take(KEPT);
+
+    assertThat(cluster.listed()).map(it -> it.defects().isPresent()).containsExactly(true, false, false);
   }
 
   @Test

@@ -41,7 +41,8 @@ class BackupScheduleTest {
     var store = new MemoryStore();
     var former =
         new BackupSources(
-            "c", network.topologyOf("n0"), null, store, null, null, null, null, null, null, null);
+            "c", network.topologyOf("n0"), null, store, null,
+            null, null, null, null, null, null, null);
     network.removed.add("n0");
 
     assertThatThrownBy(() -> former.claimStore("c")).hasMessageContaining("no longer a member");

@@ -28,6 +28,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /// A cluster's partitions in this process, with the steps of its backup jobs.
@@ -39,6 +40,7 @@ final class LocalPartitions implements AutoCloseable {
   final List<PartitionStore> partitions = new ArrayList<>();
   int formatLevel = FormatLevels.RELEASE_0_3;
   FileCheck.Senders senders = FileCheck.Senders.NONE;
+  UnaryOperator<StoredPartition> onUpload = image -> image;
   private final Map<StoredPartition, List<Double>> dropsByImage = new HashMap<>();
   private final Path directory;
   private String identity = "first";
@@ -60,8 +62,21 @@ final class LocalPartitions implements AutoCloseable {
   }
 
   BackupSummary take(int kept) throws IOException {
+    return take(kept, false, false);
+  }
+
+  void takeInFull() throws IOException {
+    take(Integer.MAX_VALUE, true, false);
+  }
+
+  /// @throws BackupRefusedException if a backup may be the only copy of a batch
+  void purge() throws IOException {
+    take(1, false, true);
+  }
+
+  private BackupSummary take(int kept, boolean full, boolean keepsOnlyCopies) throws IOException {
     StoredBackups backups = claim();
-    Optional<BackupContents> earlier = backups.shareable(kept);
+    Optional<BackupContents> earlier = full ? Optional.empty() : backups.shareable();
     var contents =
         new BackupContents(
             formatLevel,
@@ -72,6 +87,9 @@ final class LocalPartitions implements AutoCloseable {
             new ArchiveBackup.Ids(0, 0, Map.of(), Optional.empty()),
             List.of(),
             Optional.empty());
+    if (keepsOnlyCopies) {
+      backups.requireNoOnlyCopyBeside(contents);
+    }
     BackupSummary taken = backups.add(contents, Instant.EPOCH, "euclidean:2", kept);
     backups.commit(identity, Optional.empty());
     return taken;
@@ -148,11 +166,11 @@ final class LocalPartitions implements AutoCloseable {
     }
   }
 
-  private StoredBackups claim() throws IOException {
-    return new StoredBackups(objects, identity, () -> formatLevel, senders);
+  StoredBackups claim() throws IOException {
+    return new StoredBackups(objects, identity, () -> formatLevel, senders, new ImageAudit(objects));
   }
 
-  private SortedMap<Integer, StoredPartition> upload(
+  SortedMap<Integer, StoredPartition> upload(
       StoredBackups backups, IntFunction<Optional<StoredPartition>> earlier) throws IOException {
     var images = new TreeMap<Integer, StoredPartition>();
     for (int partition = 0; partition < partitions.size(); partition++) {
@@ -164,10 +182,10 @@ final class LocalPartitions implements AutoCloseable {
                 identity,
                 "node",
                 earlier.apply(partition),
-                objects,
                 content -> StoredFile.write(objects, backups.claim(), content, () -> {})));
       }
     }
+    images.replaceAll((_, image) -> onUpload.apply(image));
     return images;
   }
 

@@ -161,6 +161,41 @@ class StoredBackupsTest {
   }
 
   @Test
+  void aPurgeKeepsTheOnlyCopyOfABatchUntilThatIsSentAgain() throws IOException {
+    cluster.restore(1);
+    assertThatThrownBy(cluster::purge).hasMessageContaining("backup 2 has batches in partition 0");
+    assertThat(cluster.dropsOfBackup(2)).containsExactly(1.0, 2.0, 3.0);
+
+    save(0, 4);
+    assertThatThrownBy(cluster::purge).hasMessageContaining("--accept-risk");
+    save(0, 3);
+    cluster.purge();
+    assertThat(cluster.listed()).map(BackupSummary::drops).containsExactly(4L);
+  }
+
+  @Test
+  void aPurgeKeepsABackupWithAPartitionThatTheClusterLacks() throws IOException {
+    cluster.add();
+    cluster.add();
+    save(3, 4);
+    cluster.take(8);
+    cluster.restore(2);
+
+    assertThatThrownBy(cluster::purge).hasMessageContaining("backup 3 has batches in partition 3");
+  }
+
+  @Test
+  void aPurgeKeepsABackupThatItCannotExamine() throws IOException {
+    store.readMisses = (cluster.entry(1).contents().key() + ".0")::equals;
+    assertThatThrownBy(cluster::purge).hasMessageContaining("backup 1 is damaged");
+
+    store.readMisses = _ -> false;
+    store.get(lastBlockOf(1)).orElseThrow()[9] ^= 1;
+    cluster.purge();
+    assertThat(cluster.dropsOfBackup(3)).containsExactly(1.0, 2.0, 3.0);
+  }
+
+  @Test
   void anErasureIsNotConfirmedWhileOnlyABackupHasAPartition() throws IOException {
     cluster.add();
     save(2, 4);

@@ -22,6 +22,7 @@ import depot.store.RefusedException;
 import depot.store.SnapshotHandle;
 import depot.store.StoreSettings;
 import java.io.IOException;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -91,25 +92,30 @@ class StoredPartitionTest {
   }
 
   @Test
-  void onlyNewVersionsAreSentEvenIfTheOldOnesHaveBeenMergedSince() throws IOException {
+  void onlyFilesWithNewBytesAreSent() throws IOException {
     try (PartitionStore store = open(empty())) {
       for (int batch = 0; batch < 50; batch++) {
         store.save(part(batch), Optional.empty(), drops(50, 0));
       }
       StoredPartition first = store(store, Optional.empty());
       long all = sentBytes;
-      assertThat(store.compact(() -> Long.MAX_VALUE, () -> {})).isTrue();
       store.save(part(50), Optional.empty(), drops(5, 0));
       assertThat(store(store, Optional.of(first)).runs()).hasSize(51).containsAll(first.runs());
       assertThat(sentBytes - all).isLessThan(all / 10);
 
       objects.delete(first.runs().get(7).file().key() + ".0");
-      assertThat(
-              store(
-                      store,
-                      Optional.of(first.withRunsWhile(file -> file.isIn(objects.list(Claim.DATA)))))
-                  .runs())
-          .doesNotContainAnyElementsOf(first.runs());
+      StoredPartition sound = first.withRunsWhile(file -> file.isIn(objects.list(Claim.DATA)));
+      assertThat(store(store, Optional.of(sound)).runs()).doesNotContain(first.runs().get(7));
+
+      assertThat(store.compact(() -> Long.MAX_VALUE, () -> {})).isTrue();
+      StoredPartition merged = store(store, Optional.of(first));
+      try (PartitionImage image = store.image()) {
+        assertThat(image.runs()).hasSameSizeAs(merged.runs()).hasSizeLessThan(51);
+        for (int at = 0; at < merged.runs().size(); at++) {
+          assertThat(merged.runs().get(at).file().read(objects))
+              .isEqualTo(image.runs().get(at).bytes().toArray(ValueLayout.JAVA_BYTE));
+        }
+      }
     }
   }
 
@@ -168,7 +174,6 @@ class StoredPartitionTest {
           "cluster",
           "node",
           earlier,
-          objects,
           content -> {
             sentBytes += content.byteSize();
             return StoredFile.write(objects, claim, content, () -> {});

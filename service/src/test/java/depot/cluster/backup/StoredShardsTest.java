@@ -200,7 +200,7 @@ class StoredShardsTest {
 
   private StoredBackups claim() throws IOException {
     return new StoredBackups(
-        objects, identity, () -> FormatLevels.RELEASE_0_4, FileCheck.Senders.NONE);
+        objects, identity, () -> FormatLevels.RELEASE_0_4, FileCheck.Senders.NONE, new ImageAudit(objects));
   }
 
   private StoredPartition upload(StoredBackups backups) throws IOException {
@@ -214,7 +214,6 @@ class StoredShardsTest {
                 identity,
                 "node",
                 Optional.empty(),
-                objects,
                 content -> StoredFile.write(objects, backups.claim(), content, () -> {})));
       }
     }

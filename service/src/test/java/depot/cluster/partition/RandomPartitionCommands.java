@@ -108,7 +108,7 @@ final class RandomPartitionCommands {
       runs.forEach(run -> files.put(run.name(), run.bytes().toArray(ValueLayout.JAVA_BYTE)));
       files.put(
           PartitionImage.MANIFEST,
-          image.manifest(runs.stream().map(PartitionImage.Run::name).toList()));
+          image.manifest());
     }
     var entries = new ArrayList<>(List.of(opening(RESTORE, 1, true)));
     files.forEach((name, bytes) -> {
