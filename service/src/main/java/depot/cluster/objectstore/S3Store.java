@@ -1,11 +1,14 @@
 package depot.cluster.objectstore;
 
+import depot.runtime.Threads;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -36,6 +39,7 @@ import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.Md5Utils;
 import software.amazon.awssdk.utils.StringUtils;
@@ -49,6 +53,7 @@ public final class S3Store implements ObjectStore {
   private record Version(String key, String id) {}
 
   private final URI url;
+  private final Duration timeout;
   private final String bucket;
   private final String prefix;
   private final S3Client client;
@@ -62,6 +67,15 @@ public final class S3Store implements ObjectStore {
   /// @param keyFile has `ACCESS_KEY:SECRET_KEY`. It is read for each request, so the key can
   ///   change. Without one, the SDK looks for its usual credentials
   public S3Store(URI url, String region, @Nullable Path keyFile) {
+    this(url, region, keyFile, UrlConnectionHttpClient.builder(), CALL_TIMEOUT);
+  }
+
+  S3Store(
+      URI url,
+      String region,
+      @Nullable Path keyFile,
+      UrlConnectionHttpClient.Builder http,
+      Duration timeout) {
     Matcher path = PATH.matcher(String.valueOf(url.getRawPath()));
     if (url.getHost() == null
         || url.getUserInfo() != null
@@ -72,6 +86,7 @@ public final class S3Store implements ObjectStore {
           "the backup store's URL must be like https://HOST/BUCKET/PREFIX, with no key and no query, and only letters, digits, '.', '_' and '-' in its path");
     }
     this.url = url;
+    this.timeout = timeout;
     this.bucket = path.group(1);
     this.prefix = (path.group(2) + "/").substring(1);
     this.client =
@@ -86,11 +101,10 @@ public final class S3Store implements ObjectStore {
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .httpClientBuilder(
-                UrlConnectionHttpClient.builder()
-                    .proxyConfiguration(proxy -> proxy.useEnvironmentVariablesValues(false)))
+                http.proxyConfiguration(proxy -> proxy.useEnvironmentVariablesValues(false)))
             .overrideConfiguration(it ->
                 it.defaultProfileFile(ProfileFile.aggregator().build())
-                    .apiCallTimeout(CALL_TIMEOUT))
+                    .apiCallTimeout(timeout))
             .build();
   }
 
@@ -116,10 +130,22 @@ public final class S3Store implements ObjectStore {
     }
   }
 
+  /// Over TLS, the SDK's timer cannot close a connection while a write to it is blocked. Its
+  /// interrupt does, but only on a virtual thread.
   @Override
   public void put(String key, byte[] bytes) throws IOException {
-    var _ =
-        call(() ->
+    try {
+      var _ =
+          Threads.awaitAtMost(timeout.multipliedBy(2), IOException.class, () -> send(key, bytes))
+              .orElseThrow(() -> new IOException("the backup store %s does not answer".formatted(url)));
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted");
+    }
+  }
+
+  private PutObjectResponse send(String key, byte[] bytes) throws IOException {
+    return call(() ->
             client.putObject(
                 it -> it.bucket(bucket).key(prefix + key).contentMD5(Md5Utils.md5AsBase64(bytes)),
                 RequestBody.fromContentProvider(
