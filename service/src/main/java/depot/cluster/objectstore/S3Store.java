@@ -21,10 +21,7 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
@@ -44,8 +41,8 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.Md5Utils;
 import software.amazon.awssdk.utils.StringUtils;
 
-/// Objects under a prefix of a bucket. The client is given its endpoint and region, and an empty
-/// profile. With a key file it looks nothing up and calls no other host.
+/// Objects under a prefix of a bucket. The client is given its endpoint, region and key, and an
+/// empty profile, so it looks nothing up and calls no other host.
 public final class S3Store implements ObjectStore {
   private static final Pattern PATH =
       Pattern.compile("/([a-z0-9][a-z0-9.-]{2,62})((?:/\\w[\\w.-]*)*)/?");
@@ -64,18 +61,13 @@ public final class S3Store implements ObjectStore {
   /// Sends nothing.
   ///
   /// @param url `https://HOST/BUCKET/PREFIX`
-  /// @param keyFile has `ACCESS_KEY:SECRET_KEY`. It is read for each request, so the key can
-  ///   change. Without one, the SDK looks for its usual credentials
-  public S3Store(URI url, String region, @Nullable Path keyFile) {
+  /// @param keyFile has `ACCESS_KEY:SECRET_KEY`. It is read for each request, so the key can change
+  public S3Store(URI url, String region, Path keyFile) {
     this(url, region, keyFile, UrlConnectionHttpClient.builder(), CALL_TIMEOUT);
   }
 
   S3Store(
-      URI url,
-      String region,
-      @Nullable Path keyFile,
-      UrlConnectionHttpClient.Builder http,
-      Duration timeout) {
+      URI url, String region, Path keyFile, UrlConnectionHttpClient.Builder http, Duration timeout) {
     Matcher path = PATH.matcher(String.valueOf(url.getRawPath()));
     if (url.getHost() == null
         || url.getUserInfo() != null
@@ -85,6 +77,7 @@ public final class S3Store implements ObjectStore {
       throw new IllegalArgumentException(
           "the backup store's URL must be like https://HOST/BUCKET/PREFIX, with no key and no query, and only letters, digits, '.', '_' and '-' in its path");
     }
+    var _ = readKey(keyFile);
     this.url = url;
     this.timeout = timeout;
     this.bucket = path.group(1);
@@ -93,7 +86,7 @@ public final class S3Store implements ObjectStore {
         S3Client.builder()
             .endpointOverride(URI.create(url.getScheme() + "://" + url.getAuthority()))
             .region(Region.of(region))
-            .credentialsProvider(credentials(keyFile))
+            .credentialsProvider(() -> readKey(keyFile))
             .defaultsMode(DefaultsMode.STANDARD)
             .forcePathStyle(true)
             // Many compatible servers know neither chunked bodies nor the newer checksums.
@@ -106,14 +99,6 @@ public final class S3Store implements ObjectStore {
                 it.defaultProfileFile(ProfileFile.aggregator().build())
                     .apiCallTimeout(timeout))
             .build();
-  }
-
-  private static AwsCredentialsProvider credentials(@Nullable Path keyFile) {
-    if (keyFile == null) {
-      return DefaultCredentialsProvider.builder().build();
-    }
-    var _ = readKey(keyFile);
-    return () -> readKey(keyFile);
   }
 
   private static AwsBasicCredentials readKey(Path file) {
