@@ -91,8 +91,9 @@ public record Comparison(PartitionRecords.Snapshot records, Coverage compared, M
     if (!lost.list().isEmpty()) {
       Mark example =
           lost.list().stream()
-              .filter(it -> it.version() > 0)
+              .filter(it -> it.equals(Mark.ofAbandonedRestore(it.partition())))
               .findFirst()
+              .or(() -> lost.list().stream().filter(it -> it.version() > 0).findFirst())
               .orElse(lost.list().getFirst());
       causes.add(
           new MissingPartitions(

@@ -207,7 +207,10 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
               .formatted(abandonment.restoredDrops()));
     }
     skipIds();
-    var losses = new Marks(unfinished.stream().map(Mark::ofAbandonedRestore).toList());
+    // No further plan can be restored now. Accepting the loss skips past those that have been.
+    Marks losses =
+        new Marks(unfinished.stream().map(Mark::ofAbandonedRestore).toList())
+            .plus(records.versionsInPlans(unfinished));
     var _ = records.submit(RecordCommand.AcceptLoss.adding(losses), Timing.CLIENT_COMMIT);
     var _ =
         records.submit(

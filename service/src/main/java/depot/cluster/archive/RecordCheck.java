@@ -398,6 +398,28 @@ public final class RecordCheck implements CompleteCuts {
     return new Marks(List.copyOf(lost));
   }
 
+  /// The newest versions of some partitions in the listed plans. A restored plan leaves no mark.
+  ///
+  /// @throws ArchiveUnavailableException if one cannot be read, and is not lost for good
+  Marks versionsInPlans(Set<Integer> partitions) throws ArchiveUnavailableException {
+    Marks versions = Marks.NONE;
+    for (PlanListing plan : archive.listAll(Timing.CLIENT_COMMIT)) {
+      try {
+        Coverage covered = archive.readWithoutRows(plan, Timing.CLIENT_COMMIT).coverage();
+        versions =
+            versions.plus(Marks.of(covered).restrictedTo(partitions).outside(versions.shards()));
+        if (plan.header().isWholePlan()) {
+          break;
+        }
+      } catch (ArchiveUnavailableException e) {
+        if (!archive.isLost(plan)) {
+          throw e;
+        }
+      }
+    }
+    return new Marks(versions.list().stream().filter(it -> it.version() > 0).toList());
+  }
+
   private Marks versionsOf(PlanListing plan) {
     try {
       return Marks.of(archive.readWithoutRows(plan, Timeouts.CALL).coverage());

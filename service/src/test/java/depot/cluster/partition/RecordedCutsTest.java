@@ -9,9 +9,11 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
 import depot.cluster.FakeNetwork;
+import depot.cluster.archive.ArchiveBackup;
 import depot.cluster.archive.FakeCatalog;
 import depot.cluster.archive.LostErasureIds;
 import depot.cluster.archive.PlanArchive;
+import depot.cluster.archive.PlanListing;
 import depot.cluster.archive.RecordAdministration;
 import depot.cluster.archive.RecordCheck;
 import depot.cluster.archive.Requester;
@@ -627,6 +629,37 @@ class RecordedCutsTest {
     assertThat(administration().beginRestore(List.of(0, 1))).isFalse();
     assertThat(administration().finishRestore(0)).isFalse();
     assertThat(missing()).isEmpty();
+  }
+
+  @Test
+  void noVersionOfARestoredPlanIsUsedAgainAfterAnAbandonment() throws Exception {
+    ArchiveBackup.Entry entry;
+    byte[] body;
+    var lost = new RecordedCutsTest();
+    lost.root = Files.createDirectory(root.resolve("lost"));
+    lost.start();
+    try {
+      for (int batch = 1; batch <= 5; batch++) {
+        lost.save(1, batch);
+      }
+      lost.plan(UNSEARCHED);
+      ArchiveBackup backup = lost.archives.getFirst().backup();
+      PlanListing plan = backup.list(List.of()).plans().getFirst();
+      entry =
+          new ArchiveBackup.Entry(
+              plan.id(), plan.publishedAt(), plan.header().request(), plan.header().body());
+      body = backup.body(plan).orElseThrow();
+    } finally {
+      lost.stop();
+    }
+    administration().markRestoring(List.of(0, 1));
+    archives.getFirst().backup().restore(entry, body);
+
+    abandonRestore(0);
+    acceptLosses(0, 1);
+    save(1, 9);
+
+    assertThat(plan(UNSEARCHED).coverage().versionOf(1)).isGreaterThan(5);
   }
 
   @Test
