@@ -352,14 +352,19 @@ public final class PartitionClient {
   /// and no half of an erasure. [Renew][#renew(Coverage.Entry)] those that wait to be read.
   ///
   /// @param onUnchecked as for [#exportCurrent(int, Consumer, Runnable)]
-  public List<Coverage.Entry> shardCut(int partition, Runnable onUnchecked) throws IOException {
+  /// @param onUnfinishedErasure if the cut is unchecked, it may have half of one after all. This
+  ///   then gets the id of its receipt in shard 0, which a backup must leave out
+  public List<Coverage.Entry> shardCut(
+      int partition, Runnable onUnchecked, Consumer<String> onUnfinishedErasure)
+      throws IOException {
     HttpResponse<byte[]> reply =
         connection.send(
             ApiRequest.get("/v1/partitions/%s/shards".formatted(partition))
                 .withHeader("Prefer", RESCUE));
     reply.headers().firstValue(UNCHECKED_HEADER).ifPresent(_ -> onUnchecked.run());
-    return ClusterConnection.json(reply, "shards")
-        .path("shards")
+    JsonNode cut = ClusterConnection.json(reply, "shards");
+    cut.optional("unfinishedErasure").map(JsonNode::asString).ifPresent(onUnfinishedErasure);
+    return cut.path("shards")
         .valueStream()
         .map(it ->
             new Coverage.Entry(

@@ -39,10 +39,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -84,7 +86,13 @@ public final class BackupCommand implements Callable<Integer> {
   private record Copy(
       BackupManifest.Part part, BackupRows layout, boolean partial, boolean unchecked) {}
 
-  private record Export(List<Coverage.Entry> shards, BackupRows layout, boolean unchecked) {}
+  /// @param unfinishedErasures the ids of receipts that shard 0's file leaves out. Sent again after
+  ///   a restore, such an erasure is new there, and so goes on to the shards that lack it
+  private record Export(
+      List<Coverage.Entry> shards,
+      BackupRows layout,
+      boolean unchecked,
+      Set<String> unfinishedErasures) {}
 
   /// The files have a column of weights or dates only if one needs it, which only its pages show.
   private static final class UnexpectedColumn extends RuntimeException {}
@@ -267,7 +275,8 @@ public final class BackupCommand implements Callable<Integer> {
           copyPages(
               after -> loads.receipts(shard.shard(), shard.version(), after),
               receipts,
-              ErasureHistory.MARK);
+              ErasureHistory.MARK,
+              shard.shard().isRoot() ? export.unfinishedErasures() : Set.of());
       String erasures = erased ? copyErasures(loads, shard) : null;
       partial |= erased && erasures == null;
       shards.add(
@@ -326,9 +335,12 @@ public final class BackupCommand implements Callable<Integer> {
         return new Export(
             List.of(new Coverage.Entry(partition, version.getAsLong(), drops.sum())),
             layout,
-            unchecked.get());
+            unchecked.get(),
+            Set.of());
       }
-      List<Coverage.Entry> cut = client.shardCut(partition, () -> unchecked.set(true));
+      var unfinished = new HashSet<String>();
+      List<Coverage.Entry> cut =
+          client.shardCut(partition, () -> unchecked.set(true), unfinished::add);
       var waiting = new ConcurrentLinkedDeque<>(cut);
       waiting.removeIf(shard -> shard.drops() == 0);
       try (var _ =
@@ -350,7 +362,7 @@ public final class BackupCommand implements Callable<Integer> {
           }
         }
       }
-      return new Export(cut, layout, unchecked.get());
+      return new Export(cut, layout, unchecked.get(), unfinished);
     }
   }
 
@@ -372,7 +384,8 @@ public final class BackupCommand implements Callable<Integer> {
     if (copyPages(
         after -> client.erasures(shard.shard(), shard.version(), after),
         file,
-        ErasureHistory.END)) {
+        ErasureHistory.END,
+        Set.of())) {
       return BackupManifest.sha256(file);
     }
     Files.delete(file);
@@ -384,13 +397,20 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   /// Says whether one of the records has an id.
-  private static boolean copyPages(Pages pages, Path file, Digest id) throws IOException {
+  private static boolean copyPages(Pages pages, Path file, Digest id, Set<String> leftOut)
+      throws IOException {
     boolean found = false;
     try (OutputStream out = new OutputFile(file)) {
       byte[] page = pages.after("");
       while (page.length > 0) {
-        out.write(page);
         List<BackupReceipt> records = BackupReceipt.decode(ByteBuffer.wrap(page));
+        out.write(
+            leftOut.isEmpty()
+                ? page
+                : BackupReceipt.encode(
+                    records.stream()
+                        .filter(it -> !leftOut.contains(it.batch().id().toString()))
+                        .toList()));
         found |= records.stream().anyMatch(it -> it.batch().id().equals(id));
         page = pages.after(records.getLast().batch().id().toString());
       }

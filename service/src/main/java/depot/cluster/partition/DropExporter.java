@@ -22,6 +22,7 @@ import depot.search.Deadline;
 import depot.shard.ShardTree;
 import depot.store.BackupReceipt;
 import depot.store.Digest;
+import depot.store.ErasureScope;
 import depot.store.LoadQuery;
 import depot.store.PartitionStore;
 import java.lang.foreign.MemorySegment;
@@ -72,6 +73,8 @@ public final class DropExporter {
           "partition.read-unconfirmed",
           LeaderForwarder.SUBMIT.request(),
           LeaderForwarder.SUBMIT.reply());
+  private static final RpcMethod<Integer, ErasureState> READ_ERASURE_STATE =
+      RpcMethod.of("partition.erasure-state", Integer.class, ErasureState.class);
   private static final RpcMethod<SkipRequest, SkipReply> SKIP =
       RpcMethod.of("partition.skip", SkipRequest.class, SkipReply.class);
 
@@ -88,6 +91,12 @@ public final class DropExporter {
     /// No replica has answered at all, or one has not in all the time that a read may wait.
     record Silent() implements Outcome {}
   }
+
+  /// What one replica of shard 0 has applied.
+  ///
+  /// @param version -1 if it does not run
+  /// @param unfinished the receipt's id of an erasure that may not have reached every leaf
+  public record ErasureState(long version, Optional<Digest> unfinished) {}
 
   record PageRequest(
       @JsonProperty("partition") ShardId shard,
@@ -136,6 +145,7 @@ public final class DropExporter {
     peers.serve(READ_SEALED, (it, _) -> serveSealed(it));
     peers.serve(READ_DIGEST, (request, _) -> serveDigest(request));
     peers.serve(READ_UNCONFIRMED, (command, _) -> serveUnconfirmed(command));
+    peers.serve(READ_ERASURE_STATE, (partition, _) -> serveErasureState(partition));
     peers.serve(SKIP, (request, _) -> serveSkip(request));
   }
 
@@ -213,6 +223,22 @@ public final class DropExporter {
         .filter(it -> it.kind() == PartitionReply.Kind.DONE)
         .max(Comparator.comparingLong(PartitionReply::version))
         .filter(_ -> 2 * replies.size() > replicas.size());
+  }
+
+  /// By the replica that is furthest on, and with no leader. Empty if none answers.
+  ///
+  /// @param version the first replica that has reached it, and has no unfinished erasure, will do
+  public Optional<ErasureState> erasureState(int partition, long version) {
+    return ask(
+            replicasOf(ShardId.root(partition)),
+            READ_ERASURE_STATE,
+            partition,
+            it -> it.version() >= version && it.unfinished().isEmpty())
+        .stream()
+        .filter(it -> it.version() >= 0)
+        .max(
+            Comparator.comparingLong(ErasureState::version)
+                .thenComparing(it -> it.unfinished().isEmpty()));
   }
 
   /// A page of the encoded [BackupReceipt]s of the batches up to a version; empty if no replica can
@@ -361,6 +387,21 @@ public final class DropExporter {
             ? host.find(shard).flatMap(here -> here.readUnconfirmed(query))
             : Optional.empty();
     return reply.orElse(PartitionReply.of(PartitionReply.Kind.UNKNOWN, ""));
+  }
+
+  /// The version is read first, so an erasure up to it that is not named has ended.
+  private ErasureState serveErasureState(int partition) {
+    return host.find(ShardId.root(partition))
+        .flatMap(here -> here.machine().store())
+        .map(store ->
+            new ErasureState(
+                store.version(),
+                store
+                    .removals()
+                    .unfinishedWalks()
+                    .erasure()
+                    .map(it -> ErasureScope.keyOf(it.id(), it.polygons()).id())))
+        .orElse(new ErasureState(-1, Optional.empty()));
   }
 
   private SkipReply serveSkip(SkipRequest request) {

@@ -25,9 +25,9 @@ import depot.store.LoadQuery;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -297,15 +297,20 @@ public final class ExportRoutes {
     return cut.coverage().disjointUnion(new Coverage(unlisted));
   }
 
-  /// A backup in files must have an erasure in all its shards or in none: a restored receipt passes
-  /// no repeat on to the children.
+  /// A backup in files must have an erasure in all its shards or in none: a restored receipt in
+  /// shard 0 passes no repeat on to the children. A rescue may find one that cannot be finished.
+  /// The reply then names that receipt, for the backup to leave out.
   private HttpReply shardCut(HttpCall call) throws InterruptedException {
     call.requireOnlyParameters();
     int partition = partitions.partition(call);
     var unchecked = new AtomicBoolean();
     var pinned = new AtomicReference<>(Coverage.NONE);
+    long rootVersion = 0;
     try {
-      for (int attempt = 0; attempt < MAX_CUTS; attempt++) {
+      for (int attempt = 1; attempt <= MAX_CUTS; attempt++) {
+        // Before the pins, since the erasure may end after some of them.
+        Optional<DropExporter.ErasureState> erasure =
+            rescues(call) ? exporter.erasureState(partition, rootVersion) : Optional.empty();
         Overlap overlap =
             leaders
                 .walks()
@@ -314,17 +319,18 @@ public final class ExportRoutes {
                     Timing.CLIENT_READ,
                     () -> pinned.set(pinWhole(call, partition, unchecked)));
         Coverage cut = Objects.requireNonNull(pinned.get());
-        if (cut.entries().size() == 1
-            || overlap == Overlap.NONE
-            || (overlap == Overlap.UNKNOWN && unchecked.get())) {
-          HttpReply reply =
-              HttpReply.json(
-                  200,
-                  Map.of(
-                      "partition",
-                      partition,
-                      "shards",
-                      cut.entries().stream().map(ShardVersion::new).toList()));
+        rootVersion = cut.versionOf(ShardId.root(partition));
+        boolean whole = cut.entries().size() == 1 || overlap == Overlap.NONE;
+        boolean known = erasure.isEmpty() || erasure.get().version() >= rootVersion;
+        if (whole || (overlap == Overlap.UNKNOWN && unchecked.get() && known)) {
+          var body = new TreeMap<String, Object>();
+          body.put("partition", partition);
+          body.put("shards", cut.entries().stream().map(ShardVersion::new).toList());
+          erasure
+              .filter(_ -> !whole)
+              .flatMap(DropExporter.ErasureState::unfinished)
+              .ifPresent(id -> body.put("unfinishedErasure", id.toString()));
+          HttpReply reply = HttpReply.json(200, body);
           return unchecked.get()
               ? reply.withHeader(PartitionClient.UNCHECKED_HEADER, "true")
               : reply;

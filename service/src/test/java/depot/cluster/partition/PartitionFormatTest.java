@@ -25,5 +25,6 @@ class PartitionFormatTest {
     FormatSamples.checkCodec("read statuses", DropExporter.ReadStatus[].class);
     FormatSamples.checkCodec("digest request", DropExporter.DigestRequest.class);
     FormatSamples.checkCodec("digest reply", DropExporter.DigestReply.class);
+    FormatSamples.checkCodec("erasure state", DropExporter.ErasureState.class);
   }
 }

@@ -51,6 +51,7 @@ class PartitionRestoresTest {
 
   @TempDir private Path directory;
   private FakeShards old;
+  private Set<Digest> leftOut = Set.of();
   private final Map<Integer, PartitionImage> images = new TreeMap<>();
   private final List<ImageBuilder> builders = new ArrayList<>();
 
@@ -191,6 +192,28 @@ class PartitionRestoresTest {
   }
 
   @Test
+  void anErasureThatARescueCannotFinishIsNamedAndItsRepeatCompletesIt() throws Exception {
+    old.stop(1);
+    old.stop(2);
+    assertThat(old.eraseRow("e", 0, false, BRIEFLY).kind()).isNotEqualTo(Kind.DONE);
+    old.stop(0);
+    DropExporter exporter = old.host.exporter();
+    DropExporter.ErasureState state = exporter.erasureState(0, 0).orElseThrow();
+    assertThat(state.version()).isEqualTo(old.store(0).version());
+    leftOut = Set.of(state.unfinished().orElseThrow());
+
+    try (FakeShards fresh = begin()) {
+      rebuildImagesAsFromFiles(old, Set.of(0));
+      done(restore(fresh));
+      done(fresh.eraseRow("e", 0, false, TIMEOUT));
+      assertThat(fresh.drops()).isEqualTo(BATCHES * (BATCH_ROWS - 1L));
+    }
+    IntStream.of(0, 1, 2).forEach(old::start);
+    done(old.eraseRow("e", 0, false, TIMEOUT));
+    assertThat(exporter.erasureState(0, 0).orElseThrow().unfinished()).isEmpty();
+  }
+
+  @Test
   void aWholeErasureInFilesIsNotPassedToShardsThatOpenedAfterIt() throws Exception {
     try (var source = new FakeShards(directory.resolve("source"));
         FakeShards fresh = begin()) {
@@ -251,7 +274,10 @@ class PartitionRestoresTest {
       if (drops > 0) {
         builder.addDrops(Drops.of(Points.of(Space.EUCLIDEAN_2, rows)));
       }
-      builder.addReceipts(store.receipts(store.version(), Optional.empty()).orElseThrow());
+      builder.addReceipts(
+          store.receipts(store.version(), Optional.empty()).orElseThrow().stream()
+              .filter(it -> !leftOut.contains(it.batch().id()))
+              .toList());
       long lineage = Objects.requireNonNull(lineages.get(shard));
       PartitionImage image =
           builder.finish(lineage, Optional.ofNullable(TREE.splitByParent().get(shard)));

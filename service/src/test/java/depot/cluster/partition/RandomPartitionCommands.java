@@ -106,9 +106,7 @@ final class RandomPartitionCommands {
     try (PartitionImage image = source.image()) {
       List<PartitionImage.Run> runs = image.runs();
       runs.forEach(run -> files.put(run.name(), run.bytes().toArray(ValueLayout.JAVA_BYTE)));
-      files.put(
-          PartitionImage.MANIFEST,
-          image.manifest());
+      files.put(PartitionImage.MANIFEST, image.manifest());
     }
     var entries = new ArrayList<>(List.of(opening(RESTORE, 1, true)));
     files.forEach((name, bytes) -> {
