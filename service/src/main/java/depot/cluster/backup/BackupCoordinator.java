@@ -122,8 +122,7 @@ final class BackupCoordinator {
         && index.resultOf(request.keyIn(cluster.identity())).isEmpty();
   }
 
-  private TaskState take(
-      Backups.Request request, boolean forClient, PolledTasks.Task task)
+  private TaskState take(Backups.Request request, boolean forClient, PolledTasks.Task task)
       throws IOException {
     Instant now = cluster.now().truncatedTo(ChronoUnit.SECONDS);
     String key = request.keyIn(cluster.identity());

@@ -21,7 +21,8 @@ public sealed interface BackupJob {
   /// @param risk true if it also deletes one that may be the only copy of some batches
   @JsonTypeName("purge")
   record Purge(
-      @JsonProperty("acceptRisk") @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<Boolean> risk)
+      @JsonProperty("acceptRisk") @JsonInclude(JsonInclude.Include.NON_ABSENT)
+          Optional<Boolean> risk)
       implements BackupJob {
     public static Purge of(boolean acceptRisk) {
       return new Purge(Optional.of(acceptRisk).filter(it -> it));

@@ -63,7 +63,8 @@ record BackupSources(
         .map(BackupStoreMark::claim);
   }
 
-  /// A backup, if the newest is too old, or spoilt. One from the future shows that a clock has been wrong.
+  /// A backup, if the newest is too old, or spoilt. One from the future shows that a clock has been
+  /// wrong.
   Optional<BackupJob> dueBackup(Duration interval) throws IOException {
     Optional<BackupIndex.Entry> newest = ownIndex().newest();
     boolean due =
@@ -71,9 +72,10 @@ record BackupSources(
             && (newest.isEmpty()
                 ? records.hasAnyVersion()
                 : Duration.between(newest.get().summary().takenAt(), now())
-                        .abs()
-                        .compareTo(interval)
-                    >= 0 || !audit.spoiltIn(newest.get()).isEmpty())
+                            .abs()
+                            .compareTo(interval)
+                        >= 0
+                    || !audit.spoiltIn(newest.get()).isEmpty())
             && !records.isRestoring();
     return due ? Optional.of(new BackupJob.Take(false)) : Optional.empty();
   }

@@ -70,7 +70,12 @@ final class StoredBackups {
 
   /// @param owner the cluster whose store it must be
   /// @param formatLevel the cluster's, which may rise at any time
-  StoredBackups(ObjectStore store, String owner, IntSupplier formatLevel, FileCheck.Senders senders, ImageAudit audit)
+  StoredBackups(
+      ObjectStore store,
+      String owner,
+      IntSupplier formatLevel,
+      FileCheck.Senders senders,
+      ImageAudit audit)
       throws IOException {
     this.store = store;
     this.formatLevel = formatLevel;
@@ -117,8 +122,8 @@ final class StoredBackups {
             all.partitionCounts()));
   }
 
-  /// The same for some of its partitions, which may replace those of any backup. It reads only
-  /// the files that are suspect, or that some backup lacks.
+  /// The same for some of its partitions, which may replace those of any backup. It reads only the
+  /// files that are suspect, or that some backup lacks.
   Map<Integer, StoredPartition> shareable(List<Integer> partitions) throws IOException {
     var stored = new TreeMap<Integer, StoredPartition>();
     for (int partition : partitions) {

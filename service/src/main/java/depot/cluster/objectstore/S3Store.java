@@ -67,7 +67,11 @@ public final class S3Store implements ObjectStore {
   }
 
   S3Store(
-      URI url, String region, Path keyFile, UrlConnectionHttpClient.Builder http, Duration timeout) {
+      URI url,
+      String region,
+      Path keyFile,
+      UrlConnectionHttpClient.Builder http,
+      Duration timeout) {
     Matcher path = PATH.matcher(String.valueOf(url.getRawPath()));
     if (url.getHost() == null
         || url.getUserInfo() != null
@@ -96,8 +100,7 @@ public final class S3Store implements ObjectStore {
             .httpClientBuilder(
                 http.proxyConfiguration(proxy -> proxy.useEnvironmentVariablesValues(false)))
             .overrideConfiguration(it ->
-                it.defaultProfileFile(ProfileFile.aggregator().build())
-                    .apiCallTimeout(timeout))
+                it.defaultProfileFile(ProfileFile.aggregator().build()).apiCallTimeout(timeout))
             .build();
   }
 
@@ -122,7 +125,8 @@ public final class S3Store implements ObjectStore {
     try {
       var _ =
           Threads.awaitAtMost(timeout.multipliedBy(2), IOException.class, () -> send(key, bytes))
-              .orElseThrow(() -> new IOException("the backup store %s does not answer".formatted(url)));
+              .orElseThrow(
+                  () -> new IOException("the backup store %s does not answer".formatted(url)));
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted");
@@ -131,12 +135,10 @@ public final class S3Store implements ObjectStore {
 
   private PutObjectResponse send(String key, byte[] bytes) throws IOException {
     return call(() ->
-            client.putObject(
-                it -> it.bucket(bucket).key(prefix + key).contentMD5(Md5Utils.md5AsBase64(bytes)),
-                RequestBody.fromContentProvider(
-                    () -> new ByteArrayInputStream(bytes),
-                    bytes.length,
-                    "application/octet-stream")));
+        client.putObject(
+            it -> it.bucket(bucket).key(prefix + key).contentMD5(Md5Utils.md5AsBase64(bytes)),
+            RequestBody.fromContentProvider(
+                () -> new ByteArrayInputStream(bytes), bytes.length, "application/octet-stream")));
   }
 
   @Override

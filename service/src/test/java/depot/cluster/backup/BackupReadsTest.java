@@ -72,7 +72,9 @@ class BackupReadsTest {
     cluster.take(KEPT);
 
     assertThat(cluster.dropsOfBackup(3)).isEqualTo(cluster.drops());
-    assertThat(cluster.listed()).map(it -> it.defects().isPresent()).containsExactly(true, true, false);
+    assertThat(cluster.listed())
+        .map(it -> it.defects().isPresent())
+        .containsExactly(true, true, false);
   }
 
   @Test
@@ -82,7 +84,9 @@ class BackupReadsTest {
 
     cluster.take(KEPT);
 
-    assertThat(cluster.listed()).map(it -> it.defects().isPresent()).containsExactly(true, false, false);
+    assertThat(cluster.listed())
+        .map(it -> it.defects().isPresent())
+        .containsExactly(true, false, false);
   }
 
   @Test

@@ -41,8 +41,18 @@ class BackupScheduleTest {
     var store = new MemoryStore();
     var former =
         new BackupSources(
-            "c", network.topologyOf("n0"), null, store, null,
-            null, null, null, null, null, null, null);
+            "c",
+            network.topologyOf("n0"),
+            null,
+            store,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null);
     network.removed.add("n0");
 
     assertThatThrownBy(() -> former.claimStore("c")).hasMessageContaining("no longer a member");

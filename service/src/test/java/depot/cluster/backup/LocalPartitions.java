@@ -167,7 +167,8 @@ final class LocalPartitions implements AutoCloseable {
   }
 
   StoredBackups claim() throws IOException {
-    return new StoredBackups(objects, identity, () -> formatLevel, senders, new ImageAudit(objects));
+    return new StoredBackups(
+        objects, identity, () -> formatLevel, senders, new ImageAudit(objects));
   }
 
   SortedMap<Integer, StoredPartition> upload(

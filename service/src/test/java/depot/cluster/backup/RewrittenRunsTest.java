@@ -129,7 +129,8 @@ class RewrittenRunsTest {
     StoredPartition before = stored(1);
     remove(false);
     StoredBackups backups = cluster.claim();
-    StoredPartition pending = cluster.upload(backups, _ -> Optional.empty()).firstEntry().getValue();
+    StoredPartition pending =
+        cluster.upload(backups, _ -> Optional.empty()).firstEntry().getValue();
     rewriteOldestRun();
     StoredPartition rewritten =
         cluster.upload(backups, _ -> Optional.empty()).firstEntry().getValue();

@@ -200,7 +200,11 @@ class StoredShardsTest {
 
   private StoredBackups claim() throws IOException {
     return new StoredBackups(
-        objects, identity, () -> FormatLevels.RELEASE_0_4, FileCheck.Senders.NONE, new ImageAudit(objects));
+        objects,
+        identity,
+        () -> FormatLevels.RELEASE_0_4,
+        FileCheck.Senders.NONE,
+        new ImageAudit(objects));
   }
 
   private StoredPartition upload(StoredBackups backups) throws IOException {
