@@ -279,6 +279,9 @@ class PartitionRestoresTest {
               .filter(it -> !leftOut.contains(it.batch().id()))
               .toList());
       long lineage = Objects.requireNonNull(lineages.get(shard));
+      if (TREE.isSplit(shard)) {
+        builder.noteChildren();
+      }
       PartitionImage image =
           builder.finish(lineage, Optional.ofNullable(TREE.splitByParent().get(shard)));
       images.put(shard, image);

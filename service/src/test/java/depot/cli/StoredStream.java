@@ -1,0 +1,70 @@
+package depot.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import depot.client.ClusterConnection;
+import depot.client.PartitionClient;
+import depot.cluster.TestCluster;
+import depot.cluster.catalog.FormatLevels;
+import depot.geometry.Points;
+import depot.geometry.Space;
+import depot.plan.Coverage;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+
+/// The stream that the samples of [StoredSamplesIT] have from level 7 on. Its partition split while
+/// it ran, and row r has the offset 2r.
+final class StoredStream {
+  private static final int PARTITION = 1;
+  private static final int SHARDS = 7;
+  private static final int STORED_ROWS = 600;
+
+  private record Batch(String id, int fromRow, int toRow) {}
+
+  /// As the sender of release 0.4.0 made them.
+  private static final List<Batch> BATCHES =
+      List.of(
+          new Batch("stream:orders:0:0:0", 0, 100),
+          new Batch("stream:orders:0:1:2177", 100, 250),
+          new Batch("stream:orders:500:0:0", 250, 300),
+          new Batch("stream:orders:500:1:2609", 300, 500),
+          new Batch("stream:orders:1000:0:0", 500, STORED_ROWS));
+
+  private StoredStream() {}
+
+  static int rowsAt(int level) {
+    return level >= FormatLevels.RELEASE_0_4 ? STORED_ROWS : 0;
+  }
+
+  /// Each of its batches must be known, so that no shard changes when they are sent again.
+  static void assertGoesOn(TestCluster cluster, int level) throws IOException {
+    if (rowsAt(level) == 0) {
+      return;
+    }
+    try (ClusterConnection connection = cluster.connect()) {
+      var client = new PartitionClient(connection);
+      List<Long> before = dropsByShard(client);
+      assertThat(before).hasSize(SHARDS);
+
+      for (Batch batch : BATCHES) {
+        var _ = client.save(PARTITION, batch.id(), places(batch.fromRow(), batch.toRow()));
+      }
+      assertThat(dropsByShard(client)).isEqualTo(before);
+    }
+  }
+
+  private static Points places(int fromRow, int toRow) {
+    return Points.of(
+        Space.GEO,
+        IntStream.range(fromRow, toRow)
+            .boxed()
+            .flatMapToDouble(row -> DoubleStream.of(30 + row / 1024.0, -90))
+            .toArray());
+  }
+
+  private static List<Long> dropsByShard(PartitionClient client) throws IOException {
+    return client.shardCut(PARTITION, () -> {}).stream().map(Coverage.Entry::drops).toList();
+  }
+}
