@@ -173,9 +173,19 @@ class DisclosuresIT {
         replies.add(open(1, id, 1, "ab".repeat(32)));
         replies.add(node.send("ingest", "POST", "/v1/partitions/0/loads/" + id + "/close", ""));
       }
-      assertThat(json(node.get(holder, "/v1/loads?partition=1&after=1:0")).findValuesAsString("id"))
-          .as("after a cursor that could bisect the ids")
-          .containsExactly("monday");
+      for (String cursor : List.of("0", "8", "cd", "g")) {
+        assertThat(
+                json(node.get(holder, "/v1/loads?partition=1&after=1:" + cursor))
+                    .findValuesAsString("id"))
+            .as("after a cursor that could bisect the ids")
+            .isEqualTo(listed);
+      }
+      // RM4.
+      replies.add(open(0, listed.getLast(), 1, "ab".repeat(32)));
+      assertThat(replies.getLast().statusCode()).isEqualTo(409);
+      assertThat(open(1, "monday", 1, "ab".repeat(32)).body())
+          .contains("other rows")
+          .doesNotContain("~");
     }
     String overlapping =
         "{\"rows\": 1, \"sha256\": \"%s\", \"period\": \"2026-01-01..2026-01-02\"}"

@@ -9,9 +9,13 @@ import depot.server.http.Permission;
 import depot.store.LoadQuery;
 import depot.store.RestoreId;
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -29,6 +33,8 @@ record LoadPrivacy(Optional<Aliases> aliases, boolean sendsRows) {
 
   private static final Pattern HASH = Pattern.compile("\\b([0-9a-f]{32}){1,2}\\b");
 
+  private static final Pattern SHA_256 = Pattern.compile("SHA-256 [0-9a-f]{64}");
+
   static LoadPrivacy of(HttpCall call) {
     return new LoadPrivacy(call.aliases(), call.has(Permission.INGEST));
   }
@@ -38,32 +44,69 @@ record LoadPrivacy(Optional<Aliases> aliases, boolean sendsRows) {
     return textOf(given).filter(LoadManifest::isHash).orElse(given);
   }
 
-  /// The query to put to a partition.
-  LoadQuery resolved(LoadQuery given) {
-    String afterId = textOf(given.afterId()).orElse(given.afterId());
-    return new LoadQuery(given.state(), idOf(given.id()), given.sha256(), afterId);
+  boolean isAlias(String given) {
+    return textOf(given).isPresent();
   }
 
   /// What to give as the cursor after a load.
   String cursorAfter(Load last) {
-    return aliasOf(last.id());
+    return shownId(last.asOpenLoad());
   }
 
-  /// One page of the list. Where a hidden id sorts among known ones would give it away, a bit at a
-  /// time. So those come last in their partition, and not after a cursor that the caller made up.
+  /// One page of a partition's loads. Where a hidden id sorts among known ones would give it away,
+  /// a bit at a time, and so would the end of a page. So those come last, in the order of their
+  /// aliases, and a cursor is never more than what the caller has been shown.
   ///
   /// @param given as the caller gave it
-  /// @param cursorPartition the one for which its cursor holds
-  List<Load> shown(List<Load> loads, LoadQuery given, int cursorPartition) {
+  /// @param pages the partition's own, in the order of ids
+  List<Load> page(LoadQuery given, Function<LoadQuery, List<Load>> pages) {
+    if (aliases.isEmpty()) {
+      return pages.apply(given);
+    }
+    Function<String, List<Load>> after =
+        id -> pages.apply(new LoadQuery(given.state(), idOf(given.id()), given.sha256(), id));
+    boolean amongHidden = isAlias(given.afterId());
+    var page = new ArrayList<Load>();
+    var hidden = new TreeMap<String, Load>();
+    Predicate<Load> visit =
+        load -> {
+          if (hidesId(load.asOpenLoad())) {
+            hidden.put(aliasOf(load.id()), load);
+          } else if (!amongHidden && load.id().compareTo(given.afterId()) > 0) {
+            page.add(load);
+          }
+          return page.size() < LoadQuery.MAX_LOADS_PER_PAGE;
+        };
+    String cursor = amongHidden ? "" : given.afterId();
+    if (visitAll(after, cursor, visit) && !cursor.isEmpty()) {
+      // The hidden ones before the cursor.
+      var _ = visitAll(after, "", load -> load.id().compareTo(cursor) <= 0 && visit.test(load));
+    }
+    hidden.tailMap(amongHidden ? given.afterId() : "", false).values().stream()
+        .limit(LoadQuery.MAX_LOADS_PER_PAGE - page.size())
+        .forEach(page::add);
+    return page;
+  }
+
+  /// Returns false once a visit has.
+  private static boolean visitAll(
+      Function<String, List<Load>> after, String cursor, Predicate<Load> visit) {
+    for (List<Load> page = after.apply(cursor); ; page = after.apply(page.getLast().id())) {
+      if (!page.stream().allMatch(visit)) {
+        return false;
+      } else if (page.size() < LoadQuery.MAX_LOADS_PER_PAGE) {
+        return true;
+      }
+    }
+  }
+
+  /// @param given as the caller gave it
+  List<Load> shown(List<Load> loads, LoadQuery given) {
     boolean statesHash = HASH.matcher(given.id()).find();
-    boolean ownCursor = !given.afterId().isEmpty() && textOf(given.afterId()).isEmpty();
     return loads.stream()
         .filter(_ -> sendsRows || aliases.isEmpty() || given.sha256().isEmpty())
         .filter(load -> sendsRows || !(statesHash && isGuessable(load.asOpenLoad())))
-        .filter(load ->
-            !(ownCursor && load.partition() == cursorPartition && hidesId(load.asOpenLoad())))
         .map(load -> shown(load, given.id(), !given.sha256().isEmpty()))
-        .sorted(Comparator.comparing(Load::asOpenLoad, order()))
         .toList();
   }
 
@@ -122,9 +165,13 @@ record LoadPrivacy(Optional<Aliases> aliases, boolean sendsRows) {
     return shown.toByteArray();
   }
 
-  /// Why a load was not opened or closed, which may name another load or its hash.
+  /// Why a load was not opened or closed, which may name another load or its hash. Only ids have
+  /// aliases.
   String shownRefusal(String reason, String givenId) {
-    return HASH.matcher(reason)
+    if (aliases.isEmpty()) {
+      return reason;
+    }
+    return HASH.matcher(SHA_256.matcher(reason).replaceAll("another SHA-256"))
         .replaceAll(hash -> hash.group().equals(givenId) ? givenId : aliasOf(hash.group()));
   }
 

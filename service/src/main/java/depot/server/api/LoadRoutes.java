@@ -80,7 +80,11 @@ public final class LoadRoutes {
     int partition = batches.partition(call);
     call.requireOnlyParameters();
     JsonNode opening = parse(() -> json(call, MAX_MANIFEST_BYTES));
-    LoadManifest manifest = parse(() -> LoadJson.readOpening(idOrAliased(call), opening));
+    if (LoadPrivacy.of(call).isAlias(id(call))) {
+      throw new ProblemException(
+          409, "an alias can list or close its load, but opens none; give the load's own id");
+    }
+    LoadManifest manifest = parse(() -> LoadJson.readOpening(id(call), opening));
     requireRoom(partition, manifest.id(), parse(() -> LoadJson.readThousandths(opening)));
     if (manifest.restore()) {
       throw new ProblemException(400, "a restore is no load to open; run 'depot restore'");
@@ -187,8 +191,7 @@ public final class LoadRoutes {
     String afterId = cursor.length > 1 ? cursor[1] : "";
     LoadPrivacy privacy = LoadPrivacy.of(call);
     LoadQuery given = query(call, afterId);
-    LoadQuery firstQuery = privacy.resolved(given);
-    LoadQuery laterQuery = privacy.resolved(query(call, ""));
+    LoadQuery laterQuery = query(call, "");
     if (only.isEmpty()) {
       topology.refreshPartitions();
     }
@@ -199,7 +202,9 @@ public final class LoadRoutes {
             end,
             // A client tells a full page by the records that it can see.
             partition ->
-                page(call, partition, partition == first ? firstQuery : laterQuery).stream()
+                privacy
+                    .page(partition == first ? given : laterQuery, it -> page(call, partition, it))
+                    .stream()
                     .map(Load::withoutFingerprints)
                     .toList());
     HttpReply reply =
@@ -207,7 +212,7 @@ public final class LoadRoutes {
             200,
             Map.of(
                 "loads",
-                privacy.shown(page.loads(), given, first).stream().map(LoadJson::write).toList()));
+                privacy.shown(page.loads(), given).stream().map(LoadJson::write).toList()));
     return page.more() ? reply.withHeader("Link", linkAfter(call, page.loads().getLast())) : reply;
   }
 
