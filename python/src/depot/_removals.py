@@ -6,6 +6,7 @@ import dataclasses
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
+from urllib.parse import urlencode
 
 from depot._errors import DepotError
 from depot._http import CONDITIONAL, Connection
@@ -15,7 +16,9 @@ _TIMEOUT_SECONDS = 30.0
 _TOLERANCE_PERCENT = 1
 _NEW_ID_PREFIX_CHARS = 8
 _GUARDED_LEVEL = 7
+_LEVEL_WITH_LIMITS = 8
 _MAX_UNCONFIRMED_DROPS = 1_000
+_MAX_UNCONFIRMED_PERCENT = 1
 
 
 @dataclasses.dataclass(frozen=True)
@@ -31,15 +34,19 @@ class Removal:
         counts: list[dict[str, Any]] = []
         answers: list[dict[str, Any]] = []
         # A node of release 0.3.0 names no level, and neither asks for a count nor takes one.
-        guarded = self.connection.json("GET", "/v1/partitions").get("formatLevel", 0) >= _GUARDED_LEVEL
+        level = self.connection.json("GET", "/v1/partitions").get("formatLevel", 0)
+        takes_limits = level >= _LEVEL_WITH_LIMITS
+        # With any limit, a partition counts only itself, and says what it holds.
+        counting = {"dryRun": "true", "atMost": 0} if takes_limits else {"dryRun": "true"}
         with ThreadPoolExecutor(_PARTITIONS_AT_ONCE) as pool:
             while len(counts) < (partitions := self._partitions()):
-                counts += pool.map(self._count, range(len(counts), partitions))
+                counts += pool.map(lambda it: self._send(it, counting), range(len(counts), partitions))
                 if not dry_run:
-                    if not guarded:
+                    if level < _GUARDED_LEVEL:
                         self._require_harmless(counts)
                     _require_confirmed(counts, expect)
-                    answers += pool.map(self._remove, counts[len(answers):])
+                    conditions = _conditions(counts, expect, takes_limits)
+                    answers += pool.map(self._send, range(len(answers), partitions), conditions[len(answers):])
         return counts if dry_run else answers
 
     def _require_harmless(self, counts: list[dict[str, Any]]) -> None:
@@ -57,14 +64,8 @@ class Removal:
         # An expiry also goes to those that are being added.
         return int(shape["partitions"] if self.body else shape.get("planned", shape["partitions"]))
 
-    def _count(self, partition: int) -> dict[str, Any]:
-        return self._send(partition, "?dryRun=true")
-
-    def _remove(self, count: dict[str, Any]) -> dict[str, Any]:
-        return self._send(count["partition"], f"?expect={count['removed']}" if count.get("needsExpect") else "")
-
-    def _send(self, partition: int, query: str) -> dict[str, Any]:
-        path = f"/v1/partitions/{partition}/{self.path}{query}"
+    def _send(self, partition: int, query: dict[str, Any]) -> dict[str, Any]:
+        path = f"/v1/partitions/{partition}/{self.path}" + (f"?{urlencode(query)}" if query else "")
         members = {"partition": partition, "removed": int}
         answer, headers = self.connection.json_and_headers("PUT", path, self.body, CONDITIONAL, _TIMEOUT_SECONDS, members)
         return {**answer, "remaining": int(headers.get("Depot-Remaining", 0))}
@@ -74,14 +75,31 @@ def total(answers: list[dict[str, Any]]) -> int:
     return sum(it["removed"] + it.get("removedBefore", 0) for it in answers)
 
 
+def _unconfirmed_limit(counts: list[dict[str, Any]]) -> int:
+    held = sum(it.get("held", 0) + it.get("removedBefore", 0) for it in counts)
+    return max(_MAX_UNCONFIRMED_DROPS, held * _MAX_UNCONFIRMED_PERCENT // 100)
+
+
+def _conditions(counts: list[dict[str, Any]], expect: int | None, takes_limits: bool) -> list[dict[str, int]]:
+    """Each partition may exceed its count by a share, in proportion, of what the total may still grow by."""
+    limit = max(_unconfirmed_limit(counts), int(expect or 0) * 100 // (100 - _TOLERANCE_PERCENT))
+    room, shares = max(0, limit - total(counts)), total(counts) + len(counts)
+    conditions = []
+    for count in counts:
+        drops = total([count])
+        condition = {"expect": drops} if count.get("needsExpect") else {}
+        conditions.append({**condition, "atMost": drops + room * (drops + 1) // shares} if takes_limits else condition)
+    return conditions
+
+
 def _require_confirmed(counts: list[dict[str, Any]], expect: int | None) -> None:
     drops = total(counts)
     if expect is None:
-        refused = any(it.get("needsExpect") for it in counts)
+        refused = any(it.get("needsExpect") for it in counts) or drops > _unconfirmed_limit(counts)
     else:
         refused = abs(drops - expect) > drops * _TOLERANCE_PERCENT // 100
     if refused and any(it["removed"] for it in counts):
-        doubt = "and over 1% of some partition" if expect is None else f"not {expect:,}"
+        doubt = "which is over 1% of some partition or of all" if expect is None else f"not {expect:,}"
         detail = f"this would take {drops:,} drops, {doubt}. Check it with dry_run=True, and then give that total as expect="
         raise DepotError(detail, 409, {"detail": detail})
 

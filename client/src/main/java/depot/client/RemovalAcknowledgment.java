@@ -9,6 +9,7 @@ package depot.client;
 /// @param removedBefore for a dry run, what the same erasure or expiry has taken already
 /// @param needsExpect for a dry run, whether the removal is refused unless its count is given
 /// @param shard whose version it is: that of a retracted batch, or else 0
+/// @param held for a dry run [with a limit][RemovalClient#atMost], all the drops of the partition
 public record RemovalAcknowledgment(
     int partition,
     long version,
@@ -16,11 +17,12 @@ public record RemovalAcknowledgment(
     long remaining,
     long removedBefore,
     boolean needsExpect,
-    int shard) {
+    int shard,
+    long held) {
   /// It is no member of the body, which is the same for every repeat.
   public static final String REMAINING_HEADER = "Depot-Remaining";
 
   public RemovalAcknowledgment(int partition, long version, long removed) {
-    this(partition, version, removed, 0, 0, false, 0);
+    this(partition, version, removed, 0, 0, false, 0, 0);
   }
 }

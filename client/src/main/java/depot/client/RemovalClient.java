@@ -13,6 +13,8 @@ import java.net.http.HttpResponse;
 import java.time.YearMonth;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.StringJoiner;
 import tools.jackson.databind.JsonNode;
 
 /// Takes drops back, with an administrator's token. Every call is safe to repeat, and then gets the
@@ -20,24 +22,46 @@ import tools.jackson.databind.JsonNode;
 ///
 /// @param dryRun changes nothing, and only counts the drops that would go
 /// @param expected see [#expecting]
+/// @param limit see [#atMost]
 public record RemovalClient(
-    ClusterConnection connection, boolean dryRun, Optional<ExpectedDrops> expected) {
-  /// An erasure or an expiry needs no count while it takes no more than this of each partition.
+    ClusterConnection connection,
+    boolean dryRun,
+    Optional<ExpectedDrops> expected,
+    OptionalLong limit) {
+  /// See [#unconfirmedLimit].
   public static final long MAX_UNCONFIRMED_DROPS = 1_000;
+
+  public static final long MAX_UNCONFIRMED_PERCENT = 1;
+
+  /// The format level from which every node takes [#atMost].
+  private static final int LEVEL_WITH_LIMITS = 8;
 
   /// Why no month expires by hand unless [#isGuarded].
   public static final String EXPIRY_AWAITS_UPGRADE =
       "until every node has release 0.4.0, an expiry by hand would also take its drops from the existing backups; nothing was changed. Finish the upgrade first";
 
   public RemovalClient(ClusterConnection connection, boolean dryRun) {
-    this(connection, dryRun, Optional.empty());
+    this(connection, dryRun, Optional.empty(), OptionalLong.empty());
+  }
+
+  /// The most that an erasure or an expiry may take, without its count, of a partition or of a
+  /// cluster that holds some drops.
+  public static long unconfirmedLimit(long held) {
+    return Math.max(MAX_UNCONFIRMED_DROPS, held * MAX_UNCONFIRMED_PERCENT / 100);
   }
 
   /// A client whose erasure or expiry is made only if it takes this many drops of its partition, to
-  /// within 1%. Without that, one that takes over 1,000 drops, and over 1% of them, gets status
-  /// 409.
+  /// within 1%. Without that, one that takes over 1,000 drops, and over 1% of them, of that
+  /// partition or of all, gets status 409.
   public RemovalClient expecting(long drops) {
-    return new RemovalClient(connection, dryRun, Optional.of(new ExpectedDrops(drops)));
+    return new RemovalClient(connection, dryRun, Optional.of(new ExpectedDrops(drops)), limit);
+  }
+
+  /// For a caller that has counted every partition and judged their total, which the cluster then
+  /// does not: a client whose erasure or expiry takes no more than this of its partition. One that
+  /// is large there still needs [#expecting]. The cluster must [take limits][#takesLimits].
+  public RemovalClient atMost(long drops) {
+    return new RemovalClient(connection, dryRun, expected, OptionalLong.of(drops));
   }
 
   /// Takes back a batch, less the drops of it that an erasure took first.
@@ -64,7 +88,7 @@ public record RemovalClient(
   }
 
   /// The same for a batch of a load, which need not have been saved. The load takes no more
-  /// batches.
+  /// batches. A retraction that was closed is resumed.
   public RemovalAcknowledgment retract(Load load, int index, Points drops) throws IOException {
     return retract(load, index, Drops.of(drops));
   }
@@ -90,8 +114,16 @@ public record RemovalClient(
   /// Whether every node guards large removals, and keeps an expiry from the backups. A node of
   /// release 0.3.0 does neither, and names no level.
   public boolean isGuarded() throws IOException {
-    return connection.getJson("/v1/partitions").path("formatLevel").asInt(0)
-        >= FormatLevel.RELEASE_0_4;
+    return formatLevel() >= FormatLevel.RELEASE_0_4;
+  }
+
+  /// Whether every node has release 0.5.0.
+  public boolean takesLimits() throws IOException {
+    return formatLevel() >= LEVEL_WITH_LIMITS;
+  }
+
+  private int formatLevel() throws IOException {
+    return connection.getJson("/v1/partitions").path("formatLevel").asInt(0);
   }
 
   /// Removes a partition's drops that are dated before a month. It refuses any such from then on.
@@ -106,7 +138,13 @@ public record RemovalClient(
 
   private RemovalAcknowledgment send(
       int partition, String method, String path, String type, byte[] body) throws IOException {
-    String query = dryRun ? "?dryRun=true" : expected.map(it -> "?expect=" + it.drops()).orElse("");
+    var query = new StringJoiner("&", "?", "").setEmptyValue("");
+    if (dryRun) {
+      query.add("dryRun=true");
+    } else {
+      expected.ifPresent(it -> query.add("expect=" + it.drops()));
+    }
+    limit.ifPresent(drops -> query.add("atMost=" + drops));
     ApiRequest request = ApiRequest.of(method, path + query, type, body);
     HttpResponse<byte[]> reply = connection.send(request.conditional());
     JsonNode json = ClusterConnection.json(reply);
@@ -122,6 +160,7 @@ public record RemovalClient(
         reply.headers().firstValueAsLong(RemovalAcknowledgment.REMAINING_HEADER).orElse(0),
         json.path("removedBefore").asLong(0),
         json.path("needsExpect").asBoolean(false),
-        json.path("shard").asInt(0));
+        json.path("shard").asInt(0),
+        json.path("held").asLong(0));
   }
 }

@@ -19,6 +19,10 @@ public record ExpectedDrops(long drops) {
     return new ExpectedDrops(Long.parseLong(text.replace(",", "")));
   }
 
+  public long greatestMatch() {
+    return drops + drops * TOLERANCE_PERCENT / (100 - TOLERANCE_PERCENT);
+  }
+
   public boolean matches(long counted) {
     return Math.abs(counted - drops) <= counted * TOLERANCE_PERCENT / 100;
   }

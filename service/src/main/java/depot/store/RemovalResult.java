@@ -8,6 +8,9 @@ public sealed interface RemovalResult {
   /// @param repeated whether it was made before this call
   record Removed(long version, long drops, boolean repeated) implements RemovalResult {}
 
+  /// A shard below shard 0 has used up the erasure's id, and has taken nothing.
+  record OverLimit() implements RemovalResult {}
+
   /// The batch that is to be retracted has not been saved.
   record NoSuchBatch() implements RemovalResult {}
 

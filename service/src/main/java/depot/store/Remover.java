@@ -39,6 +39,10 @@ final class Remover {
   /// Backups keep only receipts that have drops. A removal's true count is in its [Removal].
   private static final int NOMINAL_DROPS = 1;
 
+  /// In the receipt of an erasure that was over its limit, in place of a scope. Only shard 0 has a
+  /// true scope, and none is of no partition.
+  private static final int OVER_LIMIT = new ErasureScope(0, true).encode();
+
   /// They are read inside the log. With many more, a [PlaceFilter] would often err in any case.
   private static final int MAX_RECORDED_EXPIRED_DROPS = 1_000_000;
 
@@ -96,8 +100,14 @@ final class Remover {
     return result;
   }
 
+  /// @param limit the most drops that it may take, here and, from shard 0, in all the others
   RemovalResult erase(
-      Digest id, List<Polygon> polygons, ErasureScope scope, boolean dryRun, EntryRules rules)
+      Digest id,
+      List<Polygon> polygons,
+      ErasureScope scope,
+      boolean dryRun,
+      long limit,
+      EntryRules rules)
       throws IOException {
     Optional<RemovalResult> repeated = repeatOfErasure(id, polygons, dryRun);
     if (repeated.isPresent()) {
@@ -115,14 +125,34 @@ final class Remover {
     }
     if (dryRun) {
       return new RemovalResult.Removed(contents.version(), dropsOf(erasure), false);
-    } else if (erasure.isEmpty()) {
+    }
+    // Shard 0 has begun it, so another shard must use up its id, or a late copy would try again.
+    boolean overLimit = !shard.isRoot() && dropsOf(erasure) > limit;
+    if (overLimit) {
+      erasure = Optional.empty();
+    }
+    requireAtMost(limit, erasure);
+    if (erasure.isEmpty()) {
       record(places -> places.withErased(polygons, contents.version() + 1));
     }
     contents.lastErasure = contents.version() + 1;
     if (shard.isRoot() && contents.state.isSealed()) {
-      contents.walks = contents.walks.withErasure(id, polygons);
+      contents.walks =
+          contents.walks.withErasure(
+              new UnfinishedWalks.Erasure(
+                  id, polygons, UnfinishedWalks.leftOf(limit, dropsOf(erasure))));
     }
-    return append(erasureKey(id, polygons), scope.encode(), erasure, Optional.empty(), rules);
+    int code = overLimit ? OVER_LIMIT : scope.encode();
+    RemovalResult result = append(erasureKey(id, polygons), code, erasure, Optional.empty(), rules);
+    return overLimit ? new RemovalResult.OverLimit() : result;
+  }
+
+  private void requireAtMost(long limit, Optional<Removal> removal) {
+    if (dropsOf(removal) > limit) {
+      throw new RefusedException(
+          "drops have arrived since this was counted, and it would now take more than the %,d that it may take of partition %s; nothing was changed there. Count it again with a dry run"
+              .formatted(limit, shard.partition()));
+    }
   }
 
   /// Whether an erasure goes on to the children: if the shard was sealed when it first came.
@@ -145,8 +175,10 @@ final class Remover {
 
   /// Takes the dated drops before a month, and refuses any such from now on.
   ///
+  /// @param limit as for an erasure
   /// @param rules only the strict ones record its places
-  RemovalResult expire(int before, boolean dryRun, EntryRules rules) throws IOException {
+  RemovalResult expire(int before, boolean dryRun, long limit, EntryRules rules)
+      throws IOException {
     contents.loads.requireNoRestore();
     BatchKey key = Expiry.key(before);
     if (before <= contents.expiredBefore) {
@@ -162,6 +194,7 @@ final class Remover {
     if (dryRun) {
       return new RemovalResult.Removed(contents.version(), dropsOf(expiry), false);
     }
+    requireAtMost(limit, expiry);
     beginRecording();
     if (rules.areStrict() && expiry.isPresent()) {
       PlaceFilter expired =
@@ -173,7 +206,8 @@ final class Remover {
     }
     contents.expiredBefore = before;
     if (shard.isRoot() && contents.state.isSealed()) {
-      contents.walks = contents.walks.withExpiry(before);
+      contents.walks =
+          contents.walks.withExpiry(before, UnfinishedWalks.leftOf(limit, dropsOf(expiry)));
     }
     return append(
         key,
@@ -253,7 +287,12 @@ final class Remover {
     if (contents.find(exemptionId(ErasureScope.hashOf(key))).isPresent()) {
       return Optional.of(new RemovalResult.Removed(0, 0, false));
     }
-    return contents.find(key.id()).map(earlier -> repeat(earlier, key, dryRun));
+    return contents
+        .find(key.id())
+        .map(earlier ->
+            !dryRun && earlier.drops() == OVER_LIMIT && earlier.batch().matches(key)
+                ? new RemovalResult.OverLimit()
+                : repeat(earlier, key, dryRun));
   }
 
   void exemptFrom(List<Long> erasures) throws IOException {

@@ -70,6 +70,9 @@ record StoreManifest(
   /// Written only for a shard that is sealed, or has a lineage or a `lastRemoval`.
   private static final byte FORMAT_WITH_STATE = 7;
 
+  /// Written only while an unfinished removal has a limit, which is from format level 8.
+  private static final byte FORMAT_WITH_LIMITS = 8;
+
   private static final int FIXED_BYTES = 45 + RecordChecksum.BYTES;
 
   StoreManifest {
@@ -116,9 +119,9 @@ record StoreManifest(
       throw new DamagedSegmentException("the manifest does not begin with DMAN");
     }
     byte format = bytes.get();
-    if (format < FORMAT || format > FORMAT_WITH_STATE) {
+    if (format < FORMAT || format > FORMAT_WITH_LIMITS) {
       throw new UnknownFormatException(
-          "a manifest of format %s, not %s to %s".formatted(format, FORMAT, FORMAT_WITH_STATE));
+          "a manifest of format %s, not %s to %s".formatted(format, FORMAT, FORMAT_WITH_LIMITS));
     }
     try {
       return decodeBody(bytes, format);
@@ -246,7 +249,8 @@ record StoreManifest(
     byte older = withRemovals ? FORMAT_WITH_REMOVALS : FORMAT;
     byte unmasked = unpurged.isPresent() ? FORMAT_WITH_UNPURGED : older;
     byte stateless = withMasks ? FORMAT_WITH_MASKS : unmasked;
-    bytes.putInt(MAGIC).put(withState ? FORMAT_WITH_STATE : stateless);
+    byte stateful = walks.hasLimit() ? FORMAT_WITH_LIMITS : FORMAT_WITH_STATE;
+    bytes.putInt(MAGIC).put(withState ? stateful : stateless);
     bytes.putInt(shard.code()).putLong(version).putLong(drops);
     bytes.putLong(digest).putInt(runs.size());
     runs.forEach(

@@ -57,14 +57,26 @@ public final class StoreRemovals {
 
   /// Removes the drops that are now in some polygons, unless the id was used before.
   ///
-  /// @throws RefusedException if a restore is under way, or there is no room for the polygons
+  /// @throws RefusedException if a restore is under way, there is no room for the polygons, or this
+  ///   is shard 0 and they have more drops than the limit
   public RemovalResult erase(
-      Digest id, List<Polygon> polygons, ErasureScope scope, boolean dryRun, EntryRules rules)
+      Digest id,
+      List<Polygon> polygons,
+      ErasureScope scope,
+      boolean dryRun,
+      long limit,
+      EntryRules rules)
       throws IOException {
     synchronized (store) {
       store.requireOpen();
-      return noted(remover.erase(id, polygons, scope, dryRun, rules));
+      return noted(remover.erase(id, polygons, scope, dryRun, limit, rules));
     }
+  }
+
+  public RemovalResult erase(
+      Digest id, List<Polygon> polygons, ErasureScope scope, boolean dryRun, EntryRules rules)
+      throws IOException {
+    return erase(id, polygons, scope, dryRun, UnfinishedWalks.NO_LIMIT, rules);
   }
 
   public RemovalResult erase(Digest id, List<Polygon> polygons, boolean dryRun, EntryRules rules)
@@ -98,12 +110,17 @@ public final class StoreRemovals {
 
   /// Removes the dated drops before a [month][Days#monthOf], and refuses any such from now on.
   ///
-  /// @throws RefusedException if a restore is under way
-  public RemovalResult expire(int before, boolean dryRun, EntryRules rules) throws IOException {
+  /// @throws RefusedException if a restore is under way, or they are more than the limit
+  public RemovalResult expire(int before, boolean dryRun, long limit, EntryRules rules)
+      throws IOException {
     synchronized (store) {
       store.requireOpen();
-      return noted(remover.expire(before, dryRun, rules));
+      return noted(remover.expire(before, dryRun, limit, rules));
     }
+  }
+
+  public RemovalResult expire(int before, boolean dryRun, EntryRules rules) throws IOException {
+    return expire(before, dryRun, UnfinishedWalks.NO_LIMIT, rules);
   }
 
   public RemovalResult expire(int before, boolean dryRun) throws IOException {

@@ -30,7 +30,7 @@ import picocli.CommandLine.Spec;
     mixinStandardHelpOptions = true,
     description = {
       "Removes the drops in an area, from every partition. It needs an administrator's token.",
-      "Drops that arrive there later are kept. If the command is interrupted, run it again."
+      "Drops that arrive there later are kept. If the command is interrupted, run it again with the --id that it printed."
     })
 public final class EraseCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
@@ -82,6 +82,9 @@ public final class EraseCommand implements Callable<Integer> {
         terminal.result("Would erase %s; nothing was changed".formatted(erasure.dryRun()));
         return ExitCode.DONE;
       }
+      // Only under this id does a second run count what the first has taken.
+      terminal.note(
+          "To send this erasure again, if it is interrupted or after a restore, give --id " + id);
       String erased = erasure.run(expected);
       new BackupJobClient(connection, terminal).storeRemovals(List.of());
       terminal.result("Erased " + erased);
@@ -92,7 +95,6 @@ public final class EraseCommand implements Callable<Integer> {
                 .formatted(PlanSummaryText.count(erasure.remaining(), "drop"), id));
         return ExitCode.FAILED;
       }
-      terminal.note("To send this erasure again, as after a restore, give --id " + id);
     }
     return ExitCode.DONE;
   }

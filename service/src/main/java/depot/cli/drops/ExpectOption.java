@@ -10,7 +10,7 @@ final class ExpectOption {
       names = "--expect",
       paramLabel = "N",
       description =
-          "The total that --dry-run printed, to within 1%%. Needed to take over 1,000 drops of a partition, if they are over 1%% of it.")
+          "The total that --dry-run printed, to within 1%%. Needed to take over 1,000 drops, if they are over 1%% of a partition or of all.")
   private Optional<String> text = Optional.empty();
 
   Optional<ExpectedDrops> parse() {

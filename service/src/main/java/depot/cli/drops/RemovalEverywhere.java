@@ -38,7 +38,12 @@ final class RemovalEverywhere {
   private final SortedMap<Integer, RemovalAcknowledgment> counts = new ConcurrentSkipListMap<>();
   private final SortedMap<Integer, RemovalAcknowledgment> answers = new ConcurrentSkipListMap<>();
 
-  RemovalEverywhere(ClusterConnection connection, Terminal terminal, Request request) {
+  /// Otherwise no count says what its partition holds, and any total over 1,000 is large.
+  private final boolean takesLimits;
+
+  RemovalEverywhere(ClusterConnection connection, Terminal terminal, Request request)
+      throws IOException {
+    this.takesLimits = new RemovalClient(connection, true).takesLimits();
     this.connection = connection;
     this.terminal = terminal;
     this.request = request;
@@ -73,7 +78,7 @@ final class RemovalEverywhere {
           requireSmall();
         }
         requireConfirmed(expected);
-        removeUpTo(partitions);
+        removeUpTo(partitions, expected);
         partitions = confirmedPartitions();
       }
     } catch (IOException failure) {
@@ -100,7 +105,8 @@ final class RemovalEverywhere {
   }
 
   private void countUpTo(int partitions) throws IOException {
-    var client = new RemovalClient(connection, true);
+    // With any limit, a partition counts only itself.
+    RemovalClient client = limited(new RemovalClient(connection, true), 0);
     ParallelTasks.forEach(
         range(counts.size(), partitions),
         PARTITIONS_AT_ONCE,
@@ -135,23 +141,40 @@ final class RemovalEverywhere {
                   describe(counts.values()),
                   expected
                       .map(it -> "not %,d".formatted(it.drops()))
-                      .orElse("and over 1% of some partition"),
+                      .orElse("which is over 1% of some partition or of all"),
                   answers.isEmpty() ? "" : "more "));
     }
   }
 
   private boolean needsExpect() {
-    return counts.values().stream().anyMatch(RemovalAcknowledgment::needsExpect);
+    return counts.values().stream().anyMatch(RemovalAcknowledgment::needsExpect)
+        || total(counts.values()) > unconfirmedLimit();
   }
 
-  private void removeUpTo(int partitions) throws IOException {
-    var client = new RemovalClient(connection, false);
+  private long unconfirmedLimit() {
+    return RemovalClient.unconfirmedLimit(
+        counts.values().stream().mapToLong(it -> it.held() + it.removedBefore()).sum());
+  }
+
+  private RemovalClient limited(RemovalClient client, long limit) {
+    return takesLimits ? client.atMost(limit) : client;
+  }
+
+  /// Drops keep arriving, mostly where there are some. So each partition may exceed its count by a
+  /// share, in proportion, of what the total may still grow by.
+  private void removeUpTo(int partitions, Optional<ExpectedDrops> expected) throws IOException {
+    long total = total(counts.values());
+    long limit =
+        Math.max(unconfirmedLimit(), expected.map(ExpectedDrops::greatestMatch).orElse(0L));
+    double growth = (double) Math.max(0, limit - total) / (total + counts.size());
     ParallelTasks.forEach(
         List.copyOf(counts.tailMap(answers.size()).values()),
         PARTITIONS_AT_ONCE,
         count -> {
-          RemovalClient confirming =
-              count.needsExpect() ? client.expecting(count.removed()) : client;
+          long drops = dropsOf(count);
+          RemovalClient client =
+              limited(new RemovalClient(connection, false), drops + (long) (growth * (drops + 1)));
+          RemovalClient confirming = count.needsExpect() ? client.expecting(drops) : client;
           answers.put(count.partition(), request.removal().in(confirming, count.partition()));
           terminal.progress("%s of %s partitions".formatted(answers.size(), partitions));
         });

@@ -131,11 +131,14 @@ public final class RestoreCommand implements Callable<Integer> {
     int before = backup.expiredBefore(directory);
     if (before != Days.NONE) {
       int planned = new PartitionClient(connection).confirmedCounts().planned();
+      var removals = new RemovalClient(connection, false);
+      // What the restored partitions have of those months stays, and so is no part of its total.
+      RemovalClient alone =
+          removals.takesLimits() ? removals.atMost(RemovalClient.MAX_UNCONFIRMED_DROPS) : removals;
       ParallelTasks.forEach(
           IntStream.range(backup.partitions().size(), planned).boxed().toList(),
           PARTITIONS_AT_ONCE,
-          partition ->
-              new RemovalClient(connection, false).expire(partition, Days.yearMonth(before)));
+          partition -> alone.expire(partition, Days.yearMonth(before)));
     }
   }
 

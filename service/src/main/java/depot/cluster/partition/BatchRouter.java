@@ -1,5 +1,6 @@
 package depot.cluster.partition;
 
+import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.cluster.partition.ShardWalk.StoppedException;
@@ -105,20 +106,25 @@ final class BatchRouter {
   /// Once the partition has split, a load's first retraction checks and fences every shard. As in
   /// one shard, a batch that conflicts does not end its load, and a dry run checks at batch 0.
   PartitionReply retract(
-      int partition, Batch batch, Optional<LoadBatch> inLoad, boolean dryRun, Duration timeout)
+      int partition,
+      Batch batch,
+      Optional<LoadBatch> inLoad,
+      boolean dryRun,
+      ExpectedRevision expected,
+      Duration timeout)
       throws InterruptedException {
     LoadWalks loads = loadsOf(partition, timeout);
     return ShardWalk.orRefusal(() -> {
-      PartitionReply reply = routeRetraction(loads, batch, inLoad, dryRun);
+      PartitionReply reply = routeRetraction(loads, batch, inLoad, dryRun, expected);
       if (inLoad.isEmpty()) {
         return reply;
       }
       String id = inLoad.get().loadId();
       if (reply.text().equals(RefusedException.NOT_FENCED)) {
-        ShardWalk.requireDone(routeRetraction(loads, batch, inLoad, true));
-        loads.beginRetraction(id);
+        ShardWalk.requireDone(routeRetraction(loads, batch, inLoad, true, expected));
+        loads.beginRetraction(id, expected);
         grants.forget(partition, id);
-        return routeRetraction(loads, batch, inLoad, false);
+        return routeRetraction(loads, batch, inLoad, false, expected);
       } else if (dryRun && inLoad.get().index() == 0 && isOfSplitPartition(reply)) {
         loads.requireRetractable(id);
       }
@@ -132,14 +138,23 @@ final class BatchRouter {
   }
 
   private PartitionReply routeRetraction(
-      LoadWalks loads, Batch batch, Optional<LoadBatch> inLoad, boolean dryRun)
+      LoadWalks loads,
+      Batch batch,
+      Optional<LoadBatch> inLoad,
+      boolean dryRun,
+      ExpectedRevision expected)
       throws StoppedException, InterruptedException {
     Duration timeout = loads.walk().timeout();
     return route(
         loads,
         batch,
         inLoad,
-        part -> new PartitionCommand.Ordered(new RemovalCommand.Retract(dryRun, part)),
+        part -> {
+          var entry = new PartitionCommand.Ordered(new RemovalCommand.Retract(dryRun, part));
+          return dryRun || inLoad.isEmpty()
+              ? entry
+              : RetractionResumption.conditional(topology, expected, entry);
+        },
         parts -> {
           if (dryRun) {
             return sumOf(parts, timeout);

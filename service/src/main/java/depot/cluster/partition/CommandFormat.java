@@ -80,6 +80,8 @@ import java.util.stream.Stream;
 /// sealed  = 'z' split:8
 /// shares  = 'l' step:1 version:8 loads
 /// walked  = 'f' month:4 erasure:16?
+/// limited = 'm' drops:8 'N' (erase | expire)                  also after 'Q' and 's'
+/// resumed = 'q' revision:8 ('N' retract | shares)             also after 's'
 /// ```
 ///
 /// See [ShardId#code] for a shard, [DropBinary] for a block, [BackupReceipt] for a receipt,
@@ -132,13 +134,17 @@ final class CommandFormat {
               ErasureScope.decode(bytes.getInt()));
       case 'B' -> new ReadErasureScope(shard, BatchKey.read(bytes));
       case 'Q' ->
-          new AtRevision(new ExpectedRevision(bytes.getLong()), readWrapped(shard, "XYN", bytes));
+          new AtRevision(new ExpectedRevision(bytes.getLong()), readWrapped(shard, "XYNm", bytes));
+      case 'm' -> new ConditionalCommand.AtMost(bytes.getLong(), readWrapped(shard, "N", bytes));
+      case 'q' ->
+          new ConditionalCommand.ResumeAt(
+              new ExpectedRevision(bytes.getLong()), readWrapped(shard, "Nl", bytes));
       case 'M' -> new Expire(shard, readFlag(bytes), bytes.getInt());
       case 'U' -> Purge.read(shard, bytes);
       case 'X' -> new Strict(readWrapped(shard, "OCRTEU", bytes));
       case 'Y' -> new Recorded(readWrapped(shard, "TEAMU", bytes));
       case 'N' -> new Ordered(readWrapped(shard, "TEAM", bytes));
-      case 's' -> new Salted(Salt.read(bytes), readWrapped(shard, "STEARXYNr", bytes));
+      case 's' -> new Salted(Salt.read(bytes), readWrapped(shard, "STEARXYNrmq", bytes));
       case 'r' ->
           new Routed(
               Routed.readLookup(shard, bytes),

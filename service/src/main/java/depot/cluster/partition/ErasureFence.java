@@ -12,11 +12,9 @@ import java.util.concurrent.locks.ReentrantLock;
 ///
 /// The revision is one more than the version of the latest erasure. A replica that began from a
 /// checkpoint knows only a bound on that, so the leader checks it, and the log has the bare
-/// erasure.
+/// erasure. A new leader may thus ask for another revision, but never for one that it gave before
+/// an erasure.
 final class ErasureFence {
-  /// The text of the conflict whose `version` is the current revision.
-  static final String STALE = "another erasure came first";
-
   private final ReentrantLock turn = new ReentrantLock(true);
 
   PartitionReply submit(LoadCommand.AtRevision erasure, HostedPartition leader, Duration timeout)
@@ -32,7 +30,7 @@ final class ErasureFence {
       }
       long latest =
           leader.machine().store().map(PartitionStore::lastErasure).orElse(pinned.version());
-      if (erasure.expected().revision() <= latest) {
+      if (erasure.expected().revision() != latest + 1) {
         var erase = (RemovalCommand.Erase) erasure.unwrapped();
         PartitionReply made =
             commit(
@@ -41,9 +39,7 @@ final class ErasureFence {
                 leader,
                 timeout);
         if (made.drops() == 0) {
-          return made.kind() == Kind.DONE
-              ? new PartitionReply(Kind.CONFLICT, latest + 1, 0, 0, STALE)
-              : made;
+          return made.kind() == Kind.DONE ? PartitionReply.stale(latest + 1) : made;
         }
       }
       return commit(erasure.entry(), leader, timeout);

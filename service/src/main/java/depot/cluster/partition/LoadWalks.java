@@ -167,9 +167,11 @@ record LoadWalks(ShardWalk walk, ShardId root) {
   }
 
   /// Afterwards no batch of the load is new in any shard, and the saved ones can be taken back.
-  void beginRetraction(String id) throws StoppedException, InterruptedException {
+  void beginRetraction(String id, ExpectedRevision expected)
+      throws StoppedException, InterruptedException {
     requireRetractable(id);
-    var _ = walk.at(new ApplyToLoads(root, LoadStep.RETRACT, List.of(require(id).withoutHashes())));
+    var begin = new ApplyToLoads(root, LoadStep.RETRACT, List.of(require(id).withoutHashes()));
+    var _ = walk.at(RetractionResumption.conditional(walk.topology(), expected, begin));
     count(Stream.of(require(id)).filter(load -> load.stage() == Stage.FENCING).toList());
   }
 

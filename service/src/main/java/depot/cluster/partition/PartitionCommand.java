@@ -23,7 +23,8 @@ import java.util.Optional;
 /// their bytes.
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
 sealed interface PartitionCommand
-    permits LoadCommand,
+    permits ConditionalCommand,
+        LoadCommand,
         RemovalCommand,
         RestoreCommand,
         WalkCommand,

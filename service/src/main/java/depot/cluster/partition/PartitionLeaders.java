@@ -20,6 +20,7 @@ import depot.shard.ShardState;
 import depot.store.Digest;
 import depot.store.LoadBatch;
 import depot.store.LoadQuery;
+import depot.store.UnfinishedWalks;
 import java.time.Duration;
 import java.time.YearMonth;
 import java.util.List;
@@ -101,7 +102,21 @@ public final class PartitionLeaders {
   public PartitionReply retract(
       int partition, Batch batch, Optional<LoadBatch> inLoad, boolean dryRun, Duration timeout)
       throws InterruptedException {
-    return batches.retract(partition, inLoad.map(batch::in).orElse(batch), inLoad, dryRun, timeout);
+    return retract(partition, batch, inLoad, dryRun, ExpectedRevision.NONE, timeout);
+  }
+
+  /// @throws ExpectedRevision.StaleException if it would resume a closed retraction of another
+  ///   revision
+  public PartitionReply retract(
+      int partition,
+      Batch batch,
+      Optional<LoadBatch> inLoad,
+      boolean dryRun,
+      ExpectedRevision expected,
+      Duration timeout)
+      throws InterruptedException {
+    Batch placed = inLoad.map(batch::in).orElse(batch);
+    return batches.retract(partition, placed, inLoad, dryRun, expected, timeout).unlessStale();
   }
 
   /// Has the partition's leader remove the drops in some polygons, from any node, unless the
@@ -116,18 +131,39 @@ public final class PartitionLeaders {
       ExpectedRevision expected,
       Duration timeout)
       throws InterruptedException {
+    return erase(partition, id, polygons, dryRun, expected, UnfinishedWalks.NO_LIMIT, timeout);
+  }
+
+  /// @param limit the most drops that it may take; see [RemovalWalks]
+  public PartitionReply erase(
+      int partition,
+      String id,
+      List<Polygon> polygons,
+      boolean dryRun,
+      ExpectedRevision expected,
+      long limit,
+      Duration timeout)
+      throws InterruptedException {
     Digest digest = Digest.of(List.of(id.getBytes(UTF_8)));
     var erase = new RemovalCommand.Erase(ShardId.root(partition), dryRun, digest, polygons);
     Deadline deadline = Timeouts.after(timeout);
-    return new ScopedErasures(topology, forwarder, new RemovalWalks(walk(timeout)), id, expected)
+    return new ScopedErasures(
+            topology, forwarder, new RemovalWalks(walk(timeout)), id, expected, limit)
         .submit(erase, deadline);
   }
 
   /// Has the partition's leader remove the dated drops before a month, from any node.
   public PartitionReply expire(int partition, YearMonth before, boolean dryRun, Duration timeout)
       throws InterruptedException {
+    return expire(partition, before, dryRun, UnfinishedWalks.NO_LIMIT, timeout);
+  }
+
+  /// @param limit the most drops that it may take, with those that it has taken before
+  public PartitionReply expire(
+      int partition, YearMonth before, boolean dryRun, long limit, Duration timeout)
+      throws InterruptedException {
     var expire = new RemovalCommand.Expire(ShardId.root(partition), dryRun, Days.monthOf(before));
-    return new RemovalWalks(walk(timeout)).expire(expire);
+    return new RemovalWalks(walk(timeout)).expire(expire, limit);
   }
 
   /// The answer's `drops` is the month of the partition's latest expiry, or [Days#NONE].
@@ -223,6 +259,11 @@ public final class PartitionLeaders {
       long drops = root.drops() + below.stream().mapToLong(PartitionReply::drops).sum();
       return new PartitionReply(Kind.DONE, root.version(), drops, 0, "");
     });
+  }
+
+  /// As far as this node knows.
+  public int partitions() {
+    return topology.map().partitions();
   }
 
   public PartitionWalks walks() {

@@ -2,6 +2,7 @@ package depot.cluster.partition;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import depot.cluster.catalog.ExpectedRevision;
 import depot.load.Load;
 import depot.plan.ShardId;
 import depot.shard.ShardState;
@@ -40,6 +41,9 @@ public record PartitionReply(
 
   /// Never set below format level 7.
   private static final int WITH_STATE = 2;
+
+  /// It is sent between nodes, and so keeps the words that it had when only erasures used it.
+  private static final String STALE = "another erasure came first";
 
   private static final int FIXED_BYTES = 2 + 3 * Long.BYTES;
 
@@ -88,6 +92,19 @@ public record PartitionReply(
 
   static PartitionReply of(Kind kind, String text) {
     return new PartitionReply(kind, 0, 0, 0, text);
+  }
+
+  /// The answer to a removal that names another revision than this, the current one.
+  static PartitionReply stale(long revision) {
+    return new PartitionReply(Kind.CONFLICT, revision, 0, 0, STALE);
+  }
+
+  /// @throws ExpectedRevision.StaleException if it is [#stale]
+  PartitionReply unlessStale() {
+    if (kind == Kind.CONFLICT && text.equals(STALE)) {
+      throw new ExpectedRevision.StaleException(version);
+    }
+    return this;
   }
 
   static PartitionReply decode(byte[] answer) {

@@ -6,6 +6,7 @@ import depot.cluster.partition.ShardWalk.StoppedException;
 import depot.geometry.Days;
 import depot.load.Load;
 import depot.plan.ShardId;
+import depot.store.UnfinishedWalks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -97,8 +98,10 @@ public final class PartitionWalks {
         (walk, first) -> {
           var removals = new RemovalWalks(walk);
           removals.finish(root);
-          if (first.drops() != Days.NONE) {
-            var _ = removals.expireBelow(root, (int) first.drops(), false);
+          // One that is still unfinished has met its limit.
+          if (first.drops() != Days.NONE && removals.unfinished(root).expiry() == Days.NONE) {
+            var _ =
+                removals.expireBelow(root, (int) first.drops(), false, UnfinishedWalks.NO_LIMIT);
           }
           new LoadWalks(walk, root).recount();
         });

@@ -1,5 +1,11 @@
 package depot.cluster.partition;
 
+import static depot.store.UnfinishedWalks.NO_LIMIT;
+import static depot.store.UnfinishedWalks.leftOf;
+
+import depot.cluster.catalog.ExpectedRevision;
+import depot.cluster.catalog.FormatLevels;
+import depot.cluster.partition.ConditionalCommand.AtMost;
 import depot.cluster.partition.PartitionCommand.Ordered;
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.cluster.partition.RemovalCommand.Erase;
@@ -10,15 +16,29 @@ import depot.geometry.Days;
 import depot.plan.ShardId;
 import depot.store.RefusedException;
 import depot.store.UnfinishedWalks;
+import depot.store.UnfinishedWalks.Erasure;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /// Takes an erasure or an expiry, or its dry run, from shard 0 to the other shards. The answer has
 /// shard 0's version, and the drops of all. See journal/decisions/erasures-across-shards.md.
+///
+/// One with a limit goes to the shards in turn, each with what the earlier ones have left of it. A
+/// shard that has made it answers with what it took, so all who walk work out the same limits.
 record RemovalWalks(ShardWalk walk) {
-  /// @param first for shard 0
-  PartitionReply erase(PartitionCommand first) throws InterruptedException {
-    var erase = (Erase) first.unwrapped();
+  /// @param limit the most drops that it may take in all; see [UnfinishedWalks#NO_LIMIT]
+  /// @param expected for the [ErasureFence], which a known repeat need not pass
+  PartitionReply erase(Erase erase, long limit, Optional<ExpectedRevision> expected)
+      throws InterruptedException {
+    long allowed = enforceable(limit, erase.dryRun());
+    PartitionCommand entry = AtMost.of(allowed, new Ordered(erase));
+    PartitionCommand first =
+        erase.dryRun() || expected.isEmpty()
+            ? entry
+            : new LoadCommand.AtRevision(expected.get(), entry);
     return ShardWalk.orRefusal(() -> {
       PartitionReply root = walk.submit(first);
       if (root.kind() == Kind.REFUSED && root.text().equals(RefusedException.ERASING)) {
@@ -28,56 +48,125 @@ record RemovalWalks(ShardWalk walk) {
       if (root.kind() != Kind.DONE || !walk.goesOn(first, root)) {
         return root;
       }
-      var erasure = new UnfinishedWalks.Erasure(erase.id(), erase.polygons());
-      return sum(root, eraseBelow(erase.shard(), erasure, erase.dryRun()), erase.dryRun());
+      var erasure = new Erasure(erase.id(), erase.polygons(), leftOf(allowed, root.drops()));
+      if (root.replayed() && !erase.dryRun()) {
+        // An unfinished one goes on under the limit with which it began.
+        erasure =
+            unfinished(erase.shard())
+                .erasure()
+                .filter(it -> it.id().equals(erase.id()))
+                .orElse(erasure);
+      }
+      return outcome(
+          erase.shard(),
+          root,
+          eraseBelow(erase.shard(), erasure, erase.dryRun()),
+          erase.dryRun(),
+          "erase them under a new id");
     });
   }
 
-  PartitionReply expire(Expire first) throws InterruptedException {
+  PartitionReply expire(Expire expiry, long limit) throws InterruptedException {
+    long allowed = enforceable(limit, expiry.dryRun());
     return ShardWalk.orRefusal(() -> {
-      PartitionReply root = walk.at(new Ordered(first));
-      return walk.goesOn(first, root)
-          ? sum(root, expireBelow(first.shard(), first.before(), first.dryRun()), first.dryRun())
-          : root;
+      PartitionReply root = walk.at(AtMost.of(allowed, new Ordered(expiry)));
+      if (!walk.goesOn(expiry, root)) {
+        return root;
+      }
+      List<PartitionReply> below =
+          expireBelow(
+              expiry.shard(), expiry.before(), expiry.dryRun(), leftOf(allowed, root.drops()));
+      return outcome(expiry.shard(), root, below, expiry.dryRun(), "send it again with that total");
     });
+  }
+
+  /// Below format level 8 no entry has a limit.
+  private long enforceable(long limit, boolean dryRun) {
+    return dryRun || walk.topology().map().formatLevel() < FormatLevels.RELEASE_0_5
+        ? NO_LIMIT
+        : limit;
   }
 
   UnfinishedWalks unfinished(ShardId root) throws StoppedException, InterruptedException {
     return FinishWalks.leftIn(walk.at(new FinishWalks(root)));
   }
 
-  /// Ends those that a sealed shard 0 has begun by now.
+  /// Ends those that a sealed shard 0 has begun by now, as far as their limits allow.
   void finish(ShardId root) throws StoppedException, InterruptedException {
     UnfinishedWalks left = unfinished(root);
     if (left.erasure().isPresent()) {
       var _ = eraseBelow(root, left.erasure().get(), false);
     }
     if (left.expiry() != Days.NONE) {
-      var _ = expireBelow(root, left.expiry(), false);
+      var _ = expireBelow(root, left.expiry(), false, left.expiryLimit());
     }
   }
 
-  private List<PartitionReply> eraseBelow(
-      ShardId root, UnfinishedWalks.Erasure erasure, boolean dryRun)
+  private List<PartitionReply> eraseBelow(ShardId root, Erasure erasure, boolean dryRun)
       throws StoppedException, InterruptedException {
     List<PartitionReply> replies =
-        walk.below(
-            root.partition(),
-            shard -> new Ordered(new Erase(shard, dryRun, erasure.id(), erasure.polygons())));
+        below(
+            root,
+            erasure.limit(),
+            shard -> new Erase(shard, dryRun, erasure.id(), erasure.polygons()));
     if (!dryRun) {
       var _ = walk.at(new FinishWalks(root, Optional.of(erasure.id()), Days.NONE));
     }
     return replies;
   }
 
-  List<PartitionReply> expireBelow(ShardId root, int before, boolean dryRun)
+  List<PartitionReply> expireBelow(ShardId root, int before, boolean dryRun, long limit)
       throws StoppedException, InterruptedException {
-    List<PartitionReply> replies =
-        walk.below(root.partition(), shard -> new Ordered(new Expire(shard, dryRun, before)));
-    if (!dryRun) {
+    List<PartitionReply> replies = below(root, limit, shard -> new Expire(shard, dryRun, before));
+    if (!dryRun && replies.stream().noneMatch(RemovalWalks::isOverLimit)) {
       var _ = walk.at(new FinishWalks(root, Optional.empty(), before));
     }
     return replies;
+  }
+
+  /// An erasure goes past a shard that is over the limit, since each must use up its id. An expiry
+  /// stops there: that shard may take it later, and its share must then still be left.
+  private List<PartitionReply> below(
+      ShardId root, long limit, Function<ShardId, RemovalCommand> removal)
+      throws StoppedException, InterruptedException {
+    if (limit == NO_LIMIT) {
+      return walk.below(root.partition(), shard -> new Ordered(removal.apply(shard)));
+    }
+    var replies = new ArrayList<PartitionReply>();
+    long left = limit;
+    for (var waiting = new ArrayDeque<>(root.children()); !waiting.isEmpty(); ) {
+      var step = new AtMost(left, new Ordered(removal.apply(waiting.remove())));
+      PartitionReply reply = walk.submitBelow(step);
+      replies.add(isOverLimit(reply) ? reply : ShardWalk.requireDone(reply));
+      if (isOverLimit(reply) && step.unwrapped() instanceof Expire) {
+        break;
+      }
+      left = leftOf(left, reply.drops());
+      if (walk.goesOn(step, reply)) {
+        waiting.addAll(step.shard().children());
+      }
+    }
+    return replies;
+  }
+
+  /// A shard below shard 0 rejects a removal for no other reason.
+  private static boolean isOverLimit(PartitionReply reply) {
+    return reply.kind() == Kind.REJECTED;
+  }
+
+  private static PartitionReply outcome(
+      ShardId shard,
+      PartitionReply root,
+      List<PartitionReply> below,
+      boolean dryRun,
+      String advice) {
+    PartitionReply sum = sum(root, below, dryRun);
+    return below.stream().noneMatch(RemovalWalks::isOverLimit)
+        ? sum
+        : PartitionReply.of(
+            Kind.REJECTED,
+            "drops arrived in partition %s after this was counted, and it would have taken more than it may. It has taken %,d there, and left the others. Count them with a dry run, and %s"
+                .formatted(shard.partition(), sum.drops(), advice));
   }
 
   /// A backup may have an erasure in one shard and not in another, so it counts as made before if

@@ -2,7 +2,6 @@ package depot.cluster.partition;
 
 import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.Topology;
-import depot.cluster.partition.PartitionCommand.Ordered;
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.cluster.partition.RemovalCommand.Erase;
 import depot.cluster.partition.RemovalCommand.ReadErasureScope;
@@ -24,7 +23,8 @@ record ScopedErasures(
     LeaderForwarder forwarder,
     RemovalWalks walks,
     String id,
-    ExpectedRevision expected) {
+    ExpectedRevision expected,
+    long limit) {
   private static final PartitionReply OUT_OF_SCOPE = new PartitionReply(Kind.DONE, 0, 0, 0, "");
 
   PartitionReply submit(Erase erase, Deadline deadline) throws InterruptedException {
@@ -63,13 +63,7 @@ record ScopedErasures(
     if (objection.isPresent()) {
       return objection.get();
     }
-    var entry = new Ordered(erase);
-    PartitionReply reply =
-        walks.erase(erase.dryRun() ? entry : new LoadCommand.AtRevision(expected, entry));
-    if (reply.kind() == Kind.CONFLICT && reply.text().equals(ErasureFence.STALE)) {
-      throw new ExpectedRevision.StaleException(reply.version());
-    }
-    return reply;
+    return walks.erase(erase, limit, Optional.of(expected)).unlessStale();
   }
 
   /// A repeat or a dry run takes nothing, and so meets none.
@@ -83,7 +77,9 @@ record ScopedErasures(
     PartitionReply found =
         forwarder.submit(new ReadErasureScope(shard, RestoreGap.ERASURE_IDS.key()), deadline);
     if (found.kind() == Kind.DONE && found.drops() > 0) {
-      found = walks.erase(new Ordered(new Erase(shard, true, erase.id(), erase.polygons())));
+      found =
+          walks.erase(
+              new Erase(shard, true, erase.id(), erase.polygons()), limit, Optional.empty());
     }
     if (found.kind() != Kind.DONE) {
       return Optional.of(found);
@@ -129,7 +125,7 @@ record ScopedErasures(
       return own;
     }
     return own.drops() > 0
-        ? walks.erase(new Ordered(erase))
+        ? walks.erase(erase, limit, Optional.empty())
         : PartitionReply.of(
             Kind.REJECTED,
             "%s, and partition %s may have been added since. Nothing was erased there; to erase what it has now, use a new id"

@@ -120,14 +120,18 @@ record ShardWalk(Topology topology, LeaderForwarder forwarder, Duration timeout)
         topology.map().tree(shard.partition()).splitByParent().get(shard.number()));
   }
 
-  /// [Kind#BUSY] would promise that nothing has changed.
+  /// A step below shard 0. [Kind#BUSY] would promise that nothing has changed.
+  PartitionReply submitBelow(PartitionCommand command) throws InterruptedException {
+    PartitionReply reply = submit(command);
+    return reply.kind() == Kind.BUSY || reply.kind() == Kind.UNKNOWN
+        ? PartitionReply.of(
+            Kind.UNKNOWN, "in shard %s, %s".formatted(command.shard().number(), reply.text()))
+        : reply;
+  }
+
   private PartitionReply submitUnlessInterrupted(PartitionCommand command) {
     try {
-      PartitionReply reply = submit(command);
-      return reply.kind() == Kind.BUSY || reply.kind() == Kind.UNKNOWN
-          ? PartitionReply.of(
-              Kind.UNKNOWN, "in shard %s, %s".formatted(command.shard().number(), reply.text()))
-          : reply;
+      return submitBelow(command);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       return PartitionReply.of(Kind.UNKNOWN, "it was interrupted");

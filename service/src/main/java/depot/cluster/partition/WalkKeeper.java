@@ -35,6 +35,9 @@ public final class WalkKeeper {
     int unchangedRounds;
     Map<Load, Long> endedAtNanos = Map.of();
     volatile boolean walking;
+
+    /// Those that a walk has taken as far as they may go: an expiry that has met its limit stays.
+    volatile UnfinishedWalks walked = UnfinishedWalks.NONE;
   }
 
   private final Map<ShardId, HostedPartition> hosted;
@@ -87,7 +90,10 @@ public final class WalkKeeper {
     boolean sameRemovals = work.removals().equals(watch.work.removals());
     watch.unchangedRounds = work.equals(watch.work) ? watch.unchangedRounds + 1 : 0;
     watch.work = work;
-    boolean removes = sameRemovals && !work.removals().equals(UnfinishedWalks.NONE);
+    boolean removes =
+        sameRemovals
+            && !work.removals().equals(UnfinishedWalks.NONE)
+            && !work.removals().equals(watch.walked);
     boolean counts =
         Integer.bitCount(watch.unchangedRounds) <= 1
             || watch.unchangedRounds % MAX_ROUNDS_PER_WALK == 0;
@@ -105,6 +111,8 @@ public final class WalkKeeper {
               : walks.advance(partition, work.unfinished(), work.ended(), Timing.CLIENT_COMMIT);
       if (reply.kind() != PartitionReply.Kind.DONE) {
         log.debug("A walk over partition {} is still unfinished: {}", partition, reply.text());
+      } else if (removes && work.removals().erasure().isEmpty()) {
+        watch.walked = work.removals();
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

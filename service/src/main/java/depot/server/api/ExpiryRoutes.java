@@ -47,7 +47,9 @@ public record ExpiryRoutes(
 
   private HttpReply expire(HttpCall call) throws InterruptedException {
     int partition = batches.plannedPartition(call.path("p"));
-    var guard = GuardedRemoval.of(call, leaders, partition);
+    var guard =
+        GuardedRemoval.of(
+            call, leaders, partition, GuardedRemoval.Type.EXPIRY, batches.formatLevel());
     YearMonth before;
     try {
       before = Days.parseMonth(call.path("month"));
@@ -61,11 +63,12 @@ public record ExpiryRoutes(
         && Days.monthOf(before) > latestMonth(partition)) {
       throw new ProblemException(409, RemovalClient.EXPIRY_AWAITS_UPGRADE);
     }
-    PartitionReply outcome =
-        guard.submit(dryRun -> leaders.expire(partition, before, dryRun, Timing.CLIENT_COMMIT));
+    GuardedRemoval.Removal expiry =
+        (in, dryRun, limit, timeout) -> leaders.expire(in, before, dryRun, limit, timeout);
+    PartitionReply outcome = guard.submit(expiry);
     return RemovalRoutes.reply(
         outcome,
-        guard.describe(outcome, "the restored backup has another expiry before " + before));
+        guard.describe(outcome, expiry, "the restored backup has another expiry before " + before));
   }
 
   private void requireEnded(YearMonth before, int partition) throws InterruptedException {

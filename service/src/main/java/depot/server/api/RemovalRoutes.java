@@ -52,7 +52,9 @@ public final class RemovalRoutes {
   public void addTo(Router router) {
     router
         .post("/v1/partitions/{p}/batches/{id}/retract", this::retractBatch)
-        .post("/v1/partitions/{p}/loads/{id}/batches/{n}/retract", this::retractBatchOfLoad)
+        .post(
+            "/v1/partitions/{p}/loads/{id}/batches/{n}/retract",
+            Revisions.orStale(this::retractBatchOfLoad))
         .put("/v1/partitions/{p}/erasures/{id}", Revisions.orStale(this::erase))
         .post("/v1/admin/partitions/{p}/purge", this::beginPurge)
         .post("/v1/admin/nodes/{id}/purge", Revisions.orStale(this::purgeNode));
@@ -99,6 +101,7 @@ public final class RemovalRoutes {
                     batch,
                     Optional.of(LoadRoutes.position(call, batch)),
                     isDryRetraction(call),
+                    Revisions.expectedBy(call),
                     Timing.CLIENT_COMMIT));
     return reply(
         partition,
@@ -111,19 +114,24 @@ public final class RemovalRoutes {
     int partition = batches.partition(call);
     String id = PartitionRoutes.id(call);
     List<Polygon> polygons = parsing.parse(call.body(MAX_BODY_BYTES), this::polygons);
-    var guard = GuardedRemoval.of(call, leaders, partition);
+    var guard =
+        GuardedRemoval.of(
+            call, leaders, partition, GuardedRemoval.Type.ERASURE, batches.formatLevel());
     ExpectedRevision expected = Revisions.expectedBy(call);
-    PartitionReply outcome =
-        guard.submit(dryRun -> erase(partition, id, polygons, dryRun, expected));
+    GuardedRemoval.Removal erasure = erasure(id, polygons, expected);
+    PartitionReply outcome = guard.submit(erasure);
     HttpReply reply =
         reply(
             outcome,
-            guard.describe(outcome, "erasure '%s' was made with other polygons".formatted(id)));
+            guard.describe(
+                outcome, erasure, "erasure '%s' was made with other polygons".formatted(id)));
     // A partition that is younger than the erasure answers with version 0.
     if (guard.dryRun() || (!outcome.replayed() && outcome.version() > 0)) {
       return reply;
     }
-    PartitionReply left = erase(partition, UUID.randomUUID().toString(), polygons, true, expected);
+    PartitionReply left =
+        erasure(UUID.randomUUID().toString(), polygons, expected)
+            .submit(partition, true, 0, Timing.CLIENT_COMMIT);
     if (left.kind() != PartitionReply.Kind.DONE) {
       throw new ProblemException(
           left.kind() == PartitionReply.Kind.REJECTED ? 409 : 503,
@@ -133,17 +141,17 @@ public final class RemovalRoutes {
     return reply.withHeader(RemovalAcknowledgment.REMAINING_HEADER, String.valueOf(left.drops()));
   }
 
-  private PartitionReply erase(
-      int partition, String id, List<Polygon> polygons, boolean dryRun, ExpectedRevision expected)
-      throws InterruptedException {
+  private GuardedRemoval.Removal erasure(
+      String id, List<Polygon> polygons, ExpectedRevision expected) {
     List<Polygon> whole = Polygon.withSeams(topology.map().space(), polygons);
-    PartitionReply outcome =
-        leaders.erase(partition, id, whole, dryRun, expected, Timing.CLIENT_COMMIT);
-    // A receipt holds the hash of its polygons, which lack the seams if release 0.2.0 stored it.
-    if (outcome.kind() == PartitionReply.Kind.CONFLICT && whole.size() > polygons.size()) {
-      outcome = leaders.erase(partition, id, polygons, dryRun, expected, Timing.CLIENT_COMMIT);
-    }
-    return outcome;
+    return (partition, dryRun, limit, timeout) -> {
+      PartitionReply outcome =
+          leaders.erase(partition, id, whole, dryRun, expected, limit, timeout);
+      // A receipt holds the hash of its polygons, which lack the seams if release 0.2.0 stored it.
+      return outcome.kind() == PartitionReply.Kind.CONFLICT && whole.size() > polygons.size()
+          ? leaders.erase(partition, id, polygons, dryRun, expected, limit, timeout)
+          : outcome;
+    };
   }
 
   private HttpReply beginPurge(HttpCall call) throws InterruptedException {

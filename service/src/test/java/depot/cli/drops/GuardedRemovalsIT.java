@@ -104,7 +104,7 @@ class GuardedRemovalsIT {
     depot("erase", "--within", area).exits(1);
     assertThat(drops()).isEqualTo(201_199);
     assertThat(new RemovalClient(connection, true).erase(2, "e", POLYGONS))
-        .isEqualTo(new RemovalAcknowledgment(2, 1, 1_001, 0, 0, true, 0));
+        .isEqualTo(new RemovalAcknowledgment(2, 1, 1_001, 0, 0, true, 0, 0));
     for (RemovalClient refused : List.of(removals, removals.expecting(1_012))) {
       assertThatThrownBy(() -> refused.erase(2, "e", POLYGONS))
           .isInstanceOfSatisfying(
@@ -118,10 +118,40 @@ class GuardedRemovalsIT {
                 .statusCode())
         .isEqualTo(400);
 
-    assertThat(removals.erase(0, "e", POLYGONS).removed()).isEqualTo(1_000);
-    assertThat(removals.erase(1, "e", POLYGONS).removed()).isEqualTo(1_001);
+    assertThatThrownBy(() -> removals.atMost(9_999).erase(2, "e", POLYGONS))
+        .hasMessageContaining("1,001 drops of partition 2, which is over 1%");
+    assertThatThrownBy(() -> removals.atMost(999).erase(0, "e", POLYGONS))
+        .hasMessageContaining("not at most 999");
+    assertThat(removals.atMost(9_999).erase(0, "e", POLYGONS).removed()).isEqualTo(1_000);
+    assertThat(removals.atMost(9_999).erase(1, "e", POLYGONS).removed()).isEqualTo(1_001);
     assertThat(removals.expecting(1_011).erase(2, "e", POLYGONS).removed()).isEqualTo(1_001);
     assertThat(removals.erase(2, "e", POLYGONS).removed()).as("a repeat").isEqualTo(1_001);
+  }
+
+  /// LD8, RM7 and RM9. No partition's part is large.
+  @Test
+  void theTotalOfAllPartitionsIsJudgedToo() throws IOException {
+    save(0, OLD_INSIDE);
+    save(1, OLD_INSIDE.repeat(500));
+    save(2, OLD_INSIDE.repeat(500) + NEW_OUTSIDE.repeat(99_098));
+    YearMonth month = YearMonth.of(2020, 2);
+
+    assertThat(depot("erase", "--within", area).exits(1).err())
+        .contains("would take 1,001 drops in 3 partitions", "give --id ");
+    depot("expire", "--before=2020-02").exits(1);
+    assertThat(depot("erase", "--within", area, "--dry-run").exits(0).err())
+        .contains("--expect 1001");
+    assertThat(new RemovalClient(connection, true).erase(1, "e", POLYGONS).needsExpect()).isTrue();
+    assertThatThrownBy(() -> removals.erase(1, "e", POLYGONS))
+        .hasMessageContaining("1,001 of all partitions");
+    assertThatThrownBy(() -> removals.expire(0, month))
+        .hasMessageContaining("1,001 of all partitions");
+    assertThat(drops()).isEqualTo(100_099);
+
+    save(2, NEW_OUTSIDE);
+    assertThat(removals.erase(1, "e", POLYGONS).removed()).as("just 1%").isEqualTo(500);
+    assertThat(depot("erase", "--within", area, "--id=e").exits(0).out())
+        .contains("Erased 1,001 drops");
   }
 
   @Test
@@ -147,7 +177,7 @@ class GuardedRemovalsIT {
     save(3, OLD_INSIDE.repeat(3));
 
     assertThat(removals.erase(1, "ticket", POLYGONS))
-        .isEqualTo(new RemovalAcknowledgment(1, 2, 1, 2, 0, false, 0));
+        .isEqualTo(new RemovalAcknowledgment(1, 2, 1, 2, 0, false, 0, 0));
     assertThat(depot("erase", "--within", area, "--id=ticket").exits(1).err())
         .contains("still has 5 drops", "A new run");
     assertThat(drops()).isEqualTo(6);

@@ -46,6 +46,8 @@ final class FakeShards implements AutoCloseable {
   /// For a call that meets a shard with no leader.
   static final Duration BRIEFLY = Duration.ofMillis(300);
 
+  private static final long AMPLE_LIMIT = 1_000_000;
+
   final FakeNetwork network = new FakeNetwork(3, 1);
   private final Peers peers = network.peersOf("n0");
   private final Map<Integer, FakeGroup> groups = new ConcurrentSkipListMap<>();
@@ -204,8 +206,9 @@ final class FakeShards implements AutoCloseable {
 
   PartitionReply retract(String load, int index, boolean dryRun, Duration timeout)
       throws InterruptedException {
-    return leaders.retract(
-        0, batch(load, index), Optional.of(position(load, index)), dryRun, timeout);
+    return atRevision(expected ->
+        leaders.retract(
+            0, batch(load, index), Optional.of(position(load, index)), dryRun, expected, timeout));
   }
 
   PartitionReply open(LoadManifest manifest) throws InterruptedException {
@@ -219,8 +222,13 @@ final class FakeShards implements AutoCloseable {
   /// Takes the rows that are at this height, in every batch.
   PartitionReply eraseRow(String id, int row, boolean dryRun, Duration timeout)
       throws InterruptedException {
+    return eraseRow(id, row, dryRun, AMPLE_LIMIT, timeout);
+  }
+
+  PartitionReply eraseRow(String id, int row, boolean dryRun, long limit, Duration timeout)
+      throws InterruptedException {
     List<Polygon> area = List.of(Polygon.rectangle(-1, row - 0.25, 1000, row + 0.25));
-    return leaders.erase(0, id, area, dryRun, new ExpectedRevision(Integer.MAX_VALUE), timeout);
+    return atRevision(expected -> leaders.erase(0, id, area, dryRun, expected, limit, timeout));
   }
 
   Load load(String id) throws InterruptedException {
