@@ -33,8 +33,8 @@ public record RemovalClient(
 
   public static final long MAX_UNCONFIRMED_PERCENT = 1;
 
-  /// The format level from which every node takes [#atMost].
-  private static final int LEVEL_WITH_LIMITS = 8;
+  /// The format level of that release.
+  private static final int RELEASE_0_5 = 8;
 
   /// Why no month expires by hand unless [#isGuarded].
   public static final String EXPIRY_AWAITS_UPGRADE =
@@ -67,7 +67,8 @@ public record RemovalClient(
   /// Takes back a batch, less the drops of it that an erasure took first.
   ///
   /// @param drops exactly those that were saved, in the same order
-  /// @throws ClusterException with status 404 if it was never saved, or 409 if with other drops
+  /// @throws ClusterException with status 404 if it was never saved, and from now on cannot be; or
+  ///   409 if it was saved with other drops
   public RemovalAcknowledgment retract(int partition, String batchId, Points drops)
       throws IOException {
     return retract(partition, batchId, Drops.of(drops));
@@ -79,8 +80,9 @@ public record RemovalClient(
     String path =
         "/v1/partitions/%s/batches/%s".formatted(partition, PartitionClient.pathSegment(batchId));
     byte[] body = DropBinary.encode(drops);
-    if (!dryRun) {
-      // A retraction that finds no batch leaves no receipt, so a late copy of it could take a batch
+    if (!dryRun && formatLevel() < RELEASE_0_5) {
+      // Below that level a retraction that finds no batch leaves no receipt, so a late copy of it
+      // could take a batch
       // that was saved after the 404. A dry run gets that 404 instead.
       var _ = new RemovalClient(connection, true).retract(partition, batchId, drops);
     }
@@ -119,7 +121,7 @@ public record RemovalClient(
 
   /// Whether every node has release 0.5.0.
   public boolean takesLimits() throws IOException {
-    return formatLevel() >= LEVEL_WITH_LIMITS;
+    return formatLevel() >= RELEASE_0_5;
   }
 
   private int formatLevel() throws IOException {

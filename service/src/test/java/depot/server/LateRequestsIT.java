@@ -297,7 +297,12 @@ class LateRequestsIT {
   private void changeBatchesAndLoads() throws IOException {
     var removals = new RemovalClient(connection, false);
     assertThatThrownBy(() -> removals.retract(0, "unsaved", NORTHERN)).hasMessageContaining("404");
-    saveEverywhere("unsaved", NORTHERN);
+    var batches = new PartitionClient(connection);
+    assertThatThrownBy(() -> batches.save(0, "unsaved", NORTHERN))
+        .hasMessageContaining("retracted before it arrived");
+    batches.save(1, "unsaved", NORTHERN);
+    batches.save(2, "unsaved", NORTHERN);
+    batches.save(0, "saved", NORTHERN);
     removals.retract(1, "unsaved", NORTHERN);
     depot("expire", "--before=2020-01");
 

@@ -3,6 +3,7 @@ package depot.cluster.partition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import depot.cluster.catalog.ExpectedRevision;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.cluster.rpc.Peers;
@@ -115,6 +116,10 @@ public final class PartitionLeaders {
       ExpectedRevision expected,
       Duration timeout)
       throws InterruptedException {
+    if (inLoad.isEmpty() && topology.map().formatLevel() >= FormatLevels.RELEASE_0_5) {
+      return new PlainRetraction(batches, topology.map().space(), partition, timeout)
+          .submit(batch, dryRun);
+    }
     Batch placed = inLoad.map(batch::in).orElse(batch);
     return batches.retract(partition, placed, inLoad, dryRun, expected, timeout).unlessStale();
   }

@@ -288,6 +288,7 @@ public final class PartitionRoutes {
 
   /// @param name what to call the batch in an error
   HttpReply replyToBatch(HttpCall call, int partition, String name, PartitionReply outcome) {
+    RemovalRoutes.refuseIfRetractedFirst(name, partition, outcome, formatLevel());
     return switch (outcome.kind()) {
       case DONE ->
           outcome.replayed()

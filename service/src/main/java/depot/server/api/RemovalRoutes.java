@@ -2,6 +2,7 @@ package depot.server.api;
 
 import depot.client.RemovalAcknowledgment;
 import depot.cluster.catalog.ExpectedRevision;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.Batch;
 import depot.cluster.partition.PartitionLeaders;
@@ -80,10 +81,31 @@ public final class RemovalRoutes {
     if (outcome.kind() == PartitionReply.Kind.DONE && outcome.version() == 0) {
       throw new ProblemException(
           404,
-          "partition %s has no batch '%s', so nothing was changed. If it may still be on its way, send it until it is acknowledged, and then retract it"
-              .formatted(partition, id));
+          "partition %s has no batch '%s', so no drop was taken. %s"
+              .formatted(
+                  partition,
+                  id,
+                  batches.formatLevel() >= FormatLevels.RELEASE_0_5
+                      ? "After a retraction that is no dry run, it refuses that id"
+                      : "If it may still be on its way, send it until it is acknowledged, and then retract it"));
     }
     return reply(partition, "batch '%s' was saved with other drops".formatted(id), outcome);
+  }
+
+  /// Only a retraction that found no batch leaves a receipt of no drops under its id.
+  ///
+  /// @param outcome of saving a batch
+  static void refuseIfRetractedFirst(
+      String name, int partition, PartitionReply outcome, int formatLevel) {
+    boolean taken =
+        outcome.kind() == PartitionReply.Kind.CONFLICT
+            || outcome.kind() == PartitionReply.Kind.FORGOTTEN;
+    if (taken && outcome.drops() == 0 && formatLevel >= FormatLevels.RELEASE_0_5) {
+      throw new ProblemException(
+          409,
+          "%s of partition %s was retracted before it arrived, so it was not saved. To save these drops, use a new id"
+              .formatted(name, partition));
+    }
   }
 
   private HttpReply retractBatchOfLoad(HttpCall call) throws InterruptedException {

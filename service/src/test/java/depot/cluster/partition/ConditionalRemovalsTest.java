@@ -238,6 +238,44 @@ class ConditionalRemovalsTest {
     assertThat(shards.load("a").isUnfinished()).isTrue();
   }
 
+  /// LD11.
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBatchIsRefusedAfterARetractionThatFoundNothing(boolean split) throws Exception {
+    split(split);
+    assertThat(done(retractPlain("counted", true)).version()).isZero();
+    assertThat(done(retractPlain("late", false)).version()).isZero();
+    shards.split(0, 1, 2);
+    shards.restartAll();
+
+    assertThat(savePlain("late"))
+        .returns(Kind.CONFLICT, PartitionReply::kind)
+        .returns(0L, PartitionReply::drops);
+    for (boolean dryRun : List.of(false, true)) {
+      assertThat(done(retractPlain("late", dryRun)).version()).isZero();
+    }
+    assertThat(shards.drops()).isEqualTo(80);
+    done(savePlain("counted"));
+  }
+
+  /// LD11. The second command is the tombstone.
+  @Test
+  void aBatchThatOvertakesItsTombstoneIsTakenBack() throws Exception {
+    shards.beforeNextIn(0, () -> null);
+    shards.beforeNextIn(0, () -> done(savePlain("late")));
+
+    assertThat(done(retractPlain("late", false)).drops()).isEqualTo(4);
+    assertThat(shards.drops()).isEqualTo(40);
+  }
+
+  private PartitionReply savePlain(String id) throws InterruptedException {
+    return shards.leaders.save(0, FakeShards.batch(id, 0), TIMEOUT);
+  }
+
+  private PartitionReply retractPlain(String id, boolean dryRun) throws InterruptedException {
+    return shards.leaders.retract(0, FakeShards.batch(id, 0), Optional.empty(), dryRun, TIMEOUT);
+  }
+
   /// Saves ten more batches.
   private void split(boolean split) throws InterruptedException {
     if (split) {
