@@ -32,6 +32,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Which disk is foreign](decisions/cluster-identity.md) | Decide before touching the disk; a running cluster prevails, or else the later one with a quorum |
 | [Comparing plans, and assigning rows](decisions/comparing-plans.md) | Both plans meet each drop in one pass; `assign` writes while it reads |
 | [Comparing replicas by their versions](decisions/comparing-versions.md) | A partition's replicas are compared by the digests of their versions, however long ago they parted |
+| [A removal's condition is in its log entry](decisions/conditions-in-the-entry.md) | RM1, RM2, RM5, LD8: a limit that the shards use up in turn, a revision for resuming a retraction, and a guard on the total |
 | [Constraint generation: from the net's radius to the true one](decisions/constraint-generation.md) | Audit and repair periodically, and keep the target radius until time runs short |
 | [What the fixes of 0.3.0 cost the main job](decisions/cost-of-the-fixes.md) |  |
 | [Counting real copies](decisions/counting-copies.md) | `healthy`, `ready` and removal ask the disks, of plans too |
@@ -211,6 +212,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [An erasure's advice brought its drops back](bugs/advice-after-a-lacking-removal.md) | VO8, WF1, WF2, WI1 |
 | [A first founding's member was set aside, and other stalls around a founding](bugs/after-a-second-founding.md) | KL24, in part |
 | [A plan with a load's alias failed verification](bugs/alias-failed-verification.md) | VF1 |
+| [The ingest token turned an alias back into a load's hash](bugs/alias-turned-back-into-a-hash.md) | RM4 |
 | [The allowed area gave false answers about saved batches](bugs/allowed-area-answers.md) | ST11 |
 | [Ambiguous weights and counts were guessed](bugs/ambiguous-quantities.md) | FI12, FI14 |
 | [Python gave an Arrow table's nulls another row's value](bugs/arrow-nulls.md) | VL4 |
@@ -231,6 +233,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [One wrong answer of the store deleted backups](bugs/backups-deleted-on-a-doubt.md) | BA1, K4, LE3 |
 | [A removal destroyed, or passed over, backups of another history](bugs/backups-of-another-history.md) | LE5, K14, SU2 |
 | [Vans passed a barrier where a footpath meets the road](bugs/barrier-on-a-junction.md) | UL6 |
+| [A batch landed after its retraction](bugs/batch-after-its-retraction.md) | LD11 |
 | [Batches for an unavailable partition kept out the others](bugs/batches-for-a-leaderless-partition.md) | TR4 |
 | [A blocked stderr stopped a node's answers (KL17)](bugs/blocked-stderr.md) | KL17 |
 | [The read token got every drop from a plan's boxes](bugs/boxes-show-every-drop.md) | SE7b |
@@ -315,6 +318,8 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The polygons of erasures filled the heap](bugs/erased-polygons.md) | ST2 |
 | [After a loss in partition 0, an erasure that was sent again took later drops](bugs/erasure-after-a-loss.md) | UC1 |
 | [An erasure that was sent again took later drops from added partitions](bugs/erasure-after-added-partitions.md) | AD1, RE1, TF1, TF2 |
+| [An erasure was taken at any higher revision](bugs/erasure-at-a-higher-revision.md) | RM6 |
+| [An erasure that counted 5 drops took 50,005](bugs/erasure-beyond-its-count.md) | RM1, N5 |
 | [An erasure that was run again took later drops](bugs/erasure-run-again.md) | UL1 |
 | [An erasure missed an added partition, or took its later drops](bugs/erasure-scope-gaps.md) | VO2, VO4, VG1, VG4, VG4b |
 | [No restored load could be retracted after an erasure](bugs/erasures-in-backups.md) | ST7 |
@@ -398,17 +403,21 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A later plan kept a site on a removed drop](bugs/kept-sites.md) | ST3 |
 | [Kept summaries outlived their drops](bugs/kept-summaries.md) | A bitmap's page could keep removed drops, and a planner could keep lost ones past a purge |
 | [TLS key updates silenced a node](bugs/key-updates.md) | KL27 |
+| [A killed `depot erase` had not printed the id that its second run needs](bugs/killed-erasure-had-no-id.md) | RM9 |
 | [Large TLS hellos stayed in the heap](bugs/large-hellos.md) | KL27 |
+| [An erasure with no count emptied twelve small partitions, and both backups](bugs/large-total-of-small-parts.md) | LD8, RM7, N6, N7 |
 | [A question could end all three planners (SE3)](bugs/last-planner.md) | SE3 |
 | [A late `abandon-restore` ended a restore that had been resumed](bugs/late-abandonment.md) | UL13 |
 | [A node that woke purged the backups again](bugs/late-backup-jobs.md) | LE2 |
 | [A late closing hid an unfinished retraction](bugs/late-closing-hid-a-retraction.md) | UL11 |
+| [A late closing ended a retraction that had been resumed](bugs/late-closing-of-a-resumed-retraction.md) | RM5 |
 | [A plan whose entry commits late (KL15)](bugs/late-commit.md) | KL15 |
 | [On busy cores a cluster that had recovered stayed degraded, and a replica copied twice](bugs/late-copies-and-second-copies.md) | K65, WG3 |
 | [A node that woke carried out an old request](bugs/late-copies-of-changes.md) | CL2, RO2, LE4, CL9, LE8, L8, CL5, LE8b, LO1, SS1 |
 | [A late follower closed a request that was asked again (IC6)](bugs/late-follower.md) | IC6 |
 | [Why plans are late under faults (KL17)](bugs/late-plans.md) | KL17 |
 | [A late reply hid part of a plan's age](bugs/late-poll-hid-age.md) | UL4 |
+| [A late retraction took drops after its load was closed](bugs/late-retraction-after-a-closing.md) | RM2, N4 |
 | [A purge that was stopped later withdrew a plan](bugs/late-step-of-a-purge.md) | UL15 |
 | [A lost node could return with later terms than its group had skipped (no id)](bugs/later-terms-of-a-lost-node.md) | no id |
 | [The read token's `latest` left drops out](bugs/latest-for-the-read-token.md) | TL2 |
