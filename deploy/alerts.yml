@@ -22,11 +22,11 @@ groups:
           summary: "{{ $value }} groups have no leader, so batches or plans are refused. 'depot status' names them."
       - alert: DepotDegraded
         # Only the catalog's leader exports the status, and it may change.
-        expr: max(last_over_time(depot_status_state{state="degraded"}[2m])) > 0
+        expr: max(last_over_time(depot_status_state{state=~"degraded|unavailable"}[2m])) > 0
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "The cluster has been degraded for 15 minutes. 'depot status' lists the problems."
+          summary: "The cluster has been degraded or unavailable for 15 minutes. 'depot status' lists the problems."
       - alert: DepotCopiesMissing
         expr: max(last_over_time(depot_status_missing_copies[2m])) > 0
         for: 1h

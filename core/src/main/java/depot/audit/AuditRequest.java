@@ -4,6 +4,7 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.geometry.Sphere;
 import depot.index.Segment;
+import depot.plan.ShardId;
 import depot.spatial.Vectors;
 import java.util.Arrays;
 import java.util.List;
@@ -95,13 +96,16 @@ public final class AuditRequest {
     return sites.size() * FarthestDrops.sectors(this);
   }
 
-  public AuditResult run(int partition, List<Segment> segments) {
+  /// Each shard draws other ranks for its sample, even if several have equally many drops: the
+  /// errors of the distances hold only for independent draws.
+  public AuditResult run(ShardId shard, List<Segment> segments) {
     var farthest = new FarthestDrops(this);
     long drops = segments.stream().mapToLong(Segment::drops).sum();
-    DistanceSurvey survey = counts() ? new DistanceSurvey(this, drops << 20 | partition) : null;
+    long seed = (drops << 20 | shard.partition()) ^ ((long) shard.number() << 50);
+    DistanceSurvey survey = counts() ? new DistanceSurvey(this, seed) : null;
     var traversal = new AuditTraversal(this, farthest, survey);
     segments.forEach(traversal::visit);
-    return farthest.result(partition, survey);
+    return farthest.result(shard.partition(), survey);
   }
 
   /// The site for which a counting audit counts a drop.

@@ -78,6 +78,7 @@ final class CoverRadiusEngine implements Engine {
         anneal(on, on.siteSearch(), FIRST_SITE_ROUNDS, context.untimedScheduler());
       }
       requireBound(on);
+      on = Objects.requireNonNull(cells);
       warm = false;
     }
     if (start.isFinal()) {
@@ -267,7 +268,12 @@ final class CoverRadiusEngine implements Engine {
   private void requireBound(CoverCells start) {
     CoverCells on = start;
     for (int fineness = 1; lacksBound(); fineness *= 4) {
-      if (fineness > MAX_FINENESS) {
+      if (fineness > MAX_FINENESS && on.drops().fine().isPresent()) {
+        // Kept cells give only an upper bound on a radius, and so never show that it is 0.
+        requireBound(
+            startOn(on.cut(), CountedDrops.byQueries(on.cut()), best.sites(), best.radius()));
+        return;
+      } else if (fineness > MAX_FINENESS) {
         throw new UnanswerableException(
             "no lower bound could be proved, since %s places hold almost exactly the weight to cover; change k or the cover a little"
                 .formatted(k));

@@ -15,7 +15,7 @@ public record AuditQuery(AuditRequest audit) implements PerSiteQuery {
 
   @Override
   public AuditResult answer(PartitionSnapshot snapshot) {
-    return audit.run(snapshot.partition(), snapshot.segments());
+    return audit.run(snapshot.shard(), snapshot.segments());
   }
 
   @Override

@@ -7,6 +7,7 @@ import depot.geometry.Points;
 import depot.geometry.Shapes;
 import depot.geometry.Space;
 import depot.index.Segment;
+import depot.plan.ShardId;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -147,7 +148,8 @@ class AuditTest {
       result =
           result.merge(
               audit.run(
-                  partition++, Shapes.split(part, 2, random).stream().map(Segment::of).toList()));
+                  ShardId.root(partition++),
+                  Shapes.split(part, 2, random).stream().map(Segment::of).toList()));
     }
     return result;
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
+import depot.plan.ShardId;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -34,7 +35,7 @@ class FarthestDropsTest {
               .orElseThrow();
 
       for (var audit : List.of(AuditRequest.counting(site), AuditRequest.beyond(site, 2e7))) {
-        assertThat(audit.run(0, List.of(Segment.of(drops))).radius())
+        assertThat(audit.run(ShardId.root(0), List.of(Segment.of(drops))).radius())
             .as("seed %s", seed)
             .isEqualTo(radius);
       }

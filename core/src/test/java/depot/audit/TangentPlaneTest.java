@@ -6,6 +6,7 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.index.SegmentNode;
+import depot.plan.ShardId;
 import depot.spatial.Vectors;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -41,7 +42,8 @@ class TangentPlaneTest {
       AuditRequest audit = AuditRequest.counting(sites);
       int[] siteOf =
           IntStream.range(0, drops.size()).map(drop -> audit.siteOf(drops, drop)).toArray();
-      List<AuditResult.Finding> findings = audit.run(0, List.of(Segment.of(drops))).findings();
+      List<AuditResult.Finding> findings =
+          audit.run(ShardId.root(0), List.of(Segment.of(drops))).findings();
       assertThat(findings.stream().mapToLong(AuditResult.Finding::drops).sum())
           .isEqualTo(drops.size());
       for (AuditResult.Finding found : findings) {

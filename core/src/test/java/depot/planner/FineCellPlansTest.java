@@ -26,6 +26,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Covers and capacities on a cluster with so many drops that they search the planner's fine cells.
 class FineCellPlansTest {
@@ -110,6 +111,28 @@ class FineCellPlansTest {
     assertVerifies(plan(capacity.isEmpty() ? question : question.withCapacity(capacity)));
 
     assertThat(drops.queries).filteredOn(ShrinkBoxesQuery.class::isInstance).isNotEmpty();
+  }
+
+  /// AW2.
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 1})
+  void aCoverThatFewPlacesMakeUpHasARadiusOfZero(double seconds) {
+    Points places = scattered(150, 4);
+    var parcels = new Drops.Builder(Space.GEO, places.size());
+    for (int place = 0; place < places.size(); place++) {
+      long count = place < 40 ? 120_000 : 8_000;
+      parcels.add(places.coordinates(), places.offset(place), count, count * Weights.UNIT);
+    }
+    Drops lockers = parcels.build();
+    var few = new GrowingDrops(lockers.places(), Segment.of(lockers), 0);
+    Question question = Question.of(40, seconds).withCover(0.8).withThreads(1);
+
+    Plan plan =
+        Plans.issued(
+            new Planner(few, PlanPublisher.ALONE, cache, 1L << 30, InstantSource.system(), 1)
+                .answer(question, Deadline.after(seconds, few.clock), null, _ -> {}));
+
+    assertThat(plan.radius()).isZero();
   }
 
   /// A late flow may split a few, and the weight of the cut takes one box.

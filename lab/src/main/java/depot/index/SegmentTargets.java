@@ -12,6 +12,7 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.lab.fuzz.FuzzSeeds;
 import depot.lab.fuzz.FuzzTarget;
+import depot.plan.ShardId;
 import depot.query.DensityQuery;
 import depot.query.PartitionSnapshot;
 import depot.spatial.NestedGrid;
@@ -95,8 +96,8 @@ public final class SegmentTargets {
 
   private static void audits(Segment segment) {
     Points sites = FuzzSeeds.drops(segment.space(), 6);
-    AuditRequest.counting(sites).run(0, List.of(segment));
-    AuditRequest.beyond(sites, 0.1).run(0, List.of(segment));
+    AuditRequest.counting(sites).run(ShardId.root(0), List.of(segment));
+    AuditRequest.beyond(sites, 0.1).run(ShardId.root(0), List.of(segment));
     DropLookup.of(sites, List.of(segment));
   }
 

@@ -43,6 +43,7 @@ class MonitoringIT {
     assumeTrue(installed || System.getenv("CI") != null, "no prometheus is on the PATH");
     try (var cluster = TestCluster.up(directory.resolve("cluster"), 3, 2, "--space", "geo");
         ClusterConnection connection = cluster.connect()) {
+      cluster.split(0, 2);
       new PartitionClient(connection).save(1, "a", Points.of(Space.GEO, 1, 2, 3, 4, 5, 7));
       Plan plan = new PlanClient(connection).plan(Question.of(1, 0));
       assertThat(plan.steps().getFirst().slowestNode().orElseThrow().node()).isIn(cluster.nodes());
@@ -65,6 +66,8 @@ class MonitoringIT {
                   .isNotEmpty()
                   .allSatisfy(query -> assertThat(ask(api, query)).as(query).isNotEmpty());
               assertThat(value(api, "sum(depot_drops)")).isEqualTo(3);
+              assertThat(value(api, "max(depot_groups)")).isEqualTo(5);
+              assertThat(value(api, "sum(depot_replicas{phase='leading'})")).isEqualTo(5);
               assertThat(value(api, "depot_plan_radius")).isEqualTo(plan.radius());
               assertThat(value(api, "depot_plan_factor")).isEqualTo(plan.factor());
               assertThat(value(api, "sum(depot_status_state{state='healthy'})")).isEqualTo(1);

@@ -7,6 +7,7 @@ import depot.audit.AuditRequest;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
+import depot.plan.ShardId;
 import depot.plan.Siting;
 import depot.search.Problem;
 import depot.search.schedule.ParallelLoop;
@@ -73,7 +74,8 @@ class SuccessiveProjectionTest {
             });
     Points all = lattice(0.02);
     Points sites = Vec.pack(honeycomb).locate(PLANE);
-    Points found = AuditRequest.beyond(sites, 0.9).run(0, List.of(Segment.of(all))).drops(PLANE);
+    Points found =
+        AuditRequest.beyond(sites, 0.9).run(ShardId.root(0), List.of(Segment.of(all))).drops(PLANE);
 
     TentativeSolution result =
         project(new Problem(PLANE, 100, Siting.ANYWHERE), found, honeycomb, 1, 0.2);

@@ -3,6 +3,7 @@ package depot.lab.summaries;
 import depot.audit.AuditRequest;
 import depot.geometry.Points;
 import depot.index.Segment;
+import depot.plan.ShardId;
 import depot.search.NetSource.Coreset;
 import depot.workload.Workload;
 import java.util.List;
@@ -59,7 +60,7 @@ public final class SummaryComparison implements Runnable {
     Coreset merged =
         summary.sample(summary.inBinaryTree(partitions, 0, partitions.size()).result());
     double seconds = (System.nanoTime() - start) / 1e9;
-    double error = AuditRequest.beyond(merged.points(), 0).run(0, index).radius();
+    double error = AuditRequest.beyond(merged.points(), 0).run(ShardId.root(0), index).radius();
     return "%s | %.2f | %.4g | %.4g"
         .formatted(merged.points().size(), seconds, merged.error(), error);
   }

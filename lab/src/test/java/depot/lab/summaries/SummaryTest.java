@@ -6,6 +6,7 @@ import depot.audit.AuditRequest;
 import depot.audit.DropLookup;
 import depot.geometry.Points;
 import depot.index.Segment;
+import depot.plan.ShardId;
 import depot.query.CoveredResult;
 import depot.search.NetSource.Coreset;
 import depot.spatial.Rounding;
@@ -34,7 +35,7 @@ class SummaryTest {
     assertThat(DropLookup.of(sample.points(), all).cardinality())
         .isEqualTo(sample.points().size())
         .isBetween(1, BUDGET);
-    assertThat(AuditRequest.counting(sample.points()).run(0, all).radius())
+    assertThat(AuditRequest.counting(sample.points()).run(ShardId.root(0), all).radius())
         .isLessThanOrEqualTo(Rounding.radiusUp(sample.error()));
   }
 }

@@ -51,7 +51,10 @@ record PlanFreshnessCheck(List<String> faults, List<String> notes, boolean isArc
     ParallelTasks.forEach(
         plan.coverage().entries(),
         threads,
-        entry -> checkVersion(client, entry, faultByShard, lagByPartition));
+        entry -> {
+          checkVersion(client, entry, faultByShard, lagByPartition);
+          addLagsBelow(entry.shard(), plan.coverage(), client, lagByPartition);
+        });
     var check =
         new PlanFreshnessCheck(new ArrayList<>(faultByShard.values()), new ArrayList<>(), false);
     boolean found = check.compareWithArchive(plan, connection, !lagByPartition.isEmpty());
@@ -97,6 +100,32 @@ record PlanFreshnessCheck(List<String> faults, List<String> notes, boolean isArc
     }
     if (actual.currentVersion() > entry.version()) {
       lags.merge(entry.partition(), actual.currentVersion() - entry.version(), Long::sum);
+    }
+  }
+
+  /// A sealed shard's version never moves again. The plan covers its unlisted descendants at
+  /// version 0.
+  private static void addLagsBelow(
+      ShardId shard, Coverage listed, PartitionClient client, Map<Integer, Long> lags)
+      throws IOException {
+    for (ShardId child : shard.mayHaveChildren() ? shard.children() : List.<ShardId>of()) {
+      if (listed.entryOf(child).isPresent()) {
+        continue;
+      }
+      long current;
+      try {
+        current = client.version(child, 0).currentVersion();
+      } catch (ClusterException problem) {
+        if (problem.status() != 404) {
+          throw problem;
+        }
+        // Both children open at once.
+        return;
+      }
+      if (current > 0) {
+        lags.merge(child.partition(), current, Long::sum);
+      }
+      addLagsBelow(child, listed, client, lags);
     }
   }
 

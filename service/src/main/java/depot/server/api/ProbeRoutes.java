@@ -79,8 +79,8 @@ public final class ProbeRoutes {
     gauge("depot_map_epoch", "The epoch of this node's map", () -> (double) topology.map().epoch());
     gauge(
         "depot_groups",
-        "The partitions and the catalog, each of which should have a leader",
-        () -> topology.map().partitions() + 1);
+        "The open shards and the catalog, each of which should have a leader",
+        () -> topology.map().openShards().size() + 1);
     gauge(
         "depot_drops",
         "The drops of the partitions led here",

@@ -4,9 +4,12 @@ import static depot.cli.CommandRun.depot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.cli.CommandRun;
+import depot.client.PartitionClient;
 import depot.cluster.TestCluster;
 import depot.formats.PlanFiles;
 import depot.formats.PlanJson;
+import depot.geometry.Points;
+import depot.geometry.Space;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -123,6 +126,27 @@ class VerifyOnClusterIT {
 
     save(0, "later", "[[38, -77]]");
     verify(out).exits(1);
+  }
+
+  /// CS4. The plan lists only shard 0, whose version stays as it is.
+  @Test
+  void aBatchInAShardThatThePlanDoesNotListIsAChange() throws IOException {
+    try (var splitting = TestCluster.up(directory.resolve("splitting"), 1, 1, "--single-copy");
+        var connection = splitting.connect()) {
+      var client = new PartitionClient(connection);
+      String url = "--url=" + splitting.url();
+      Path out = directory.resolve("before-the-split");
+      client.save(0, "a", Points.of(Space.GEO, 1, 2, 3, 4));
+      depot("plan", "-k=1", "--seconds=60", "--factor=3", url, "--out", out).exits(0);
+      splitting.split(0, 4);
+      assertThat(depot("verify", out, url).exits(0).out()).contains("No partition has changed");
+
+      client.save(0, "b", Points.of(Space.GEO, 50, 60));
+
+      assertThat(depot("verify", out, url).exits(0).out()).contains("1 ahead of the plan");
+      splitting.send("node-00", "DELETE", "/v1/plans/" + PlanFiles.read(out).id(), "");
+      assertThat(depot("verify", out, url).exits(1).out()).contains("no longer in the cluster");
+    }
   }
 
   @Test
