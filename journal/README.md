@@ -152,6 +152,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Plans on distributions that the searches were not tuned to](decisions/shapes.md) | Twenty-one terrains; audits look sites up where they outnumber the drops |
 | [Partitions, shards and groups have different types](decisions/shard-types.md) | Each place that assumed one shard called `ShardId.only` or `asPartition`, which listed the work of splitting. Both are now deleted |
 | [Sharing a planner](decisions/sharing-a-planner.md) | Slots with a fixed share of the heap |
+| [Backups share a file only by its bytes, and read all that they share](decisions/sharing-by-bytes.md) | Two inferences saved traffic, and each left listed backups that could not be restored |
 | [Cancelling queries, and sharing a node's cores between them](decisions/sharing-query-cores.md) | A yield point in the segment reader, and fair queueing between plans |
 | [Short searches](decisions/short-searches.md) | One stage for the bound, on tiles that suit the time, and a first proof that may outlast the clock |
 | [Shorter trips](decisions/shorter-trips.md) |  |
@@ -228,12 +229,14 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A backup's directory was unsynced and open to all](bugs/backup-directory.md) | ST16, SE13 |
 | [A backup from a follower that was behind lacked a confirmed retraction](bugs/backup-from-a-stale-follower.md) | TB8 |
 | [One flipped bit in a backup's manifest lost drops](bugs/backup-manifest-unchecked.md) | ST1 |
+| [A new backup shared a damaged file, and was listed as sound](bugs/backup-shared-a-damaged-file.md) | LD6 |
 | [A backup was dated by one node's clock](bugs/backup-time-from-one-clock.md) | TB1 |
 | [A backup with a road map was refused as a directory of drops](bugs/backup-with-roads-refused-as-drops.md) | WD10 |
 | [A backup left out partitions that had been lost whole](bugs/backup-without-lost-partitions.md) | UF1 |
 | [A former member deleted the cluster's backups](bugs/backups-by-a-former-member.md) | UL16 |
 | [One wrong answer of the store deleted backups](bugs/backups-deleted-on-a-doubt.md) | BA1, K4, LE3 |
 | [A removal destroyed, or passed over, backups of another history](bugs/backups-of-another-history.md) | LE5, K14, SU2 |
+| [On a tight disk, a removal left only backups that could not be restored](bugs/backups-shared-a-rewritten-run.md) | OT1, LD1 |
 | [Vans passed a barrier where a footpath meets the road](bugs/barrier-on-a-junction.md) | UL6 |
 | [A batch landed after its retraction](bugs/batch-after-its-retraction.md) | LD11 |
 | [Batches for an unavailable partition kept out the others](bugs/batches-for-a-leaderless-partition.md) | TR4 |
@@ -425,6 +428,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A late reply hid part of a plan's age](bugs/late-poll-hid-age.md) | UL4 |
 | [A late retraction took drops after its load was closed](bugs/late-retraction-after-a-closing.md) | RM2, N4 |
 | [A purge that was stopped later withdrew a plan](bugs/late-step-of-a-purge.md) | UL15 |
+| [A late write put a file with an erased drop back after a purge](bugs/late-write-after-a-purge.md) | RM8, N25 |
 | [A lost node could return with later terms than its group had skipped (no id)](bugs/later-terms-of-a-lost-node.md) | no id |
 | [The read token's `latest` left drops out](bugs/latest-for-the-read-token.md) | TL2 |
 | [A planner got a data node's heap (OP14)](bugs/launcher-roles.md) | OP14 |
@@ -550,6 +554,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A purge misjudged which sites show a removed drop](bugs/purge-and-sites.md) | ST3, ST10 |
 | [A pin kept a purge from ending](bugs/purge-behind-a-pin.md) | IC7 |
 | [A purge on starved cores waited too long](bugs/purge-counted-only-its-pauses.md) | IC16 |
+| [A purge deleted the only copy of acknowledged batches](bugs/purge-deleted-the-only-copy.md) | LD7 |
 | [A purge got a curve refused, with healthy partitions as missing](bugs/purge-during-a-search.md) | IC8 |
 | [A purge exited with 0 though the bucket kept old versions](bugs/purge-of-a-versioned-bucket.md) | K31 |
 | [A purge exited 0 and left removed drops on disks](bugs/purge-passed-over.md) | ST9, KL12 |
@@ -602,6 +607,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A fenced member's reply was counted after the fence (no id)](bugs/reply-after-a-fence.md) | no id |
 | [Twenty connections silenced a node](bugs/requests-on-platform-threads.md) | SE1 |
 | [A backup after a restart had only a checkpoint's drops](bugs/rescue-from-a-checkpoint.md) | GA1, WI2 |
+| [A backup without the catalog kept half an erasure, which its repeat did not finish](bugs/rescue-kept-half-an-erasure.md) | LD5 |
 | [Lost changes in another order passed for the lost history](bugs/resent-in-another-order.md) | VO1 |
 | [A restart beside a dead member stops a group of four](bugs/restart-among-four.md) | KL20, fixed on five machines or more |
 | [In zones of N, 1 and 1, a restart beside a dead node stopped everything](bugs/restart-in-uneven-zones.md) | CO1, UG1 |
@@ -682,6 +688,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Our own clients were still handed a stale plan (RQ12)](bugs/stale-plan-polled.md) | RQ12 |
 | [Clients checked a plan's age and order too early](bugs/stale-plans-in-clients.md) | CL10, CL11 |
 | [A leader of a term that it had not won (RB2)](bugs/stalled-election.md) | RB2 |
+| [One stalled upload over TLS stopped all backups in silence](bugs/stalled-upload-over-tls.md) | RV3 |
 | [Those who answer in place of a lost node were too few (no id)](bugs/stand-ins.md) | no id |
 | [A question with several values of k had no standby](bugs/standby-for-a-curve.md) | KL18 |
 | [A start passed though no peer had saved it](bugs/start-that-nobody-saved.md) | KL1e |
@@ -744,6 +751,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [`up` ran the old release, or none (OP10)](bugs/up-ran-the-old-release.md) | OP10 |
 | [`verify --url` saw no change in a shard that the plan did not list](bugs/verify-missed-child-shards.md) | CS4 |
 | [The verifier passed over some statements](bugs/verifying-every-statement.md) | IN10, PL5, KN6 |
+| [Versions fell along the plans' ids after an abandoned restore](bugs/versions-after-an-abandoned-restore.md) | OT4 |
 | [A vote between the check of an append and its entries (RA1)](bugs/vote-during-append.md) | RA1 |
 | [A forgotten vote for a newcomer made two leaders in one term (no id)](bugs/vote-for-a-newcomer.md) | no id |
 | [Beside a slow disk, a group never elected a leader](bugs/votes-slower-than-a-round.md) | SL1 |

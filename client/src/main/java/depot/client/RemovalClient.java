@@ -33,9 +33,6 @@ public record RemovalClient(
 
   public static final long MAX_UNCONFIRMED_PERCENT = 1;
 
-  /// The format level of that release.
-  private static final int RELEASE_0_5 = 8;
-
   /// Why no month expires by hand unless [#isGuarded].
   public static final String EXPIRY_AWAITS_UPGRADE =
       "until every node has release 0.4.0, an expiry by hand would also take its drops from the existing backups; nothing was changed. Finish the upgrade first";
@@ -80,10 +77,9 @@ public record RemovalClient(
     String path =
         "/v1/partitions/%s/batches/%s".formatted(partition, PartitionClient.pathSegment(batchId));
     byte[] body = DropBinary.encode(drops);
-    if (!dryRun && formatLevel() < RELEASE_0_5) {
+    if (!dryRun && formatLevel() < FormatLevel.RELEASE_0_5) {
       // Below that level a retraction that finds no batch leaves no receipt, so a late copy of it
-      // could take a batch
-      // that was saved after the 404. A dry run gets that 404 instead.
+      // could take a batch that was saved after the 404. A dry run gets that 404 instead.
       var _ = new RemovalClient(connection, true).retract(partition, batchId, drops);
     }
     return send(partition, "POST", path + "/retract", DropBinary.MEDIA_TYPE, body);
@@ -121,7 +117,7 @@ public record RemovalClient(
 
   /// Whether every node has release 0.5.0.
   public boolean takesLimits() throws IOException {
-    return formatLevel() >= RELEASE_0_5;
+    return formatLevel() >= FormatLevel.RELEASE_0_5;
   }
 
   private int formatLevel() throws IOException {

@@ -65,6 +65,8 @@ final class StoredStream {
   }
 
   private static List<Long> dropsByShard(PartitionClient client) throws IOException {
-    return client.shardCut(PARTITION, () -> {}).stream().map(Coverage.Entry::drops).toList();
+    return client.shardCut(PARTITION, () -> {}, _ -> {}).stream()
+        .map(Coverage.Entry::drops)
+        .toList();
   }
 }
