@@ -32,6 +32,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Which disk is foreign](decisions/cluster-identity.md) | Decide before touching the disk; a running cluster prevails, or else the later one with a quorum |
 | [Comparing plans, and assigning rows](decisions/comparing-plans.md) | Both plans meet each drop in one pass; `assign` writes while it reads |
 | [Comparing replicas by their versions](decisions/comparing-versions.md) | A partition's replicas are compared by the digests of their versions, however long ago they parted |
+| [A removal's condition is in its log entry](decisions/conditions-in-the-entry.md) | RM1, RM2, RM5, LD8: a limit that the shards use up in turn, a revision for resuming a retraction, and a guard on the total |
 | [Constraint generation: from the net's radius to the true one](decisions/constraint-generation.md) | Audit and repair periodically, and keep the target radius until time runs short |
 | [What the fixes of 0.3.0 cost the main job](decisions/cost-of-the-fixes.md) |  |
 | [Counting real copies](decisions/counting-copies.md) | `healthy`, `ready` and removal ask the disks, of plans too |
@@ -152,6 +153,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Plans on distributions that the searches were not tuned to](decisions/shapes.md) | Twenty-one terrains; audits look sites up where they outnumber the drops |
 | [Partitions, shards and groups have different types](decisions/shard-types.md) | Each place that assumed one shard called `ShardId.only` or `asPartition`, which listed the work of splitting. Both are now deleted |
 | [Sharing a planner](decisions/sharing-a-planner.md) | Slots with a fixed share of the heap |
+| [Backups share a file only by its bytes, and read all that they share](decisions/sharing-by-bytes.md) | Two inferences saved traffic, and each left listed backups that could not be restored |
 | [Cancelling queries, and sharing a node's cores between them](decisions/sharing-query-cores.md) | A yield point in the segment reader, and fair queueing between plans |
 | [Short searches](decisions/short-searches.md) | One stage for the bound, on tiles that suit the time, and a first proof that may outlast the clock |
 | [Shorter trips](decisions/shorter-trips.md) |  |
@@ -162,6 +164,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Splitting a partition into shards](decisions/splitting-partitions.md) | A child remembers its ancestors' seals, and every cut checks them; a start needs no rule of its own |
 | [A standby for each planner](decisions/standby-planner.md) | It holds the latest draft in memory, and resumes on the lost planner's cut |
 | [Starting commands sooner](decisions/starting-commands.md) | The nodes' AOT cache now serves commands over small inputs: a third less, and only `verify` is under a second |
+| [A stream's receipts have their offsets](decisions/stream-offsets.md) | In the last bits of the receipt's id, so that a shard's log refuses overlaps with no new entry or table |
 | [A stream's rows count once, with no new state in the partitions](decisions/stream-sender.md) | Fixed ranges of offsets, each a chain of batches whose sizes a later sender learns from refusals |
 | [A replica's copy is streamed](decisions/streaming-a-copy.md) | A window of pieces that grows while they come quickly; old versions are left out only while writes wait |
 | [Summaries during a backfill](decisions/summaries-during-a-backfill.md) | The data nodes lacked only the scales; a planner now forecasts them from the shards that have stopped growing |
@@ -213,6 +216,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A first founding's member was set aside, and other stalls around a founding](bugs/after-a-second-founding.md) | KL24, in part |
 | [After a split, no alert fired for shards without a leader](bugs/alert-blind-after-a-split.md) | RV2 |
 | [A plan with a load's alias failed verification](bugs/alias-failed-verification.md) | VF1 |
+| [The ingest token turned an alias back into a load's hash](bugs/alias-turned-back-into-a-hash.md) | RM4 |
 | [The allowed area gave false answers about saved batches](bugs/allowed-area-answers.md) | ST11 |
 | [Ambiguous weights and counts were guessed](bugs/ambiguous-quantities.md) | FI12, FI14 |
 | [A capacity or a weight of `12.000`, as text, was twelve](bugs/amounts-as-text.md) | FI4 |
@@ -229,13 +233,16 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A backup's directory was unsynced and open to all](bugs/backup-directory.md) | ST16, SE13 |
 | [A backup from a follower that was behind lacked a confirmed retraction](bugs/backup-from-a-stale-follower.md) | TB8 |
 | [One flipped bit in a backup's manifest lost drops](bugs/backup-manifest-unchecked.md) | ST1 |
+| [A new backup shared a damaged file, and was listed as sound](bugs/backup-shared-a-damaged-file.md) | LD6 |
 | [A backup was dated by one node's clock](bugs/backup-time-from-one-clock.md) | TB1 |
 | [A backup with a road map was refused as a directory of drops](bugs/backup-with-roads-refused-as-drops.md) | WD10 |
 | [A backup left out partitions that had been lost whole](bugs/backup-without-lost-partitions.md) | UF1 |
 | [A former member deleted the cluster's backups](bugs/backups-by-a-former-member.md) | UL16 |
 | [One wrong answer of the store deleted backups](bugs/backups-deleted-on-a-doubt.md) | BA1, K4, LE3 |
 | [A removal destroyed, or passed over, backups of another history](bugs/backups-of-another-history.md) | LE5, K14, SU2 |
+| [On a tight disk, a removal left only backups that could not be restored](bugs/backups-shared-a-rewritten-run.md) | OT1, LD1 |
 | [Vans passed a barrier where a footpath meets the road](bugs/barrier-on-a-junction.md) | UL6 |
+| [A batch landed after its retraction](bugs/batch-after-its-retraction.md) | LD11 |
 | [Batches for an unavailable partition kept out the others](bugs/batches-for-a-leaderless-partition.md) | TR4 |
 | [A blocked stderr stopped a node's answers (KL17)](bugs/blocked-stderr.md) | KL17 |
 | [Borders that were cut at the 180th meridian were refused](bugs/borders-on-the-meridian.md) | FI10 |
@@ -326,6 +333,8 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The polygons of erasures filled the heap](bugs/erased-polygons.md) | ST2 |
 | [After a loss in partition 0, an erasure that was sent again took later drops](bugs/erasure-after-a-loss.md) | UC1 |
 | [An erasure that was sent again took later drops from added partitions](bugs/erasure-after-added-partitions.md) | AD1, RE1, TF1, TF2 |
+| [An erasure was taken at any higher revision](bugs/erasure-at-a-higher-revision.md) | RM6 |
+| [An erasure that counted 5 drops took 50,005](bugs/erasure-beyond-its-count.md) | RM1, N5 |
 | [An erasure that was run again took later drops](bugs/erasure-run-again.md) | UL1 |
 | [An erasure missed an added partition, or took its later drops](bugs/erasure-scope-gaps.md) | VO2, VO4, VG1, VG4, VG4b |
 | [No restored load could be retracted after an erasure](bugs/erasures-in-backups.md) | ST7 |
@@ -356,6 +365,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [After five starts, the wrong one of two processes ended](bugs/five-starts.md) | KL1, in part |
 | [A flood of batches got plans refused](bugs/flood-at-a-planner.md) | KL25 |
 | [One token's replays shut an administrator out](bugs/flood-of-replays.md) | SE9 |
+| [A stream's flush never returned while another thread added rows](bugs/flush-beside-a-producer.md) | CN7 |
 | [Each node gave a request a deadline of its own (RQ4, PC8, RQ6, KL17)](bugs/follower-deadline.md) | RQ4, PC8, RQ6, KL17 |
 | [Another user's cluster.json was believed](bugs/foreign-cluster-file.md) | Suspected in the review of security |
 | [A node with a foreign disk and silent seeds served the other cluster](bugs/foreign-disk-silent-seeds.md) | KL7 |
@@ -410,18 +420,23 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A later plan kept a site on a removed drop](bugs/kept-sites.md) | ST3 |
 | [Kept summaries outlived their drops](bugs/kept-summaries.md) | A bitmap's page could keep removed drops, and a planner could keep lost ones past a purge |
 | [TLS key updates silenced a node](bugs/key-updates.md) | KL27 |
+| [A killed `depot erase` had not printed the id that its second run needs](bugs/killed-erasure-had-no-id.md) | RM9 |
 | [Large TLS hellos stayed in the heap](bugs/large-hellos.md) | KL27 |
+| [An erasure with no count emptied twelve small partitions, and both backups](bugs/large-total-of-small-parts.md) | LD8, RM7, N6, N7 |
 | [A question could end all three planners (SE3)](bugs/last-planner.md) | SE3 |
 | [A late `abandon-restore` ended a restore that had been resumed](bugs/late-abandonment.md) | UL13 |
 | [A node that woke purged the backups again](bugs/late-backup-jobs.md) | LE2 |
 | [A late closing hid an unfinished retraction](bugs/late-closing-hid-a-retraction.md) | UL11 |
+| [A late closing ended a retraction that had been resumed](bugs/late-closing-of-a-resumed-retraction.md) | RM5 |
 | [A plan whose entry commits late (KL15)](bugs/late-commit.md) | KL15 |
 | [On busy cores a cluster that had recovered stayed degraded, and a replica copied twice](bugs/late-copies-and-second-copies.md) | K65, WG3 |
 | [A node that woke carried out an old request](bugs/late-copies-of-changes.md) | CL2, RO2, LE4, CL9, LE8, L8, CL5, LE8b, LO1, SS1 |
 | [A late follower closed a request that was asked again (IC6)](bugs/late-follower.md) | IC6 |
 | [Why plans are late under faults (KL17)](bugs/late-plans.md) | KL17 |
 | [A late reply hid part of a plan's age](bugs/late-poll-hid-age.md) | UL4 |
+| [A late retraction took drops after its load was closed](bugs/late-retraction-after-a-closing.md) | RM2, N4 |
 | [A purge that was stopped later withdrew a plan](bugs/late-step-of-a-purge.md) | UL15 |
+| [A late write put a file with an erased drop back after a purge](bugs/late-write-after-a-purge.md) | RM8, N25 |
 | [A lost node could return with later terms than its group had skipped (no id)](bugs/later-terms-of-a-lost-node.md) | no id |
 | [The read token's `latest` left drops out](bugs/latest-for-the-read-token.md) | TL2 |
 | [A planner got a data node's heap (OP14)](bugs/launcher-roles.md) | OP14 |
@@ -550,6 +565,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A purge misjudged which sites show a removed drop](bugs/purge-and-sites.md) | ST3, ST10 |
 | [A pin kept a purge from ending](bugs/purge-behind-a-pin.md) | IC7 |
 | [A purge on starved cores waited too long](bugs/purge-counted-only-its-pauses.md) | IC16 |
+| [A purge deleted the only copy of acknowledged batches](bugs/purge-deleted-the-only-copy.md) | LD7 |
 | [A purge got a curve refused, with healthy partitions as missing](bugs/purge-during-a-search.md) | IC8 |
 | [A purge exited with 0 though the bucket kept old versions](bugs/purge-of-a-versioned-bucket.md) | K31 |
 | [A purge exited 0 and left removed drops on disks](bugs/purge-passed-over.md) | ST9, KL12 |
@@ -604,6 +620,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A fenced member's reply was counted after the fence (no id)](bugs/reply-after-a-fence.md) | no id |
 | [Twenty connections silenced a node](bugs/requests-on-platform-threads.md) | SE1 |
 | [A backup after a restart had only a checkpoint's drops](bugs/rescue-from-a-checkpoint.md) | GA1, WI2 |
+| [A backup without the catalog kept half an erasure, which its repeat did not finish](bugs/rescue-kept-half-an-erasure.md) | LD5 |
 | [Lost changes in another order passed for the lost history](bugs/resent-in-another-order.md) | VO1 |
 | [A restart beside a dead member stops a group of four](bugs/restart-among-four.md) | KL20, fixed on five machines or more |
 | [In zones of N, 1 and 1, a restart beside a dead node stopped everything](bugs/restart-in-uneven-zones.md) | CO1, UG1 |
@@ -643,7 +660,8 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The same rows counted twice under another hash](bugs/same-rows-under-another-hash.md) | FI1, CL13, K16 |
 | [An opening's sample missed the rows that had changed](bugs/sample-missed-the-changed-rows.md) | WL6, WH7, WJ2, WJ5 |
 | [A saved batch with weights or dates lost its answer](bugs/saved-batch-outside-a-later-area.md) | CL8 |
-| [A batch below shard 0 lost its answer outside a later area](bugs/saved-below-shard-0.md) | SH2 |
+| [A saved batch was told that nothing was saved, if only today's rules could read it](bugs/saved-batch-that-only-new-rules-read.md) | TC1 |
+| [A batch below shard 0 lost its answer outside a later area](bugs/saved-below-shard-0.md) | SH2, CN8, CN11 |
 | [A former member still ran its nightly schedule](bugs/schedule-of-a-former-member.md) | SU3 |
 | [Damage that the page cache hid (KL6)](bugs/scrub-reads-the-disk.md) | KL6 |
 | [A second faulty disk that shows no damage (KL1)](bugs/second-faulty-disk.md) | KL1 |
@@ -684,6 +702,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Our own clients were still handed a stale plan (RQ12)](bugs/stale-plan-polled.md) | RQ12 |
 | [Clients checked a plan's age and order too early](bugs/stale-plans-in-clients.md) | CL10, CL11 |
 | [A leader of a term that it had not won (RB2)](bugs/stalled-election.md) | RB2 |
+| [One stalled upload over TLS stopped all backups in silence](bugs/stalled-upload-over-tls.md) | RV3 |
 | [Those who answer in place of a lost node were too few (no id)](bugs/stand-ins.md) | no id |
 | [A question with several values of k had no standby](bugs/standby-for-a-curve.md) | KL18 |
 | [A start passed though no peer had saved it](bugs/start-that-nobody-saved.md) | KL1e |
@@ -697,8 +716,8 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [What is still open in the store](bugs/store-still-open.md) | ST7, ST3, KN2 |
 | [A store whose node was down during the upgrade missed an erasure](bugs/store-unrecorded-at-an-upgrade.md) | UB3 |
 | [A stray quote swallowed rows (KL5, IN15)](bugs/stray-quotes.md) | KL5, IN15 |
-| [After a purge, a stream confirmed a row that it never saved](bugs/stream-after-a-purge.md) | SH1 |
-| [A stream that was read again after a loss counted rows twice](bugs/stream-past-a-lost-batch.md) | A sender now stops at a gap. One gap, across a lost seal, needs other ids |
+| [A stream confirmed rows that it never saved, once others had left its source](bugs/stream-after-a-purge.md) | SH1, CN1, CN2, RV1, N10, TO1, TO2 |
+| [A stream that was read again after a loss counted rows twice](bugs/stream-past-a-lost-batch.md) | LD3, N12, N13, TL1; N12b is open |
 | [A move that could not finish kept its group from being repaired](bugs/stuck-move.md) | RA8 |
 | [What was suspected of callers](bugs/suspicions-callers.md) | no ids |
 | [Suspicions about files and commands](bugs/suspicions-commands.md) |  |
@@ -746,6 +765,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [`up` ran the old release, or none (OP10)](bugs/up-ran-the-old-release.md) | OP10 |
 | [`verify --url` saw no change in a shard that the plan did not list](bugs/verify-missed-child-shards.md) | CS4 |
 | [The verifier passed over some statements](bugs/verifying-every-statement.md) | IN10, PL5, KN6 |
+| [Versions fell along the plans' ids after an abandoned restore](bugs/versions-after-an-abandoned-restore.md) | OT4 |
 | [A vote between the check of an append and its entries (RA1)](bugs/vote-during-append.md) | RA1 |
 | [A forgotten vote for a newcomer made two leaders in one term (no id)](bugs/vote-for-a-newcomer.md) | no id |
 | [Beside a slow disk, a group never elected a leader](bugs/votes-slower-than-a-round.md) | SL1 |

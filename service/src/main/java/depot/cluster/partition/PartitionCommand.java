@@ -23,7 +23,8 @@ import java.util.Optional;
 /// their bytes.
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
 sealed interface PartitionCommand
-    permits LoadCommand,
+    permits ConditionalCommand,
+        LoadCommand,
         RemovalCommand,
         RestoreCommand,
         WalkCommand,
@@ -93,9 +94,6 @@ sealed interface PartitionCommand
 
     @Override
     public int formatLevel() {
-      if (part.batch().hasLastOffset()) {
-        return FormatLevels.RELEASE_0_4;
-      }
       return DropBinary.hasColumns(block) ? FormatLevels.RELEASE_0_2 : FormatLevels.FIRST;
     }
 
