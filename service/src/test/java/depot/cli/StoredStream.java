@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
+import depot.client.StreamSender;
 import depot.cluster.TestCluster;
 import depot.cluster.catalog.FormatLevels;
+import depot.geometry.Drops;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Coverage;
@@ -20,6 +22,7 @@ final class StoredStream {
   private static final int PARTITION = 1;
   private static final int SHARDS = 7;
   private static final int STORED_ROWS = 600;
+  private static final int LATER_ROWS = 200;
 
   private record Batch(String id, int fromRow, int toRow) {}
 
@@ -38,7 +41,8 @@ final class StoredStream {
     return level >= FormatLevels.RELEASE_0_4 ? STORED_ROWS : 0;
   }
 
-  /// Each of its batches must be known, so that no shard changes when they are sent again.
+  /// Each of its batches must be known, so that no shard changes when they are sent again. Then
+  /// this release's sender reads it from the start and past its end, and only the later rows count.
   static void assertGoesOn(TestCluster cluster, int level) throws IOException {
     if (rowsAt(level) == 0) {
       return;
@@ -52,7 +56,19 @@ final class StoredStream {
         var _ = client.save(PARTITION, batch.id(), places(batch.fromRow(), batch.toRow()));
       }
       assertThat(dropsByShard(client)).isEqualTo(before);
+
+      var sender = new StreamSender(client, PARTITION, "orders", 0);
+      int rows = STORED_ROWS + LATER_ROWS;
+      for (int row = 0; row < rows; row++) {
+        sender.add(2L * row, Drops.of(places(row, row + 1)));
+      }
+      assertThat(sender.flush()).isEqualTo(2L * rows - 1);
+      assertThat(sum(dropsByShard(client))).isEqualTo(sum(before) + LATER_ROWS);
     }
+  }
+
+  private static long sum(List<Long> drops) {
+    return drops.stream().mapToLong(Long::longValue).sum();
   }
 
   private static Points places(int fromRow, int toRow) {
