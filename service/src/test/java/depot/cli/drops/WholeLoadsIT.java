@@ -44,10 +44,10 @@ class WholeLoadsIT {
 
   private static TestCluster cluster;
   private static ClusterConnection connection;
+  private static LoadClient loads;
 
   private final int first = NEXT_PARTITION.getAndIncrement();
   private final int second = NEXT_PARTITION.getAndIncrement();
-  private final LoadClient loads = new LoadClient(connection);
 
   @TempDir private Path root;
 
@@ -61,6 +61,7 @@ class WholeLoadsIT {
         TestCluster.up(
             directory.resolve("cluster"), 1, 8, "--single-copy", "--", "--allowed-area=" + north);
     connection = cluster.connect();
+    loads = new LoadClient(connection);
   }
 
   @AfterAll
