@@ -490,7 +490,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [With no locale, commands wrote to another directory (OP2)](bugs/no-locale.md) | OP2 |
 | [A 429 from a planner that had just been cut off](bugs/no-slot-on-a-cut-off-planner.md) | A request that found no slot ended there, though other planners were idle |
 | [A secured cluster's files were readable by all (SE13)](bugs/node-directory-mode.md) | SE13 |
-| [The backup command of 0.3.0 left out a split partition's batch ids](bugs/old-backup-of-a-split-partition.md) | SH3 |
+| [The backup command of 0.3.0 left out a split partition's batch ids](bugs/old-backup-of-a-split-partition.md) | SH3, OT2, TO5 |
 | [A backup of 0.2.0 that lost its road maps restores without them](bugs/old-backup-without-its-maps.md) | OR2 |
 | [A load that was listed as it ended had an old count](bugs/old-count-of-an-ending-load.md) | In a partition that has split |
 | [A replica of the catalog that differed long ago took its peers' state in silence](bugs/old-difference-in-the-catalog.md) | K24 |

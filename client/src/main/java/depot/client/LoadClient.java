@@ -298,9 +298,8 @@ public final class LoadClient {
   /// of which the first 16 are the cursor. The last page is empty.
   ///
   /// @param after the last cursor of the page before, in hexadecimal; empty for the first page
-  /// @throws ClusterException with status 409 if the partition has split
   public byte[] receipts(int partition, long version, String after) throws IOException {
-    return page(receiptsPath(partition, version), after);
+    return receipts(ShardId.root(partition), version, after);
   }
 
   /// The same for any shard, at its own version.
@@ -311,7 +310,7 @@ public final class LoadClient {
   /// A page of what a backup keeps of a partition's erasures. It is read as a page of [#receipts]
   /// is.
   public byte[] erasures(int partition, long version, String after) throws IOException {
-    return page(receiptsPath(partition, version) + "&erasures=true", after);
+    return erasures(ShardId.root(partition), version, after);
   }
 
   /// The same for any shard.
@@ -320,11 +319,8 @@ public final class LoadClient {
   }
 
   private static String receiptsPath(ShardId shard, long version) {
-    return receiptsPath(shard.partition(), version) + "&shard=" + shard.number();
-  }
-
-  private static String receiptsPath(int partition, long version) {
-    return "/v1/partitions/%s/receipts?version=%s".formatted(partition, version);
+    return "/v1/partitions/%s/receipts?version=%s%s"
+        .formatted(shard.partition(), version, shard.isRoot() ? "" : "&shard=" + shard.number());
   }
 
   private byte[] page(String path, String after) throws IOException {

@@ -328,15 +328,10 @@ public final class PartitionClient {
     return export(page(currentPage(partition), Optional.empty()), pages, Optional.empty());
   }
 
+  /// The same, but empty, with no page passed on, if the partition has split. See [#shardCut].
+  ///
   /// @param onUnchecked is run if the catalog could not say whether the partition has lost changes.
   ///   The export may then lack the latest batches too
-  public long exportCurrent(int partition, Consumer<Segment> pages, Runnable onUnchecked)
-      throws IOException {
-    return export(
-        page(currentPage(partition), Optional.of(onUnchecked)), pages, Optional.of(onUnchecked));
-  }
-
-  /// The same, but empty, with no page passed on, if the partition has split. See [#shardCut].
   public OptionalLong exportUnlessSplit(
       int partition, Consumer<Segment> pages, Runnable onUnchecked) throws IOException {
     HttpResponse<byte[]> first = page(currentPage(partition), Optional.of(onUnchecked));
@@ -348,7 +343,7 @@ public final class PartitionClient {
   /// A cut of all a partition's shards, in order, with every batch acknowledged before this call
   /// and no half of an erasure. [Renew][#renew(Coverage.Entry)] those that wait to be read.
   ///
-  /// @param onUnchecked as for [#exportCurrent(int, Consumer, Runnable)]
+  /// @param onUnchecked as for [#exportUnlessSplit]
   /// @param onUnfinishedErasure if the cut is unchecked, it may have half of one after all. This
   ///   then gets the id of its receipt in shard 0, which a backup must leave out
   public List<Coverage.Entry> shardCut(

@@ -81,15 +81,8 @@ public final class ExportRoutes {
         .get("/v1/partitions/{p}/versions/{version}", this::describeVersion);
   }
 
-  /// A caller that names no shard takes these for the ids of the whole partition.
   private HttpReply receipts(HttpCall call) {
     ShardId shard = shard(call);
-    if (call.query("shard").isEmpty() && hasSplit(shard.partition())) {
-      throw new ProblemException(
-          409,
-          "partition %s has split, and each shard has batch ids of its own. Use 'depot backup' of release 0.4.0 or later, or give 'shard'"
-              .formatted(shard.partition()));
-    }
     long version = version(call.query("version").orElse(""));
     Optional<String> after = call.query("after");
     if (!after.stream().allMatch(id -> id.matches("[0-9a-f]{32}"))) {
@@ -144,7 +137,21 @@ public final class ExportRoutes {
             shard.partition(), version, HexFormat.of().toHexDigits(digest), current));
   }
 
+  /// Only the backup of release 0.3.0 follows a link into another shard with these headers. It
+  /// would go on to take the ids of shard 0 for those of the whole partition.
+  private static void refuseBackupAcrossShards(HttpCall call) {
+    if (call.query("from").isPresent()
+        && rescues(call)
+        && call.header("Accept").orElse("").contains(PartitionClient.SEGMENT_MEDIA_TYPE)) {
+      throw new ProblemException(
+          409,
+          "partition %s has split, and each shard has batch ids of its own. Use 'depot backup' of release 0.4.0 or later"
+              .formatted(call.path("p")));
+    }
+  }
+
   private HttpReply page(HttpCall call) {
+    refuseBackupAcrossShards(call);
     double[] after =
         call.query("after")
             .map(text -> DropPages.cursor(topology.map().space(), text))

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import depot.cli.CommandRun;
+import depot.client.ApiRequest;
 import depot.client.ClusterConnection;
 import depot.client.LoadClient;
 import depot.client.PartitionClient;
@@ -16,7 +17,6 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.load.Load;
 import depot.load.LoadManifest;
-import depot.plan.ShardId;
 import depot.raft.TestGroup;
 import depot.store.DurableFiles;
 import java.io.IOException;
@@ -294,17 +294,25 @@ class ShardedBackupsIT {
     }
   }
 
-  /// Release 0.3.0 would take shard 0's for all, and write a backup that lacks the others.
+  /// The backup of release 0.3.0 follows the links, and would take shard 0's ids for all. That of
+  /// 0.4.0 reads a cut, and names no shard for shard 0's ids.
   @Test
-  void theIdsOfASplitPartitionAreGivenOnlyByShard() throws IOException {
+  void onlyABackupThatKnowsOfShardsCanCopyASplitPartition() throws IOException {
     try (var cluster = up(1, "--single-copy");
         ClusterConnection connection = cluster.connect()) {
       var loads = new LoadClient(connection);
       send(connection, 0, 1);
       byte[] ids = loads.receipts(0, 1, "");
       cluster.split(0, 2);
-      assertThatThrownBy(() -> loads.receipts(0, 1, "")).hasMessageContaining("has split");
-      assertThat(loads.receipts(ShardId.root(0), 1, "")).isNotEmpty().isEqualTo(ids);
+      send(connection, 1, 2);
+      ApiRequest link =
+          ApiRequest.get("/v1/partitions/0/drops?from=1").withHeader("Prefer", "rescue");
+
+      assertThat(loads.receipts(0, 1, "")).isNotEmpty().isEqualTo(ids);
+      assertThat(new String(connection.send(link).body(), UTF_8).lines()).hasSize(1 + ROWS);
+      assertThatThrownBy(
+              () -> connection.send(link.withHeader("Accept", PartitionClient.SEGMENT_MEDIA_TYPE)))
+          .hasMessageContaining("has split");
     }
   }
 
