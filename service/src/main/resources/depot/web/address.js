@@ -8,8 +8,8 @@ const numbersIn = (text) => (text ? text.split(',').map(Number).filter(Number.is
 const isInAddress = (name) => name.startsWith('keep.') || (Object.hasOwn(BLANK_FIELDS, name) && name !== 'name');
 
 /** @returns the view, and the draft without its plan, whose id is the view's `from` if it is not the shown one */
-function readAddress() {
-  const fields = new URLSearchParams(location.hash.slice(1));
+function readAddress(url = location.href) {
+  const fields = new URLSearchParams(new URL(url).hash.slice(1));
   const [view, area] = [numbersIn(fields.get('view')), numbersIn(fields.get('area'))];
   const [plan, from, compare, site] = ['plan', 'from', 'compare', 'site'].map((name) => numbersIn(fields.get(name))[0]);
   const edits = [...fields].filter(([name]) => isInAddress(name)).map(([name, text]) => [name, typeof BLANK_FIELDS[name] === 'string' ? text : text === 'true']);

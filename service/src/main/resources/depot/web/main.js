@@ -423,8 +423,9 @@ $('sign-out').onclick = () => {
   location.reload();
 };
 $('own-url').textContent = location.origin;
-addEventListener('hashchange', attempt(() => {
-  [address, draft] = readAddress();
+addEventListener('hashchange', attempt(({newURL}) => {
+  // The page may have written its own address since, as it does when the map stops moving.
+  [address, draft] = readAddress(newURL);
   return followAddress();
 }));
 

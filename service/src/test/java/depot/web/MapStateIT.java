@@ -109,7 +109,10 @@ class MapStateIT {
               "id => performance.getEntriesByType('resource').some(it => it.name.endsWith(id))",
               "/v1/plans/" + second);
           page.route("**/v1/plans/" + second, held::add);
-          page.evaluate("location.hash = 'plan=%s'".formatted(second));
+          // A search makes the page write its address before it has heard of the new one.
+          page.evaluate(
+              "id => { location.hash = 'plan=' + id; document.getElementById('site-search').dispatchEvent(new Event('input')); }",
+              Long.toString(second));
           page.waitForCondition(() -> !held.isEmpty());
           page.evaluate("location.hash = 'plan=%s'".formatted(first));
           assertThat(page.locator("#plan-title")).hasText("Plan " + first);
