@@ -473,6 +473,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The map asked another question than it showed](bugs/map-asked-another-question.md) | MQ1, MQ2, MQ3, MQ4, MQ5, MQ6, TH5 |
 | [The map and Python asked again under other rules](bugs/map-forgot-the-rules.md) | MP1, MP2, RV4, TH4, TL7, TL9 |
 | [The map misread uploaded depots and drawn areas](bugs/map-misread-its-input.md) | TL3, TL4, TL10 |
+| [The map overwrote an address that it had just been given](bugs/map-overwrote-a-new-address.md) | MW12 |
 | [The map said what was true only of plain plans](bugs/map-under-rules.md) | MP3, MP4, MP5, MP6, MP7, MP8, MP9, MP10, MP11, MP12, MP13 |
 | [The maps that former members go by (no id)](bugs/maps-of-former-members.md) | no id |
 | [A follower committed what only a newcomer shared](bugs/mark-under-a-newcomer.md) | A pin could cover a batch that two old disks in turn then lost. A follower now marks its tail only under a leader that is in every list |
@@ -501,7 +502,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A 429 from a planner that had just been cut off](bugs/no-slot-on-a-cut-off-planner.md) | A request that found no slot ended there, though other planners were idle |
 | [A secured cluster's files were readable by all (SE13)](bugs/node-directory-mode.md) | SE13 |
 | [The numbers of Polars' parts were taken for partitions](bugs/numbered-parts.md) | FI6 |
-| [The backup command of 0.3.0 left out a split partition's batch ids](bugs/old-backup-of-a-split-partition.md) | SH3 |
+| [The backup command of 0.3.0 left out a split partition's batch ids](bugs/old-backup-of-a-split-partition.md) | SH3, OT2, TO5 |
 | [A backup of 0.2.0 that lost its road maps restores without them](bugs/old-backup-without-its-maps.md) | OR2 |
 | [A load that was listed as it ended had an old count](bugs/old-count-of-an-ending-load.md) | In a partition that has split |
 | [A replica of the catalog that differed long ago took its peers' state in silence](bugs/old-difference-in-the-catalog.md) | K24 |
