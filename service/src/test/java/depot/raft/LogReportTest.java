@@ -109,9 +109,9 @@ class LogReportTest {
       Node a = group.node("a");
       eventually(() ->
           read(a)
-              .orElseThrow()
-              .report()
-              .isConfirmedBy(read(group.node("b")).orElseThrow().report()));
+              .flatMap(own ->
+                  read(group.node("b")).filter(it -> own.report().isConfirmedBy(it.report())))
+              .isPresent());
     }
   }
 

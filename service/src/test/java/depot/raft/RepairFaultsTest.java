@@ -72,6 +72,7 @@ class RepairFaultsTest {
   @ValueSource(booleans = {true, false})
   void twoCorruptLogsWaitForAnOperatorAndSaySo(boolean diskRestored) throws Exception {
     try (var testGroup = new TestGroup(root, 3, 3)) {
+      testGroup.waitForSlowWrites();
       Node a = testGroup.node("a"), b = testGroup.node("b"), c = testGroup.node("c");
       testGroup.makeLeader(a);
       testGroup.assertNothingLost();

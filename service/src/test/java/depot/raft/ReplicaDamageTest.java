@@ -328,6 +328,7 @@ class ReplicaDamageTest {
   @Test
   void theOnlyCopyDoesNotGoOnPastACorruptEntry() throws Exception {
     try (var testGroup = new TestGroup(root, 1, 1)) {
+      testGroup.waitForSlowWrites();
       Node only = testGroup.node("a");
       testGroup.write(5, 1000);
       only.stop();

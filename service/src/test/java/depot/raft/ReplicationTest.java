@@ -155,12 +155,15 @@ class ReplicationTest {
   void aLeaderThatCannotCommitRefusesMoreThanItCanHold() throws Exception {
     try (var testGroup = new TestGroup(root, 3, 3)) {
       Node leader = testGroup.leader();
+      var submitted = new CompletableFuture<Void>();
+      Stalls.keepLeading(Stalls.running(leader), submitted);
       testGroup.isolate(leader, true);
       var command = ("bulk " + "x".repeat(1_000_000)).getBytes(UTF_8);
       List<CompletableFuture<RaftReply>> replies =
           IntStream.range(0, 20)
               .mapToObj(_ -> leader.replica().submit(command, TestGroup.TIMEOUT))
               .toList();
+      submitted.complete(null);
       assertThat(replies.getLast().join()).isInstanceOf(RaftReply.Overloaded.class);
       assertThat(replies.getFirst().join()).isInstanceOf(RaftReply.NotLeader.class);
       testGroup.write(1);

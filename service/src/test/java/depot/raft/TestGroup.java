@@ -52,6 +52,8 @@ public final class TestGroup implements AutoCloseable {
   private final AtomicInteger serial = new AtomicInteger();
   private volatile boolean switchIsDue;
 
+  private volatile Duration repeatWriteAfter = Duration.ofSeconds(2);
+
   /// See [Replication#holdStartsAgainst].
   volatile RecordedMembers recordedMembers = RecordedMembers.NONE;
 
@@ -289,11 +291,16 @@ public final class TestGroup implements AutoCloseable {
     return requireNonNull(done.get());
   }
 
+  /// For a test that compares whole lists of lines: a slow write is waited for, and not repeated.
+  void waitForSlowWrites() {
+    repeatWriteAfter = TIMEOUT;
+  }
+
   void write(int lines, int paddingBytes) {
     for (int i = 0; i < lines; i++) {
       String line = "line" + serial.incrementAndGet();
       byte[] command = (line + " " + "x".repeat(paddingBytes)).getBytes(UTF_8);
-      request(replica -> replica.submit(command, Duration.ofSeconds(2)));
+      request(replica -> replica.submit(command, repeatWriteAfter));
       acknowledged.add(line);
       byWriter.computeIfAbsent(Thread.currentThread(), _ -> new ArrayList<>()).add(line);
     }

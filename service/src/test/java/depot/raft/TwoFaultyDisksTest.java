@@ -16,6 +16,7 @@ class TwoFaultyDisksTest {
   @Test
   void anEmptyDiskAndAnOldOneLoseOnlyWhatNoOtherDiskHad(@TempDir Path root) throws Exception {
     try (var group = new TestGroup(root, 3, 3)) {
+      group.waitForSlowWrites();
       Node b = group.node("b");
       group.write(1);
       group.stopAll();
