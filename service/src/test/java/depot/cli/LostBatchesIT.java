@@ -154,7 +154,7 @@ class LostBatchesIT {
 
   private Path plan(TestCluster cluster) {
     Path out = root.resolve("plan");
-    CommandRun.depot(
+    CommandRun.ask(
             "plan",
             "-k",
             4,

@@ -222,6 +222,15 @@ public final class TestCluster implements AutoCloseable {
     succeed("admin", "split", "--partition=" + partition, "--leaves=" + leaves, "--url=" + url());
   }
 
+  /// Waits out an election.
+  public String leader(int partition) {
+    return await()
+        .atMost(TIMEOUT)
+        .pollDelay(Duration.ZERO)
+        .until(() -> status().partitions().get(partition).leader(), Optional::isPresent)
+        .orElseThrow();
+  }
+
   public List<String> replicas(int partition) throws IOException {
     return status().partitions().get(partition).replicas().stream()
         .map(ClusterStatus.Copy::node)

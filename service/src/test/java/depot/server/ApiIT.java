@@ -316,7 +316,7 @@ class ApiIT {
 
   private HttpResponse<String> call(
       int status, String method, String target, String body, String... headers) throws IOException {
-    HttpResponse<String> reply = cluster.send(NODE, method, target, body, headers);
+    HttpResponse<String> reply = cluster.ask(NODE, method, target, body, headers);
     assertThat(reply.statusCode()).as("%s %s: %s", method, target, reply.body()).isEqualTo(status);
     var seen = SimpleResponse.Builder.status(status).withBody(reply.body());
     reply.headers().map().forEach(seen::withHeader);

@@ -154,7 +154,7 @@ class BatchIngestionIT {
     assertThat(version(3)).isEqualTo(1);
     client.save(3, "second", drops(5, 4));
     List<String> replicas = cluster.replicas(3);
-    String leader = cluster.status().partitions().get(3).leader().orElseThrow();
+    String leader = cluster.leader(3);
     cluster.kill(leader);
     // Enough for a checkpoint, which is then the only way to refill the emptied disk.
     Points large = drops(1_000_000, 5);
@@ -227,10 +227,10 @@ class BatchIngestionIT {
 
   private static HttpResponse<String> put(String node, String path, String body)
       throws IOException {
-    return cluster.send(node, "PUT", "/v1/partitions/" + path, body);
+    return cluster.ask(node, "PUT", "/v1/partitions/" + path, body);
   }
 
   private static HttpResponse<String> get(String node, String path) throws IOException {
-    return cluster.send(node, "GET", "/v1/partitions/" + path, "");
+    return cluster.ask(node, "GET", "/v1/partitions/" + path, "");
   }
 }

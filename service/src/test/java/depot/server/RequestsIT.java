@@ -116,7 +116,7 @@ class RequestsIT {
     assertThat(ask(question, KEY, "once", "Prefer", "respond-async").headers().firstValue(REPLAYED))
         .hasValue("true");
 
-    cluster.send(NODE, "DELETE", "/v1/plans/" + id(first), "");
+    cluster.ask(NODE, "DELETE", "/v1/plans/" + id(first), "");
     assertThat(ask(question, KEY, "once").body())
         .doesNotContain(json(first).get("issuedAt").asString());
   }
@@ -135,7 +135,7 @@ class RequestsIT {
       awaitStates("running");
       String path = "/v1/requests/" + requests().get(0).get("id").asString();
       assertThat(get(path).statusCode()).isEqualTo(200);
-      assertThat(cluster.send("node-02", "DELETE", path, "").statusCode()).isEqualTo(204);
+      assertThat(cluster.ask("node-02", "DELETE", path, "").statusCode()).isEqualTo(204);
 
       assertThat(client.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 410");
     }
@@ -155,7 +155,7 @@ class RequestsIT {
     JsonNode whatIfs = requests();
     assertThat(whatIfs.findValuesAsString("state")).hasSize(20).contains("queued");
     for (String id : whatIfs.findValuesAsString("id")) {
-      cluster.send(NODE, "DELETE", "/v1/requests/" + id, "");
+      cluster.ask(NODE, "DELETE", "/v1/requests/" + id, "");
     }
     awaitStates();
   }
@@ -200,11 +200,11 @@ class RequestsIT {
   }
 
   private HttpResponse<String> ask(String question, String... headers) throws IOException {
-    return cluster.send(NODE, "POST", "/v1/plans", question, headers);
+    return cluster.ask(NODE, "POST", "/v1/plans", question, headers);
   }
 
   private HttpResponse<String> get(String path) throws IOException {
-    return cluster.send(NODE, "GET", path, "");
+    return cluster.ask(NODE, "GET", path, "");
   }
 
   private static long id(HttpResponse<String> plan) {

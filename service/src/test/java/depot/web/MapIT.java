@@ -215,9 +215,9 @@ class MapIT {
     try (var cluster =
         TestCluster.up(
             directory, 1, 1, "--single-copy", "--", at, "--nightly-question", nightly, streets)) {
-      cluster.send("node-00", "PUT", "/v1/partitions/0/batches/a", "[[40, -74], [34, -118]]");
-      cluster.send("node-00", "POST", "/v1/plans", nightly);
-      cluster.send("node-00", "POST", "/v1/plans", "{\"k\": 2, \"seconds\": 0}");
+      cluster.ask("node-00", "PUT", "/v1/partitions/0/batches/a", "[[40, -74], [34, -118]]");
+      cluster.ask("node-00", "POST", "/v1/plans", nightly);
+      cluster.ask("node-00", "POST", "/v1/plans", "{\"k\": 2, \"seconds\": 0}");
       browse(
           cluster.url().toString(),
           TILE_SERVER,
@@ -234,7 +234,7 @@ class MapIT {
   @Test
   void aPlanWhoseCutWentStaleDuringTheWaitIsNotShown() throws IOException {
     try (var cluster = TestCluster.up(directory, 1, 1, "--single-copy")) {
-      cluster.send("node-00", "PUT", "/v1/partitions/0/batches/a", "[[40, -74], [34, -118]]");
+      cluster.ask("node-00", "PUT", "/v1/partitions/0/batches/a", "[[40, -74], [34, -118]]");
       browse(
           cluster.url().toString(),
           page -> {
@@ -262,12 +262,12 @@ class MapIT {
     try (var cluster =
         TestCluster.up(
             directory.resolve("cluster"), 1, 1, "--single-copy", "--", "--basemap=" + streets)) {
-      cluster.send(
+      cluster.ask(
           "node-00",
           "PUT",
           "/v1/partitions/0/batches/a",
           "[[40.70, -74.0], [40.70, -74.0], [40.72, -74.0], [40.80, -73.9]]");
-      cluster.send(
+      cluster.ask(
           "node-00",
           "POST",
           "/v1/plans",

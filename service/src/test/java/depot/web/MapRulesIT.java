@@ -481,12 +481,12 @@ class MapRulesIT {
 
   private JsonNode plan(String fields) throws IOException {
     HttpResponse<String> reply =
-        cluster.send("node-00", "POST", "/v1/plans", "{" + fields.replace('\'', '"') + "}");
+        cluster.ask("node-00", "POST", "/v1/plans", "{" + fields.replace('\'', '"') + "}");
     assertThat(reply.statusCode()).as(reply.body()).isEqualTo(201);
     return JsonMapper.shared().readTree(reply.body());
   }
 
   private JsonNode get(String path) throws IOException {
-    return JsonMapper.shared().readTree(cluster.send("node-00", "GET", path, "").body());
+    return JsonMapper.shared().readTree(cluster.ask("node-00", "GET", path, "").body());
   }
 }

@@ -222,11 +222,11 @@ class MapWhatIfIT {
             page.unroute("**/v1/partitions");
             assertThat(page.locator("#no-drops")).isVisible();
 
-            cluster.send("node-00", "PUT", "/v1/partitions/0/batches/a", DROPS);
+            cluster.ask("node-00", "PUT", "/v1/partitions/0/batches/a", DROPS);
             ask(page, 2, 0);
             assertThat(page.locator("#density-key")).isVisible();
             assertThat(page.locator("#no-drops")).isHidden();
-            cluster.send(
+            cluster.ask(
                 "node-00",
                 "PUT",
                 "/v1/partitions/0/batches/b",
@@ -239,7 +239,7 @@ class MapWhatIfIT {
             assertThat(page.locator("#withdraw")).isHidden();
             assertThat(page.locator("#archive tr")).hasCount(3);
 
-            cluster.send("node-00", "PUT", "/v1/partitions/0/batches/c", "[[30, -90]]");
+            cluster.ask("node-00", "PUT", "/v1/partitions/0/batches/c", "[[30, -90]]");
             ask(page, 3, 0);
             assertThat(page.locator("#densest")).containsText("8 drops");
           });
@@ -306,9 +306,9 @@ class MapWhatIfIT {
   /// Opens the page of a new cluster, once that has answered the questions.
   private void visit(String address, MapIT.Visit visit, String... questions) throws IOException {
     try (var cluster = TestCluster.up(directory.resolve("cluster"), 1, 4, "--single-copy")) {
-      cluster.send("node-00", "PUT", "/v1/partitions/0/batches/a", DROPS);
+      cluster.ask("node-00", "PUT", "/v1/partitions/0/batches/a", DROPS);
       for (String question : questions) {
-        cluster.send("node-00", "POST", "/v1/plans", question);
+        cluster.ask("node-00", "POST", "/v1/plans", question);
       }
       MapIT.browse(cluster.url() + address, visit);
     }

@@ -89,7 +89,7 @@ class BackupRestoreIT {
       assertThat(rows(again, 2)).isEqualTo(rows(REPEATED.concat(REPEATED)));
 
       Path out = directory.resolve("plan");
-      CommandRun.depot("plan", "--url", fresh.url(), "-k=2", "--seconds=0", "--out", out).exits(0);
+      CommandRun.ask("plan", "--url", fresh.url(), "-k=2", "--seconds=0", "--out", out).exits(0);
       assertThat(PlanFiles.read(out).id()).as("above the old cluster's").isGreaterThan(1L << 34);
       assertThat(PlanFiles.read(out).labels()).allMatch(site -> site.id() > 1L << 41);
     }
@@ -343,8 +343,7 @@ class BackupRestoreIT {
 
   private Coverage plan(TestCluster cluster) throws IOException {
     Path out = directory.resolve("plan");
-    CommandRun.depot("plan", "--url", cluster.url(), "-k=3", "--seconds=0.2", "--out", out)
-        .exits(0);
+    CommandRun.ask("plan", "--url", cluster.url(), "-k=3", "--seconds=0.2", "--out", out).exits(0);
     CommandRun.depot("verify", out, "--url", cluster.url()).exits(0);
     return PlanFiles.read(out).coverage();
   }

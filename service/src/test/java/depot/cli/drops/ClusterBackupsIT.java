@@ -94,7 +94,7 @@ class ClusterBackupsIT {
           .extracting(BackupSummary::drops)
           .containsExactly((long) MANY.size(), MANY.size() + 2L);
       Plan before = plan(cluster, "before");
-      String served = cluster.send("node-01", "GET", "/v1/plans/latest?name=kept", "").body();
+      String served = cluster.ask("node-01", "GET", "/v1/plans/latest?name=kept", "").body();
       cluster.kill("node-00");
       depot(cluster, "backups", "take").exits(0);
 
@@ -107,7 +107,7 @@ class ClusterBackupsIT {
       cluster.upAgain();
       cluster.awaitHealthy();
 
-      assertThat(cluster.send("node-00", "GET", "/v1/plans/latest?name=kept", "").body())
+      assertThat(cluster.ask("node-00", "GET", "/v1/plans/latest?name=kept", "").body())
           .isEqualTo(served)
           .contains("radius");
       depot(cluster, "verify", directory.resolve("before")).exits(0);
@@ -149,7 +149,14 @@ class ClusterBackupsIT {
       addTown(cluster, 60);
       String maps = depot(cluster, "roads", "list").exits(0).out();
       await().atMost(TestCluster.TIMEOUT).until(() -> !list(cluster).backups().isEmpty());
-      depot(cluster, "plan", "-k=6", "--seconds=0", "--out", directory.resolve("on-drops"))
+      CommandRun.ask(
+              "plan",
+              "-k=6",
+              "--seconds=0",
+              "--out",
+              directory.resolve("on-drops"),
+              "--url",
+              cluster.url())
           .exits(0);
       depot(cluster, "backups", "take").exits(0);
       depot(cluster, "backups", "take", "--full").exits(0);
@@ -187,7 +194,7 @@ class ClusterBackupsIT {
           .contains("3 drops and 0 plans");
       assertThat(depot(cluster, "roads", "list").out()).isEqualTo(maps).contains("town");
       assertThat(plan(cluster, "restored").coverage().drops()).isEqualTo(3);
-      assertThat(cluster.send("node-00", "GET", "/v1/plans/1", "").statusCode()).isEqualTo(410);
+      assertThat(cluster.ask("node-00", "GET", "/v1/plans/1", "").statusCode()).isEqualTo(410);
       assertThat(depot(cluster, "ingest", mistake).exits(1).err()).contains("retracted");
     }
   }
@@ -355,12 +362,12 @@ class ClusterBackupsIT {
       await()
           .atMost(TestCluster.TIMEOUT)
           .until(() -> cluster.send("node-00", "GET", "/v1/plans/1", "").statusCode() == 200);
-      cluster.send("node-00", "DELETE", "/v1/plans/1", "");
+      cluster.ask("node-00", "DELETE", "/v1/plans/1", "");
       depot(cluster, "backups", "take").exits(0);
       loseEverything(cluster);
       depot(cluster, "backups", "restore").exits(0);
 
-      assertThat(cluster.send("node-00", "GET", request, "").statusCode()).isEqualTo(410);
+      assertThat(cluster.ask("node-00", "GET", request, "").statusCode()).isEqualTo(410);
     }
   }
 
@@ -493,7 +500,15 @@ class ClusterBackupsIT {
   }
 
   private Plan plan(TestCluster cluster, String out) throws IOException {
-    depot(cluster, "plan", "-k=2", "--seconds=0", "--name=kept", "--out", directory.resolve(out))
+    CommandRun.ask(
+            "plan",
+            "-k=2",
+            "--seconds=0",
+            "--name=kept",
+            "--out",
+            directory.resolve(out),
+            "--url",
+            cluster.url())
         .exits(0);
     return PlanFiles.read(directory.resolve(out));
   }

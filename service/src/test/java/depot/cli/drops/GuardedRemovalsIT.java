@@ -114,7 +114,7 @@ class GuardedRemovalsIT {
         .hasMessageContaining("1,000 drops of partition 0, not 5");
     assertThat(
             cluster
-                .send("node-00", "PUT", "/v1/partitions/0/expiries/2020-01?expect=-1", "")
+                .ask("node-00", "PUT", "/v1/partitions/0/expiries/2020-01?expect=-1", "")
                 .statusCode())
         .isEqualTo(400);
 
@@ -159,7 +159,7 @@ class GuardedRemovalsIT {
         "/v1/partitions/%s/batches/%s?dateColumn=day".formatted(partition, UUID.randomUUID());
     assertThat(
             cluster
-                .send(
+                .ask(
                     "node-00",
                     "PUT",
                     path,

@@ -332,7 +332,7 @@ class IngestIT {
 
   private Coverage plan() throws IOException {
     Path out = root.resolve("plan");
-    CommandRun.depot(
+    CommandRun.ask(
             "plan",
             "--url",
             cluster.url(),

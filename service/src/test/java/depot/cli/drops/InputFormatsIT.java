@@ -115,7 +115,7 @@ class InputFormatsIT {
   private long held(TestCluster cluster) {
     Path out = root.resolve("held");
     CommandRun run =
-        CommandRun.depot("plan", "--url", cluster.url(), "-k", 1, "--seconds", 0, "--out", out);
+        CommandRun.ask("plan", "--url", cluster.url(), "-k", 1, "--seconds", 0, "--out", out);
     try {
       return run.err().contains("no drops") ? 0 : PlanFiles.read(out).coverage().drops();
     } catch (IOException e) {
@@ -136,7 +136,7 @@ class InputFormatsIT {
       CommandRun.depot("ingest", mercator, url, "--partition=0").exits(0);
       CommandRun.depot("ingest", degrees, url, "--partition=1").exits(0);
 
-      assertThat(CommandRun.depot("score", mercator, url, "--only=0").exits(0).out())
+      assertThat(CommandRun.ask("score", mercator, url, "--only=0").exits(0).out())
           .containsPattern("radius +0(\\.0+)? ");
     }
   }

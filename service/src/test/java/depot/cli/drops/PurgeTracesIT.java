@@ -64,7 +64,7 @@ class PurgeTracesIT {
         await()
             .atMost(TestCluster.TIMEOUT)
             .until(
-                () -> cluster.send("node-00", "GET", request, "").statusCode(),
+                () -> cluster.ask("node-00", "GET", request, "").statusCode(),
                 status -> status == 422);
       }
       depot(cluster, "backups", "take");
@@ -86,12 +86,12 @@ class PurgeTracesIT {
           .isEqualTo(412);
 
       assertThat(plans)
-          .map(plan -> cluster.send("node-00", "GET", plan, "").statusCode())
+          .map(plan -> cluster.ask("node-00", "GET", plan, "").statusCode())
           .containsOnly(410);
       for (double latitude : LATITUDES) {
         assertThat(filesWith(latitude, disks)).isEmpty();
         assertThat(refusals)
-            .map(request -> cluster.send("node-00", "GET", request, "").body())
+            .map(request -> cluster.ask("node-00", "GET", request, "").body())
             .noneMatch(body -> body.contains(Double.toString(latitude)));
       }
     }
@@ -99,7 +99,7 @@ class PurgeTracesIT {
 
   private static HttpResponse<String> step(TestCluster cluster, String revision)
       throws IOException {
-    return cluster.send(
+    return cluster.ask(
         "node-00",
         "POST",
         "/v1/admin/nodes/node-00/purge",
@@ -136,7 +136,7 @@ class PurgeTracesIT {
                 .replace('\'', '"')
                 .replace("LAT", LATITUDES.get(partition - 1).toString())
                 .replace("OWN", Integer.toString(partition));
-        var reply = cluster.send("node-00", "POST", "/v1/plans", body, headers);
+        var reply = cluster.ask("node-00", "POST", "/v1/plans", body, headers);
         assertThat(reply.statusCode()).as("%s: %s", body, reply.body()).isEqualTo(status);
         paths.add(reply.headers().firstValue("Location").orElseThrow());
       }

@@ -39,6 +39,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
 
 class RemovalsIT {
   private static final int USUAL_DROPS = 70_000;
@@ -314,7 +315,11 @@ class RemovalsIT {
 
       var plans = new PlanClient(connection);
       long unnamed = plans.ask(Question.of(1, 0)).await(_ -> {}).id();
-      long named = plans.ask(Question.of(1, 0).withName("monday")).await(_ -> {}).id();
+      // The reply itself has the plan, which may have expired by the time of a second request.
+      String monday = "{\"k\": 1, \"seconds\": 0, \"name\": \"monday\"}";
+      var reply = cluster.ask("node-00", "POST", "/v1/plans", monday);
+      assertThat(reply.statusCode()).as(reply.body()).isEqualTo(201);
+      long named = JsonMapper.shared().readTree(reply.body()).get("id").asLong();
       Deadline timeout = Timeouts.after(Duration.ofSeconds(60));
       while (connection.getJson("/v1/plans").path("plans").size() > 1 && !timeout.passed()) {
         Thread.sleep(200);

@@ -383,7 +383,7 @@ class ShardedBackupsIT {
   private long plannedDrops(TestCluster cluster) throws IOException {
     Path out = directory.resolve("plan");
     DurableFiles.deleteTree(out);
-    depot(cluster, "plan", "-k=2", "--seconds=0", "--out", out).exits(0);
+    CommandRun.ask("plan", "-k=2", "--seconds=0", "--out", out, "--url", cluster.url()).exits(0);
     return PlanFiles.read(out).coverage().drops();
   }
 

@@ -3,6 +3,7 @@ package depot.cli.plans;
 import static depot.cli.CommandRun.depot;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.cli.CommandRun;
 import depot.cluster.TestCluster;
 import depot.formats.PlanFiles;
 import depot.plan.Capacity;
@@ -38,11 +39,11 @@ class CapacityIT {
       depot("ingest", plain, url).exits(0);
       depot("ingest", weighted, KG, url).exits(0);
 
-      depot("score", depots, "--capacity=1.25", "--only=0", "--out", out, url).exits(0);
+      CommandRun.ask("score", depots, "--capacity=1.25", "--only=0", "--out", out, url).exits(0);
       assertThat(PlanFiles.read(out).weighted()).contains(false);
       depot("assign", out, plain, "--out", assigned).exits(0);
 
-      depot("score", depots, "--capacity=1.25", "--only=1", "--out", out, url).exits(0);
+      CommandRun.ask("score", depots, "--capacity=1.25", "--only=1", "--out", out, url).exits(0);
       assertThat(PlanFiles.read(out).weighted()).contains(true);
       depot("verify", out, url).exits(0);
       depot("assign", out, weighted, "--out", assigned).complains("--weight-column");
@@ -59,7 +60,7 @@ class CapacityIT {
       depot("ingest", drops(), KG, "--date-column=day", url).exits(0);
 
       assertThat(
-              depot(
+              CommandRun.ask(
                       "plan",
                       "-k=5",
                       "--capacity=10/day",
@@ -75,7 +76,7 @@ class CapacityIT {
           .contains("310 (10/day) for each depot", "unserved");
       depot("verify", out, "--capacity=10/day", "--cover=99%", url).exits(0);
       depot("verify", out, "--capacity=9/day", "--cover=99%", url).exits(1);
-      depot(
+      CommandRun.ask(
               "plan",
               "--radius=60km",
               "--capacity=300",
@@ -88,20 +89,19 @@ class CapacityIT {
           .exits(0);
       depot("verify", out, url).exits(0);
       depot("score", depots, "--capacity=100", "--out", out, url).exits(1);
-      depot("score", depots, "--capacity=2x", "--out", out, url).exits(0);
+      CommandRun.ask("score", depots, "--capacity=2x", "--out", out, url).exits(0);
       depot("verify", out, url).exits(0);
       Plan score = PlanFiles.read(out);
       assertThat(score.weight(0)).contains(BigDecimal.valueOf(500));
 
       var node = cluster.nodes().getFirst();
       String assignment = "/v1/plans/%s/assignment.csv".formatted(score.id());
-      assertThat(
-              cluster.send(node, "POST", "/v1/plans", "{\"k\": 2, \"capacity\": 5}").statusCode())
+      assertThat(cluster.ask(node, "POST", "/v1/plans", "{\"k\": 2, \"capacity\": 5}").statusCode())
           .isEqualTo(422);
-      assertThat(cluster.send(node, "GET", assignment, "").body()).contains("41.125");
+      assertThat(cluster.ask(node, "GET", assignment, "").body()).contains("41.125");
       depot("erase", "--within", write("area.json", AROUND_HOME), url).exits(0);
       depot("purge", url).exits(0);
-      assertThat(cluster.send(node, "GET", assignment, "").statusCode()).isEqualTo(410);
+      assertThat(cluster.ask(node, "GET", assignment, "").statusCode()).isEqualTo(410);
     }
   }
 
@@ -116,18 +116,18 @@ class CapacityIT {
           "{\"k\": 3, \"seconds\": 0, \"capacity\": 1, \"sites\": [[40, -100], [41, -100]]%s}";
       var node = cluster.nodes().getFirst();
 
-      assertThat(cluster.send(node, "POST", "/v1/plans", question.formatted("")).statusCode())
+      assertThat(cluster.ask(node, "POST", "/v1/plans", question.formatted("")).statusCode())
           .isEqualTo(422);
       assertThat(
               cluster
-                  .send(node, "POST", "/v1/plans", question.formatted(", \"perCandidate\": 2"))
+                  .ask(node, "POST", "/v1/plans", question.formatted(", \"perCandidate\": 2"))
                   .statusCode())
           .isEqualTo(201);
-      assertThat(cluster.send(node, "POST", "/v1/plans", "{\"k\": 3, \"perCandidate\": 2}").body())
+      assertThat(cluster.ask(node, "POST", "/v1/plans", "{\"k\": 3, \"perCandidate\": 2}").body())
           .contains("needs a capacity");
       depot("plan", "-k=3", "--capacity=1", plots, "--out", out, url).exits(1);
       assertThat(
-              depot(
+              CommandRun.ask(
                       "plan",
                       "-k=3",
                       "--capacity=1",

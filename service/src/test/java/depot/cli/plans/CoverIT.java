@@ -3,6 +3,7 @@ package depot.cli.plans;
 import static depot.cli.CommandRun.depot;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.cli.CommandRun;
 import depot.cluster.TestCluster;
 import depot.formats.PlanFiles;
 import java.io.IOException;
@@ -27,17 +28,19 @@ class CoverIT {
     try (var cluster = TestCluster.up(directory.resolve("cluster"), 3, 2)) {
       String url = "--url=" + cluster.url();
       depot("ingest", drops, KG, url).exits(0);
-      depot("plan", "-k=4", "--seconds=0", "--out", out, url).exits(0);
+      CommandRun.ask("plan", "-k=4", "--seconds=0", "--out", out, url).exits(0);
 
       assertThat(
-              depot("plan", "-k=4", "--cover=99%", "--seconds=1", "--out", out, url).exits(0).out())
+              CommandRun.ask("plan", "-k=4", "--cover=99%", "--seconds=1", "--out", out, url)
+                  .exits(0)
+                  .out())
           .contains("99% of the weight", "beyond it", "nearest to site")
           .doesNotContain("to the drop at");
       assertThat(PlanFiles.read(out).radius()).isLessThan(100_000);
       assertThat(depot("verify", out, "--cover=0.99", url).exits(0).out())
           .contains("Verified: except for ");
       depot("verify", out, "--cover=98%", url).exits(1);
-      assertThat(cluster.send(cluster.nodes().getFirst(), "GET", "/v1/plans/latest", "").body())
+      assertThat(cluster.ask(cluster.nodes().getFirst(), "GET", "/v1/plans/latest", "").body())
           .contains("\"radius\"")
           .doesNotContain("\"cover\"");
 
@@ -47,16 +50,16 @@ class CoverIT {
               Files.writeString(directory.resolve("area.json"), NULL_ISLAND),
               url)
           .exits(0);
-      depot("plan", "-k=4", "--cover=99%", "--seconds=0", "--out", out, url).exits(0);
+      CommandRun.ask("plan", "-k=4", "--cover=99%", "--seconds=0", "--out", out, url).exits(0);
       assertThat(PlanFiles.read(out).movement()).isNotNull();
       depot("verify", out, url).exits(0);
 
-      depot("plan", "--radius=40km", "--leave-out=2.5", "--seconds=0.5", "--out", out, url)
+      CommandRun.ask("plan", "--radius=40km", "--leave-out=2.5", "--seconds=0.5", "--out", out, url)
           .exits(0);
       depot("verify", out, url).exits(0);
-      depot("score", depots, "--leave-out=2.5", "--out", out, url).exits(0);
+      CommandRun.ask("score", depots, "--leave-out=2.5", "--out", out, url).exits(0);
       depot("verify", out, url).exits(0);
-      depot(
+      CommandRun.ask(
               "plan",
               "-k=2,3",
               "--cover=90%",

@@ -4,6 +4,7 @@ import static depot.cli.CommandRun.depot;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.cli.CommandRun;
 import depot.client.ClusterConnection;
 import depot.client.PartitionClient;
 import depot.client.PlanClient;
@@ -73,7 +74,7 @@ class QuestionsIT {
   private void plansAreHandedOn(TestCluster cluster) throws IOException {
     URI url = cluster.url();
     Path curve = directory.resolve("curve");
-    depot("plan", "-k", "10,20,30", "--seconds", 1, "--url", url, "--out", curve).exits(0);
+    CommandRun.ask("plan", "-k", "10,20,30", "--seconds", 1, "--url", url, "--out", curve).exits(0);
     Plan greatest = PlanFiles.read(curve.resolve("30"));
     for (String k : List.of("10", "20", "30")) {
       depot("verify", curve.resolve(k), "--url", url).exits(0);
@@ -81,10 +82,10 @@ class QuestionsIT {
     }
     String node = cluster.nodes().getFirst();
     String path = "/v1/plans/" + greatest.id();
-    assertThat(cluster.send(node, "GET", path + "/sites.csv?k=10", "").body())
+    assertThat(cluster.ask(node, "GET", path + "/sites.csv?k=10", "").body())
         .isEqualTo(Files.readString(curve.resolve("10/sites.csv")));
-    assertThat(cluster.send(node, "GET", path + "/curve.csv", "").body()).hasLineCount(4);
-    assertThat(cluster.send(node, "GET", path + "?k=11", "").statusCode()).isEqualTo(404);
+    assertThat(cluster.ask(node, "GET", path + "/curve.csv", "").body()).hasLineCount(4);
+    assertThat(cluster.ask(node, "GET", path + "?k=11", "").statusCode()).isEqualTo(404);
 
     Path named =
         Files.writeString(directory.resolve("named.csv"), "name,lat,lon,id\nx,40,-100,500\n");
@@ -92,7 +93,7 @@ class QuestionsIT {
     assertThat(first.labels().getFirst()).isEqualTo(new SiteLabel(500, Map.of("name", "x")));
     String question =
         "{\"k\": 9, \"seconds\": 0, \"fixed\": [{\"lat\": 40, \"lon\": -100, \"name\": \"y\"}]}";
-    String second = cluster.send(node, "POST", "/v1/plans", question).body();
+    String second = cluster.ask(node, "POST", "/v1/plans", question).body();
     assertThat(second).contains("{\"id\":500,\"name\":\"y\"");
     assertThat(
             JsonMapper.shared()
@@ -135,7 +136,8 @@ class QuestionsIT {
 
   private Plan verified(URI url, Object... command) throws IOException {
     Path out = directory.resolve("out");
-    depot(Stream.concat(Stream.of(command), Stream.of("--url", url, "--out", out)).toArray())
+    CommandRun.ask(
+            Stream.concat(Stream.of(command), Stream.of("--url", url, "--out", out)).toArray())
         .exits(0);
     depot("verify", out, "--url", url).exits(0);
     return PlanFiles.read(out);

@@ -92,7 +92,7 @@ class VerifyOnClusterIT {
 
     assertThat(verify(out, "--join").exits(0).out()).isEqualTo(verify(out).exits(0).out());
     assertThat(depot("verify", out, "--join").exits(2).err()).contains("needs its --url");
-    var page = cluster.send("node-00", "GET", "/v1/partitions/0/drops?skip=2", "");
+    var page = cluster.ask("node-00", "GET", "/v1/partitions/0/drops?skip=2", "");
     assertThat(page.headers().firstValue("Depot-Skipped")).hasValue("2");
   }
 
@@ -121,7 +121,7 @@ class VerifyOnClusterIT {
   @Test
   void aPlanThatLeftTheArchivePassesOnlyWhileItsVersionsAreCurrent() throws IOException {
     Path out = plan();
-    cluster.send("node-00", "DELETE", "/v1/plans/" + PlanFiles.read(out).id(), "");
+    cluster.ask("node-00", "DELETE", "/v1/plans/" + PlanFiles.read(out).id(), "");
     assertThat(verify(out).exits(0).out()).contains("no longer in the cluster's archive");
 
     save(0, "later", "[[38, -77]]");
@@ -177,7 +177,7 @@ class VerifyOnClusterIT {
 
   private void save(int partition, String id, String drops) throws IOException {
     String path = "/v1/partitions/%s/batches/%s".formatted(partition, id);
-    assertThat(cluster.send("node-00", "PUT", path, drops).statusCode()).isEqualTo(200);
+    assertThat(cluster.ask("node-00", "PUT", path, drops).statusCode()).isEqualTo(200);
   }
 
   private Path plan(Object... options) throws IOException {

@@ -26,8 +26,8 @@ import java.nio.file.Path;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.SplittableRandom;
-import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -76,8 +76,8 @@ class RoadsIT {
   void plansByRoadStayRightUnderTrafficFaultsAndAnErasure() throws Exception {
     addTheMap();
     everyClientIsAnswered();
-    planUnderTraffic(() -> null, "-k=4");
-    planUnderTraffic(() -> null, "--radius=10min", "--direction=to", "--within", north());
+    planUnderTraffic("-k=4");
+    planUnderTraffic("--radius=10min", "--direction=to", "--within", north());
     loseTheFirstPlanner();
     String dryRun = depot("erase", "--within", north(), "--dry-run", url()).exits(0).err();
     String expect = dryRun.replaceFirst("(?s).*--expect (\\d+).*", "--expect=$1");
@@ -150,31 +150,35 @@ class RoadsIT {
     assertThat(progress).containsPattern("s: radius [0-9.]+ (min|s)\\b");
   }
 
-  private void planUnderTraffic(Callable<?> fault, Object... options) throws Exception {
+  private void planUnderTraffic(Object... options) throws Exception {
     Object[] timed = Stream.concat(Stream.of(options), Stream.of("--seconds=2")).toArray();
     long saved = save();
     var planning = new FutureTask<>(() -> planAndVerify(timed));
     Thread.startVirtualThread(planning);
-    var faulting = new FutureTask<>(fault);
-    Thread.startVirtualThread(faulting);
     while (!planning.isDone()) {
       var _ = save();
     }
-    var _ = faulting.get();
     assertThat(planning.get().coverage().versionOf(1)).isGreaterThanOrEqualTo(saved);
   }
 
   /// It holds replicas and a copy of the map too.
   private void loseTheFirstPlanner() throws Exception {
-    planUnderTraffic(
-        () -> {
+    var seen = new AtomicBoolean();
+    var killing =
+        new FutureTask<>(() -> {
           await()
               .atMost(TestCluster.TIMEOUT)
               .until(() -> !connection.getJson("/v1/requests").path("requests").isEmpty());
+          seen.set(true);
           cluster.kill("node-01");
-          return null;
-        },
-        "-k=100");
+          return true;
+        });
+    Thread.startVirtualThread(killing);
+    // A whole request may pass between two looks at the list.
+    while (!seen.get() && !killing.isDone()) {
+      planUnderTraffic("-k=100");
+    }
+    assertThat(killing.get()).isTrue();
     cluster.wipe("node-01");
     cluster.start("node-01");
     cluster.awaitHealthy();

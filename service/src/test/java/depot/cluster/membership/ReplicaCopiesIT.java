@@ -128,9 +128,11 @@ class ReplicaCopiesIT {
                   .flatMap(group -> group.replicas().stream())
                   .filter(copy -> copy.node().equals("node-02"))
                   .allMatch(copy -> copy.phase().equals("absent")));
-      assertThat(cluster.status().catalog().missingCopies()).hasValue(1L);
-      assertThat(cluster.status().state()).isEqualTo("degraded");
-      assertThat(cluster.status().partitions().getFirst().missingCopies()).hasValue(1L);
+      cluster.awaitStatus(status -> {
+        assertThat(status.catalog().missingCopies()).hasValue(1L);
+        assertThat(status.state()).isEqualTo("degraded");
+        assertThat(status.partitions().getFirst().missingCopies()).hasValue(1L);
+      });
 
       // The catalog cannot accept these moves before its own members run.
       cluster.killAll();
