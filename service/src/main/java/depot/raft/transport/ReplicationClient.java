@@ -25,7 +25,6 @@ import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
 import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
 import org.apache.ratis.thirdparty.io.grpc.stub.MetadataUtils;
 import org.apache.ratis.thirdparty.io.netty.channel.ChannelOption;
-import org.apache.ratis.thirdparty.io.netty.channel.socket.nio.NioSocketChannel;
 
 /// Calls peers by id, over one connection each.
 public final class ReplicationClient implements AutoCloseable {
@@ -62,7 +61,7 @@ public final class ReplicationClient implements AutoCloseable {
               .eventLoopGroup(network.loop())
               .withOption(ChannelOption.ALLOCATOR, network.buffers())
               .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) deadAfter().toMillis())
-              .channelType(NioSocketChannel.class)
+              .channelFactory(QueuedCallFlusher::newChannel)
               .proxyDetector(_ -> null)
               .disableRetry()
               .flowControlWindow(ReplicationMethod.REPLY_WINDOW_BYTES)

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /// The replication port. Each call runs on a virtual thread, and may block.
 public final class ReplicationServer implements AutoCloseable {
-  private static final int MAX_CALLS_PER_CONNECTION = 1024;
+  static final int MAX_CALLS_PER_CONNECTION = 1024;
 
   public interface Handler<Q, R> {
     R answer(Q request) throws IOException;

@@ -291,6 +291,29 @@ class CallProofsTest {
     }
   }
 
+  /// Nothing else is sent or received on the connection, which would send the call as well.
+  @Test
+  void aCallThatWaitsAtThePortsLimitIsSentWhenAnotherEnds() throws Exception {
+    try (var _ = serve("b", SECRET)) {
+      var streams = new ArrayList<ReplicationStream<byte[], byte[]>>();
+      for (int call = 0; call <= ReplicationServer.MAX_CALLS_PER_CONNECTION; call++) {
+        streams.add(new ReplicationStream<>(client, "b", ReplicationMethod.HEARTBEATS, () -> {}));
+      }
+      ReplicationStream<byte[], byte[]> waiting = streams.removeLast();
+      for (var stream : streams) {
+        assertThat(ask(stream, new byte[1], TIMEOUT)).hasSize(1);
+      }
+      waiting.send(new byte[] {7});
+      // Its reply shows that the other call has been queued.
+      assertThat(ask(streams.getFirst(), new byte[1], TIMEOUT)).hasSize(1);
+      assertThat(waiting.hasArrival()).isFalse();
+
+      streams.getFirst().close();
+
+      assertThat(waiting.receive(TIMEOUT)).containsExactly(7);
+    }
+  }
+
   private static int callsLeftOpen(Socket socket, int calls) throws IOException {
     var out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
     var in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
