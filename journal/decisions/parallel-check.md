@@ -22,7 +22,7 @@ then tested over processes. The proof of the covering lemma, 990 processor secon
 - `FaultsIT` runs alone at the end, as before. It is the largest part that is left, and its planted bug is about half of it.
 - Three times as many clusters would take one another's ports while a node is stopped: by a rough count, in one run of three. So each job gets its own network namespace, where the user may make one.
 
-No test, limit or seed changed.
+No test, limit or seed changed. The shares, and the time of `FaultsIT` alone, [have changed since](steady-tests.md).
 
 ## Runs
 

@@ -297,10 +297,9 @@ class DatesIT {
   }
 
   private Plan verified(TestCluster cluster, Object... options) throws IOException {
-    run(
-        cluster,
-        Stream.concat(Stream.of("plan", "-k=2", "--seconds=0", "--out", out()), Stream.of(options))
-            .toArray());
+    Stream<Object> plan =
+        Stream.of("plan", "-k=2", "--seconds=0", "--out", out(), "--url", cluster.url());
+    CommandRun.ask(Stream.concat(plan, Stream.of(options)).toArray()).exits(0);
     run(cluster, "verify", out());
     return PlanFiles.read(out());
   }

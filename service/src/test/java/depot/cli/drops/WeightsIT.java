@@ -196,10 +196,9 @@ class WeightsIT {
   private Optional<BigDecimal> verifiedWeight(TestCluster cluster, Object... options)
       throws IOException {
     Path out = directory.resolve("plan");
-    run(
-        cluster,
-        Stream.concat(Stream.of("plan", "-k=2", "--seconds=0", "--out", out), Stream.of(options))
-            .toArray());
+    Stream<Object> plan =
+        Stream.of("plan", "-k=2", "--seconds=0", "--out", out, "--url", cluster.url());
+    CommandRun.ask(Stream.concat(plan, Stream.of(options)).toArray()).exits(0);
     run(cluster, "verify", out);
     return PlanFiles.read(out).weight();
   }
