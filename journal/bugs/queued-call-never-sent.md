@@ -6,7 +6,7 @@
 **We do not have CI's message.** This is the only failure that repeating them gave.
 
 **How it showed.** `CallProofsTest.aPeersFirstCallsAreAllAnsweredHoweverMany` waited its whole minute for a reply, once in 60 runs on four busy cores, in a JVM that was told it had 32.
-A copy of it that printed the state of HTTP/2 hung once in about 1,400 runs. The caller had 476 new calls and 157 kB written but not flushed, and the peer had read all that it had been sent.
+A copy of it that printed the state of HTTP/2 hung once in about 1,500 runs. The caller had 476 new calls and 157 kB written but not flushed, and the peer had read all that it had been sent.
 
 **Cause.** A connection carries 1,024 calls at once, and Netty queues the others. It writes a queued call when another has ended, which for a cancelled one is when its reset has left.
 That is inside a flush, or after it, and nothing flushes again. Any other traffic on the connection sends the call, so between nodes a heartbeat hid it.

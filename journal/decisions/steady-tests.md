@@ -14,7 +14,7 @@ An independent tester then read the tests, and ranked nine kinds that can fail o
 | Option | Simulated, 32 cores | Why, or why not |
 |---|--:|---|
 | As it was: 3 cores for a cluster, 8 for a heavy class, `FaultsIT` alone | 1,896 s; a real run took 1,925 | It starved nodes. `FaultsIT` had 32 cores for a third of the time, with traffic that stops growing at eight |
-| Halve the slots | About 3,100 s, by arithmetic | Too long |
+| Halve the slots | About 3,200 s, by arithmetic | Too long |
 | Pin every job to cores of its own | | No job could starve another. But each JVM would size itself to 2 to 4 cores, nodes would warm up differently, and a race like the one above may need more. There was no time for a whole run of it. Not built |
 | **4 cores for a cluster, 12 for a heavy class, 3 for a Raft group in a JVM of its own. At the end `FaultsIT` has 16 cores of its own, and the other trials and three classes that only compute share out the rest** | 2,064 s | Chosen |
 
