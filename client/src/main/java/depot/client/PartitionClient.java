@@ -152,17 +152,14 @@ public final class PartitionClient {
     return put(partition, batchPath(partition, id), id.getBytes(UTF_8), drops);
   }
 
-  /// The same for the rows of a stream up to an offset.
-  ///
-  /// @param follows the id of the batch before it in its chain
-  void save(int partition, String id, Drops drops, long lastOffset, Optional<String> follows)
-      throws IOException {
-    String path =
-        batchPath(partition, id)
-            + "?lastOffset="
-            + lastOffset
-            + follows.map(earlier -> "&follows=" + pathSegment(earlier)).orElse("");
-    var _ = put(partition, path, id.getBytes(UTF_8), drops);
+  /// The same for a batch of a stream, whose query may name its offsets.
+  void save(int partition, String id, String query, Drops drops) throws IOException {
+    var _ = put(partition, batchPath(partition, id) + query, id.getBytes(UTF_8), drops);
+  }
+
+  /// 0 from a node of release 0.3 or earlier, which does not say.
+  int formatLevel() throws IOException {
+    return shapeJson().path("formatLevel").asInt(0);
   }
 
   private static String batchPath(int partition, String id) {
@@ -331,15 +328,10 @@ public final class PartitionClient {
     return export(page(currentPage(partition), Optional.empty()), pages, Optional.empty());
   }
 
+  /// The same, but empty, with no page passed on, if the partition has split. See [#shardCut].
+  ///
   /// @param onUnchecked is run if the catalog could not say whether the partition has lost changes.
   ///   The export may then lack the latest batches too
-  public long exportCurrent(int partition, Consumer<Segment> pages, Runnable onUnchecked)
-      throws IOException {
-    return export(
-        page(currentPage(partition), Optional.of(onUnchecked)), pages, Optional.of(onUnchecked));
-  }
-
-  /// The same, but empty, with no page passed on, if the partition has split. See [#shardCut].
   public OptionalLong exportUnlessSplit(
       int partition, Consumer<Segment> pages, Runnable onUnchecked) throws IOException {
     HttpResponse<byte[]> first = page(currentPage(partition), Optional.of(onUnchecked));
@@ -351,15 +343,20 @@ public final class PartitionClient {
   /// A cut of all a partition's shards, in order, with every batch acknowledged before this call
   /// and no half of an erasure. [Renew][#renew(Coverage.Entry)] those that wait to be read.
   ///
-  /// @param onUnchecked as for [#exportCurrent(int, Consumer, Runnable)]
-  public List<Coverage.Entry> shardCut(int partition, Runnable onUnchecked) throws IOException {
+  /// @param onUnchecked as for [#exportUnlessSplit]
+  /// @param onUnfinishedErasure if the cut is unchecked, it may have half of one after all. This
+  ///   then gets the id of its receipt in shard 0, which a backup must leave out
+  public List<Coverage.Entry> shardCut(
+      int partition, Runnable onUnchecked, Consumer<String> onUnfinishedErasure)
+      throws IOException {
     HttpResponse<byte[]> reply =
         connection.send(
             ApiRequest.get("/v1/partitions/%s/shards".formatted(partition))
                 .withHeader("Prefer", RESCUE));
     reply.headers().firstValue(UNCHECKED_HEADER).ifPresent(_ -> onUnchecked.run());
-    return ClusterConnection.json(reply, "shards")
-        .path("shards")
+    JsonNode cut = ClusterConnection.json(reply, "shards");
+    cut.optional("unfinishedErasure").map(JsonNode::asString).ifPresent(onUnfinishedErasure);
+    return cut.path("shards")
         .valueStream()
         .map(it ->
             new Coverage.Entry(
