@@ -36,4 +36,6 @@ One guess is left: equal hashes across a gap, where a compacted row and its succ
 - A sender asks for the format level once, and before each batch while that is below 8.
 - Rows that are read again take two requests for each earlier batch, as before. But a sender now resumes at its confirmed offset, and a batch's id no longer takes 8,192 hashes.
 - A batch with fewer rows than were saved is not compared, where the sender used to stop.
+- A chain with gaps that a purge has forgotten stops its sender, even if no row has left the source. The recorder meets that whenever it both upgrades and purges.
+  We first advised going on under a new name, which would count the later ranges twice: they are sent side by side with the one that stops.
 - Receipts, entries and backups keep their sizes.

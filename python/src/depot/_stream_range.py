@@ -221,8 +221,9 @@ class RangeSender:
     def _cannot_match(self, reason: str) -> DepotError:
         return _conflict(
             f"partition {self._batches.partition} cannot tell which of the offsets {self._offsets()} it saved in the"
-            f" format of depot 0.4: {reason}. Read all the rows from {self._first_offset}, or go on under a new name"
-            " from the offset that was last confirmed"
+            f" format of depot 0.4: {reason}. Read all the rows from {self._first_offset}; or resume at"
+            f" {self._first_offset + OFFSETS_PER_RANGE}, and send only those of these rows that you know to be unsaved,"
+            " under another name"
         )
 
     def _offsets(self) -> str:

@@ -193,12 +193,13 @@ final class RangeSender {
   private IOException cannotMatch(String reason) {
     return ClusterException.of(
         409,
-        "partition %s cannot tell which of the offsets %s to %s it saved in the format of depot 0.4: %s. Read all the rows from %s, or go on under a new name from the offset that was last confirmed"
+        "partition %s cannot tell which of the offsets %s to %s it saved in the format of depot 0.4: %s. Read all the rows from %s; or resume at %s, and send only those of these rows that you know to be unsaved, under another name"
             .formatted(
                 batches.partition,
                 firstOffset,
                 firstOffset + OFFSETS_PER_RANGE - 1,
                 reason,
-                firstOffset));
+                firstOffset,
+                firstOffset + OFFSETS_PER_RANGE));
   }
 }

@@ -147,7 +147,7 @@ class StreamSenderTest {
     assertThatThrownBy(() -> read(0, 5, 30)).hasMessageContaining("changed or left the source");
     assertThatThrownBy(() -> read(0, 497, 500)).hasMessageContaining("have left the source");
     node.purged = true;
-    assertThatThrownBy(() -> read(0, 5, 30)).hasMessageContaining("a purge has forgotten");
+    assertThatThrownBy(() -> read(0, 5, 30)).hasMessageContainingAll("a purge has forgotten", "resume at 500");
     assertThat(savedRows()).isEqualTo(10);
 
     assertThat(read(0, 0, 30).confirmedOffset()).isEqualTo(30);

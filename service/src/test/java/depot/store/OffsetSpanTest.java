@@ -45,7 +45,7 @@ class OffsetSpanTest {
         if (lowest.isEmpty()) {
           saved.add(span);
         }
-        long version = 1 + saved.indexOf(lowest.orElse(span));
+        long version = 1L + saved.indexOf(lowest.orElse(span));
 
         assertThat(offer(fixture, idOf(span)))
             .isEqualTo(
