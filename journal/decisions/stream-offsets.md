@@ -19,6 +19,8 @@ The refusal names the lowest such span in that shard. The sender saves the rows 
 
 We first took every neighbour of an id for a span. But a backup in files keeps the time of each batch under its id plus 1, which reads as a span of one offset more: after such a restore, a sender would have passed over a new row.
 
+The offsets go in the query, which `Depot-Path` did not guard, as a tester pointed out. A damaged digit would have saved rows under other offsets, so that header now has this query too.
+
 **Chains that exist.** Senders of 0.4 may run beside new ones, and a cluster takes no span below format level 8, so a new sender adds to the chain until then.
 
 | To keep a chain and spans from sharing rows | |

@@ -128,7 +128,7 @@ class StubTest(unittest.TestCase):
                 sent = self.rfile.read(int(self.headers["Content-Length"] or 0))
                 if sent:
                     peers.add(self.client_address)
-                    paths.append(unquote(self.path))
+                    paths.append(unquote(self.headers["Depot-Path"]))
                     arrived.release()
                     answering.wait()
                 span = {name: int(value) for name, value in parse_qsl(urlsplit(self.path).query)}
@@ -165,6 +165,10 @@ class StubTest(unittest.TestCase):
     def test_batches_share_a_connection(self):
         self.send_singly(self.cluster())
         self.assertEqual(len(self.peers), 1)
+
+    def test_the_offsets_are_guarded_against_damage(self) -> None:
+        self.send_singly(self.cluster())
+        self.assertEqual(self.paths[-1], "/v1/partitions/0/batches/stream:a:0:0:0?firstOffset=4&lastOffset=4")
 
     def test_below_format_level_8_batches_make_a_chain(self) -> None:
         self.send_singly(self.cluster(level=7))

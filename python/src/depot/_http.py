@@ -73,7 +73,8 @@ class Connection:
             headers["Content-Type"] = "application/json"
         if body:
             headers["Content-Digest"] = _digest(body)
-            headers["Depot-Path"] = path.partition("?")[0]
+            # A stream's offsets are part of its batch's name.
+            headers["Depot-Path"] = path if "?firstOffset=" in path else path.partition("?")[0]
         deadline = time.monotonic() + self._retry_seconds
         pause = _FIRST_PAUSE_SECONDS
         foreign = set()

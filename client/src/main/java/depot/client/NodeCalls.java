@@ -237,7 +237,7 @@ final class NodeCalls implements AutoCloseable {
       builder.header("Cache-Control", "no-cache");
       if (request.body().length > 0) {
         builder.header(RequestIntegrity.DIGEST_HEADER, RequestIntegrity.digest(request.body()));
-        builder.header(RequestIntegrity.PATH_HEADER, request.path().split("\\?", 2)[0]);
+        builder.header(RequestIntegrity.PATH_HEADER, RequestIntegrity.guardedPart(request.path()));
       }
       if (identity.isDone() && !request.headers().containsKey(RequestIntegrity.IDENTITY_HEADER)) {
         builder.header(RequestIntegrity.IDENTITY_HEADER, identity.join());

@@ -61,6 +61,12 @@ public final class RequestIntegrity {
             .equals(digest(body).replace("=:", ":"));
   }
 
+  /// The value of [#PATH_HEADER]. A stream's offsets are part of its batch's name, so it has that
+  /// query too. It has no other, which a node of release 0.4 would refuse.
+  public static String guardedPart(String pathAndQuery) {
+    return pathAndQuery.contains("?firstOffset=") ? pathAndQuery : pathAndQuery.split("\\?", 2)[0];
+  }
+
   /// A proxy may escape a path otherwise than the client did.
   public static boolean matchesPath(String header, String rawPath) {
     try {

@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -43,6 +44,7 @@ final class StreamNode implements AutoCloseable {
 
   volatile Predicate<Receipt> refused = _ -> true;
 
+  final List<String> guardedPaths = new CopyOnWriteArrayList<>();
   final ClusterConnection connection;
 
   private final List<Receipt> receipts = new ArrayList<>();
@@ -72,6 +74,8 @@ final class StreamNode implements AutoCloseable {
   private void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
       byte[] sent = exchange.getRequestBody().readAllBytes();
+      guardedPaths.add(
+          String.valueOf(exchange.getRequestHeaders().getFirst(RequestIntegrity.PATH_HEADER)));
       Reply reply =
           sent.length == 0
               ? new Reply(

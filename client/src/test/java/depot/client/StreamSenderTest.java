@@ -114,6 +114,13 @@ class StreamSenderTest {
   }
 
   @Test
+  void theOffsetsAreGuardedAgainstDamage() throws IOException {
+    var _ = read(0, 3, 10);
+
+    assertThat(node.guardedPaths.getLast()).endsWith("?firstOffset=3&lastOffset=9");
+  }
+
+  @Test
   void aLostBatchIsSavedAgainAndNoOther() throws IOException {
     for (int first = 0; first < 400; first += 100) {
       var _ = read(first, first, first + 100);
@@ -147,7 +154,8 @@ class StreamSenderTest {
     assertThatThrownBy(() -> read(0, 5, 30)).hasMessageContaining("changed or left the source");
     assertThatThrownBy(() -> read(0, 497, 500)).hasMessageContaining("have left the source");
     node.purged = true;
-    assertThatThrownBy(() -> read(0, 5, 30)).hasMessageContainingAll("a purge has forgotten", "resume at 500");
+    assertThatThrownBy(() -> read(0, 5, 30))
+        .hasMessageContainingAll("a purge has forgotten", "resume at 500");
     assertThat(savedRows()).isEqualTo(10);
 
     assertThat(read(0, 0, 30).confirmedOffset()).isEqualTo(30);

@@ -79,6 +79,9 @@ class StreamsIT {
 
       assertThatThrownBy(() -> client.save(0, "stream:orders:500:1:2609", rows(3)))
           .hasMessageContaining("has been saved by offsets");
+      String sent = "/v1/partitions/0/batches/b?firstOffset=1&lastOffset=2";
+      assertThat(cluster.send(node, "PUT", sent + "1", "[[1,1]]", "Depot-Path", sent).statusCode())
+          .isEqualTo(408);
       for (String query :
           List.of(
               "firstOffset=1",

@@ -181,7 +181,8 @@ final class JettyHttpCall implements HttpCall, AutoCloseable {
 
   /// A 408, as for a body that was cut off: clients send it again, which they don't after a 400.
   private void requireUndamaged(byte[] sent) {
-    String path = request.getHttpURI().getPath();
+    boolean withQuery = header(RequestIntegrity.PATH_HEADER).orElse("").contains("?");
+    String path = withQuery ? request.getHttpURI().getPathQuery() : request.getHttpURI().getPath();
     String digests =
         String.join(",", request.getHeaders().getValuesList(RequestIntegrity.DIGEST_HEADER));
     if (!digests.isBlank() && !RequestIntegrity.statesDigest(digests)) {
