@@ -19,6 +19,8 @@ The refusal names the lowest such span in that shard. The sender saves the rows 
 
 We first took every neighbour of an id for a span. But a backup in files keeps the time of each batch under its id plus 1, which reads as a span of one offset more: after such a restore, a sender would have passed over a new row.
 
+The offsets go in the query, which `Depot-Path` did not guard, as a tester pointed out. A damaged digit would have saved rows under other offsets, so that header now has this query too.
+
 **Chains that exist.** Senders of 0.4 may run beside new ones, and a cluster takes no span below format level 8, so a new sender adds to the chain until then.
 
 | To keep a chain and spans from sharing rows | |
@@ -36,4 +38,6 @@ One guess is left: equal hashes across a gap, where a compacted row and its succ
 - A sender asks for the format level once, and before each batch while that is below 8.
 - Rows that are read again take two requests for each earlier batch, as before. But a sender now resumes at its confirmed offset, and a batch's id no longer takes 8,192 hashes.
 - A batch with fewer rows than were saved is not compared, where the sender used to stop.
+- A chain with gaps that a purge has forgotten stops its sender, even if no row has left the source. The recorder meets that whenever it both upgrades and purges.
+  We first advised going on under a new name, which would count the later ranges twice: they are sent side by side with the one that stops.
 - Receipts, entries and backups keep their sizes.
