@@ -12,4 +12,4 @@
 
 **Cost.** A request over HTTP with neither `expect` nor `atMost` may count every partition, and then needs all to be available. One that is meant for a single partition needs its count if the area's total is large.
 
-**Tests.** `GuardedRemovalsIT.theTotalOfAllPartitionsIsJudgedToo`, `test_removals.py`.
+**Tests.** `GuardedRemovalsIT.theTotalOfAllPartitionsIsJudgedToo`, `test_removal_limits.py`.

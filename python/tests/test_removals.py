@@ -32,13 +32,6 @@ class RemovalsTest(unittest.TestCase):
             self.cluster.erase(AREA, id="ticket/1")
         self.assertEqual(self.cluster.erase(AREA), 3)
 
-    def test_small_parts_of_a_large_total_need_it_too(self) -> None:
-        for partition in range(3):
-            self.cluster.ingest(in_area(1_000), partition, load="spread-to-erase")
-        with self.assertRaisesRegex(depot.DepotError, "would take 3,000 drops"):
-            self.cluster.erase(AREA)
-        self.assertEqual(self.cluster.erase(AREA, expect=3_000), 3_000)
-
     def test_a_large_expiry_needs_its_total(self):
         self.cluster.ingest(in_area(60_000), 2, load="to-expire", dates="1985-01-15")
         with self.assertRaisesRegex(depot.DepotError, "would take 60,000 drops"):

@@ -67,7 +67,6 @@ class LateRequestsIT {
           "saveBatch",
           "saveLoadBatch",
           "retractBatch",
-          "retractLoadBatch",
           "expire",
           "putRoadBlock",
           "openRestore",
@@ -325,6 +324,14 @@ class LateRequestsIT {
     loads.save(0, "half", 1, NORTHERN);
     loads.close(0, "half");
     removals.retract(half, 0, NORTHERN);
+    var takenUp = new LoadManifest("taken-up", 3, 1, RoadMapBlocks.idOf(new byte[3]), false);
+    Load resumed = loads.open(0, takenUp);
+    for (int index = 0; index < 3; index++) {
+      loads.save(0, takenUp.id(), index, NORTHERN);
+    }
+    removals.retract(resumed, 0, NORTHERN);
+    loads.close(0, takenUp.id());
+    removals.retract(resumed, 1, NORTHERN);
     Load retracted = loads.find(0, "retracted").orElseThrow();
     removals.retract(retracted, 0, Points.of(Space.GEO, 20, retracted.id().length()));
   }
