@@ -128,23 +128,26 @@ class VerifyOnClusterIT {
     verify(out).exits(1);
   }
 
-  /// CS4. The plan lists only shard 0, whose version stays as it is.
+  /// CS4. The plan lists only the sealed shard 0, whose version stays as it is.
   @Test
   void aBatchInAShardThatThePlanDoesNotListIsAChange() throws IOException {
     try (var splitting = TestCluster.up(directory.resolve("splitting"), 1, 1, "--single-copy");
         var connection = splitting.connect()) {
       var client = new PartitionClient(connection);
       String url = "--url=" + splitting.url();
-      Path out = directory.resolve("before-the-split");
+      Path out = directory.resolve("without-children");
       client.save(0, "a", Points.of(Space.GEO, 1, 2, 3, 4));
+      splitting.split(0, 2);
       depot("plan", "-k=1", "--seconds=60", "--factor=3", url, "--out", out).exits(0);
-      splitting.split(0, 4);
+      splitting.send("node-00", "DELETE", "/v1/plans/" + PlanFiles.read(out).id(), "");
+      edit(
+          out,
+          plan ->
+              plan.withArray("/partitions/0/shards").removeIf(it -> it.path("shard").asInt() > 0));
       assertThat(depot("verify", out, url).exits(0).out()).contains("No partition has changed");
 
       client.save(0, "b", Points.of(Space.GEO, 50, 60));
 
-      assertThat(depot("verify", out, url).exits(0).out()).contains("1 ahead of the plan");
-      splitting.send("node-00", "DELETE", "/v1/plans/" + PlanFiles.read(out).id(), "");
       assertThat(depot("verify", out, url).exits(1).out()).contains("no longer in the cluster");
     }
   }
