@@ -41,6 +41,9 @@ import java.util.zip.CheckedOutputStream;
 final class StagedImage {
   private static final String PREFIX = "staged_";
 
+  /// The copies of whole files are worth a checkpoint from this size.
+  private static final long MIN_FREED_BYTES = 4 << 20;
+
   private static final class GrowingFile {
     final List<Path> pieces = new ArrayList<>();
     long bytesInPieces;
@@ -63,6 +66,10 @@ final class StagedImage {
   }
 
   private Check check = new Check();
+
+  /// Of the files that have become whole since the last checkpoint.
+  private long newWholeBytes;
+
   private final Path directory;
   private final SortedSet<String> whole = new TreeSet<>();
   private final SortedMap<String, GrowingFile> growing = new TreeMap<>();
@@ -133,6 +140,7 @@ final class StagedImage {
     if (length == chunk.fileBytes()) {
       growing.remove(chunk.file());
       whole.add(chunk.file());
+      newWholeBytes += length;
       for (Path piece : grown.pieces) {
         Files.delete(piece);
       }
@@ -140,7 +148,13 @@ final class StagedImage {
     return length;
   }
 
+  /// Whether the last checkpoint and the log hold much that a new checkpoint would only link to.
+  boolean isHeldTwice() {
+    return newWholeBytes >= MIN_FREED_BYTES;
+  }
+
   void checkpoint(Path checkpoint) throws IOException {
+    newWholeBytes = 0;
     for (String name : whole) {
       Files.createLink(checkpoint.resolve(PREFIX + name), directory.resolve(name));
     }

@@ -157,6 +157,13 @@ public final class StoreRestores {
     }
   }
 
+  /// See [StagedImage#isHeldTwice].
+  public boolean wantsCheckpoint() {
+    synchronized (store) {
+      return staged.isHeldTwice();
+    }
+  }
+
   /// A checkpoint of the staged image, in which the restore is complete, or else is still open for
   /// the children of a sealed root. It lasts until this store is closed. Empty if it awaits none.
   ///

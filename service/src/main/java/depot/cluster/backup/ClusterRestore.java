@@ -6,6 +6,7 @@ import depot.cluster.archive.RecordAdministration;
 import depot.cluster.catalog.ClusterMap;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.MapChange;
+import depot.cluster.catalog.Member;
 import depot.cluster.partition.PartitionReply;
 import depot.geometry.Days;
 import depot.load.Load;
@@ -108,11 +109,12 @@ final class ClusterRestore {
     }
     restorePlans();
     Runnable counter = task.counter(restored, "partitions");
+    StagingTurns turns = stagingTurns();
     var expiredBefore = new AtomicInteger(Integer.MAX_VALUE);
     InParallel.forEachBelow(
         restored,
         partition -> {
-          restoreShards(partition);
+          restoreShards(partition, turns);
           PartitionReply expiry =
               PartitionTransfers.requireDone(
                   cluster.partitions().leaders().latestExpiry(partition, Timing.CLIENT_COMMIT));
@@ -143,16 +145,33 @@ final class ClusterRestore {
                     cluster.catalog()::split));
   }
 
-  private void restoreShards(int partition) throws IOException, InterruptedException {
+  private StagingTurns stagingTurns() {
+    ClusterMap map = cluster.topology().map();
+    var images = new ArrayList<StagingTurns.Image>();
+    for (int partition = 0; partition < contents.partitions().size(); partition++) {
+      for (Map.Entry<Integer, StoredPartition> image :
+          contents.partitions().get(partition).shards().entrySet()) {
+        var shard = new ShardId(partition, image.getKey());
+        images.add(
+            new StagingTurns.Image(
+                shard,
+                image.getValue().files().mapToLong(StoredFile::bytes).sum(),
+                map.replicasOf(shard).stream().map(Member::id).toList()));
+      }
+    }
+    return new StagingTurns(images);
+  }
+
+  private void restoreShards(int partition, StagingTurns turns)
+      throws IOException, InterruptedException {
     String id = loadOf(partition).id();
     InParallel.forEach(
         List.copyOf(contents.partitions().get(partition).shards().entrySet()),
-        shard ->
-            cluster
-                .transfers()
-                .download(
-                    new PartitionTransfers.Download(
-                        new ShardId(partition, shard.getKey()), id, shard.getValue())));
+        image -> {
+          var shard = new ShardId(partition, image.getKey());
+          var download = new PartitionTransfers.Download(shard, id, image.getValue());
+          turns.inTurn(shard, () -> cluster.transfers().download(download));
+        });
     var _ = PartitionTransfers.requireDone(cluster.partitions().restores().install(partition, id));
   }
 

@@ -70,7 +70,7 @@ final class PartitionMaintenance implements AutoCloseable {
       HostedPartition hosted, PartitionStore store, CompactionThrottle throttle)
       throws IOException {
     boolean merged = store.compact(hosted.freeBytes(), throttle.yieldPoint());
-    if (store.checkpointHoldsNeededRoom(hosted.freeBytes())) {
+    if (store.checkpointHoldsNeededRoom(hosted.freeBytes()) || store.restores().wantsCheckpoint()) {
       hosted.replica().requestCheckpoint();
       hosted.replica().requestTrim();
     } else if (!merged && store.wantsCheckpoint()) {

@@ -120,6 +120,23 @@ class StoredPartitionTest {
   }
 
   @Test
+  void aLargeFileThatIsWholeAsksForTheCheckpointThatFreesItsPieces() throws IOException {
+    try (PartitionStore store = open(empty())) {
+      store.openLoad(new LoadManifest("restore", 0, 1, "0".repeat(64), true), EntryRules.STRICT);
+      long length = 8L * ImageChunk.MAX_BYTES;
+      for (long at = 0; at < length; ) {
+        assertThat(store.restores().wantsCheckpoint()).isFalse();
+        var bytes = ByteBuffer.allocate(ImageChunk.MAX_BYTES);
+        at = store.restores().stage("restore", new ImageChunk("0-1.merged", length, at, bytes));
+      }
+      assertThat(store.restores().wantsCheckpoint()).isTrue();
+
+      store.checkpoint(empty());
+      assertThat(store.restores().wantsCheckpoint()).isFalse();
+    }
+  }
+
+  @Test
   void aPurgeWaitsForAnImageThatIsBeingSent() throws Exception {
     try (PartitionStore store = open(empty())) {
       store.save(part(0), Optional.empty(), drops(50, 0));
