@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import depot.cluster.catalog.CatalogState;
 import depot.cluster.rpc.GroupId;
+import depot.plan.ShardId;
 import depot.raft.RaftMember;
 import depot.raft.Replica;
 import depot.raft.ReplicaStatus;
@@ -62,5 +63,17 @@ class LocalReplicasTest {
 
       assertThat(replicas.get(GroupId.of(0))).isEmpty();
     }
+  }
+
+  /// CS8.
+  @Test
+  void theDeepestShardIsAmongTheStoredGroups() throws IOException {
+    int deepest = new ShardId(99_999, ShardId.MAX_NUMBER).code();
+    List<String> names = List.of("partition-7", "partition-" + deepest, "partition-9999999999");
+    var replicas =
+        new LocalReplicas(ReplicaReconcilerTest.fake(Replication.class, (_, _, _) -> names));
+
+    assertThat(replicas.stored()).containsExactly(GroupId.of(7), GroupId.of(deepest));
+    assertThat(replicas.takeAskedAbout()).containsExactly(GroupId.of(7), GroupId.of(deepest));
   }
 }
