@@ -352,6 +352,12 @@ public final class PartitionClient {
   /// and no half of an erasure. [Renew][#renew(Coverage.Entry)] those that wait to be read.
   ///
   /// @param onUnchecked as for [#exportCurrent(int, Consumer, Runnable)]
+  public List<Coverage.Entry> shardCut(int partition, Runnable onUnchecked) throws IOException {
+    return shardCut(partition, onUnchecked, _ -> {});
+  }
+
+  /// The same, for a reader of the receipts too.
+  ///
   /// @param onUnfinishedErasure if the cut is unchecked, it may have half of one after all. This
   ///   then gets the id of its receipt in shard 0, which a backup must leave out
   public List<Coverage.Entry> shardCut(
