@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import depot.cli.CommandRun;
+import depot.client.ApiRequest;
 import depot.client.ClusterConnection;
 import depot.client.LoadClient;
 import depot.client.PartitionClient;
@@ -16,7 +17,6 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.load.Load;
 import depot.load.LoadManifest;
-import depot.plan.ShardId;
 import depot.raft.TestGroup;
 import depot.store.DurableFiles;
 import java.io.IOException;
@@ -63,7 +63,7 @@ class ShardedBackupsIT {
         var loads = new LoadClient(connection);
         sendLoad(loads, "whole", LOAD_BATCHES / 2);
         send(connection, 0, sent.get());
-        awaitShards(cluster, 3);
+        awaitFirstSplit(cluster);
         sendLoad(loads, "whole", LOAD_BATCHES);
         sendLoad(loads, "open", LOAD_BATCHES / 2);
         sendLoad(loads, "closed", LOAD_BATCHES / 2);
@@ -149,7 +149,7 @@ class ShardedBackupsIT {
         send(connection, 0, 2);
         backUp(cluster, Kind.STORE).exits(0);
         send(connection, 2, 40);
-        awaitShards(cluster, 3);
+        awaitFirstSplit(cluster);
         sendPrivate(connection, "early");
         assertThat(plannedDrops(cluster)).isEqualTo(40 * ROWS + 8);
         backUp(cluster, Kind.STORE).exits(0);
@@ -294,17 +294,25 @@ class ShardedBackupsIT {
     }
   }
 
-  /// Release 0.3.0 would take shard 0's for all, and write a backup that lacks the others.
+  /// The backup of release 0.3.0 follows the links, and would take shard 0's ids for all. That of
+  /// 0.4.0 reads a cut, and names no shard for shard 0's ids.
   @Test
-  void theIdsOfASplitPartitionAreGivenOnlyByShard() throws IOException {
+  void onlyABackupThatKnowsOfShardsCanCopyASplitPartition() throws IOException {
     try (var cluster = up(1, "--single-copy");
         ClusterConnection connection = cluster.connect()) {
       var loads = new LoadClient(connection);
       send(connection, 0, 1);
       byte[] ids = loads.receipts(0, 1, "");
       cluster.split(0, 2);
-      assertThatThrownBy(() -> loads.receipts(0, 1, "")).hasMessageContaining("has split");
-      assertThat(loads.receipts(ShardId.root(0), 1, "")).isNotEmpty().isEqualTo(ids);
+      send(connection, 1, 2);
+      ApiRequest link =
+          ApiRequest.get("/v1/partitions/0/drops?from=1").withHeader("Prefer", "rescue");
+
+      assertThat(loads.receipts(0, 1, "")).isNotEmpty().isEqualTo(ids);
+      assertThat(new String(connection.send(link).body(), UTF_8).lines()).hasSize(1 + ROWS);
+      assertThatThrownBy(
+              () -> connection.send(link.withHeader("Accept", PartitionClient.SEGMENT_MEDIA_TYPE)))
+          .hasMessageContaining("has split");
     }
   }
 
@@ -366,6 +374,13 @@ class ShardedBackupsIT {
     for (int index = 0; index < batches; index++) {
       loads.save(0, id, index, rows(id + index, ROWS));
     }
+  }
+
+  /// The status lists children that are still opening, and their parent takes the batches until it
+  /// is sealed. The split has begun by itself, so the command only waits for that.
+  private static void awaitFirstSplit(TestCluster cluster) throws IOException {
+    awaitShards(cluster, 3);
+    cluster.split(0, 2);
   }
 
   private static void awaitShards(TestCluster cluster, int count) {
