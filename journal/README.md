@@ -627,6 +627,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [In zones of N, 1 and 1, a restart beside a dead node stopped everything](bugs/restart-in-uneven-zones.md) | CO1, UG1 |
 | [After a restart, an expiry replaced an older backup](bugs/restart-takes-expiry-for-removal.md) | A4 |
 | [After a restore into more partitions, the others took expired drops](bugs/restore-into-more-partitions.md) | BA2, RE2 |
+| [A backup could not be restored onto the disks that had held it](bugs/restore-needed-twice-the-disk.md) | LM1 |
 | [`verify` rejected a restored plan from before an added partition](bugs/restored-plan-and-added-partition.md) | VO10, WO7, WO7b, WO7c, WD12 |
 | [`restore --resume` began a restore beside other drops (TL3)](bugs/resume-beside-other-drops.md) | TL3 |
 | [The retention counted a partition that had lost changes](bugs/retention-beside-a-loss.md) | UB6 |
