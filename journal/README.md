@@ -164,6 +164,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Splitting a partition into shards](decisions/splitting-partitions.md) | A child remembers its ancestors' seals, and every cut checks them; a start needs no rule of its own |
 | [A standby for each planner](decisions/standby-planner.md) | It holds the latest draft in memory, and resumes on the lost planner's cut |
 | [Starting commands sooner](decisions/starting-commands.md) | The nodes' AOT cache now serves commands over small inputs: a third less, and only `verify` is under a second |
+| [Tests that do not fail by chance](decisions/steady-tests.md) | Each test gets the cores that it assumes, waits for lasting states, and asks again only on a machine that is short of cores |
 | [A stream's receipts have their offsets](decisions/stream-offsets.md) | In the last bits of the receipt's id, so that a shard's log refuses overlaps with no new entry or table |
 | [A stream's rows count once, with no new state in the partitions](decisions/stream-sender.md) | Fixed ranges of offsets, each a chain of batches whose sizes a later sender learns from refusals |
 | [A replica's copy is streamed](decisions/streaming-a-copy.md) | A window of pieces that grows while they come quickly; old versions are left out only while writes wait |
@@ -233,6 +234,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A backup's directory was unsynced and open to all](bugs/backup-directory.md) | ST16, SE13 |
 | [A backup from a follower that was behind lacked a confirmed retraction](bugs/backup-from-a-stale-follower.md) | TB8 |
 | [One flipped bit in a backup's manifest lost drops](bugs/backup-manifest-unchecked.md) | ST1 |
+| [A backup in files was restored below its format level, and its stream counted twice](bugs/backup-restored-below-its-level.md) | TF1 |
 | [A new backup shared a damaged file, and was listed as sound](bugs/backup-shared-a-damaged-file.md) | LD6 |
 | [A backup was dated by one node's clock](bugs/backup-time-from-one-clock.md) | TB1 |
 | [A backup with a road map was refused as a directory of drops](bugs/backup-with-roads-refused-as-drops.md) | WD10 |
@@ -585,7 +587,9 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Python swapped the axes of a Polars struct](bugs/python-swapped-a-struct.md) | FI8 |
 | [The Python client did not check that its load was complete](bugs/python-unfinished-load.md) |  |
 | [A frozen planner's query ran on](bugs/query-of-a-frozen-planner.md) | TP1, IC14 |
+| [A query that got no thread kept its slot](bugs/query-without-a-thread.md) | Seen in the log of a check that passed |
 | [A restarted node's copies all waited in one queue](bugs/queue-of-copies.md) | IC10 |
+| [A call that waited at a peer's limit was never sent](bugs/queued-call-never-sent.md) | The likely cause of a failure in CI's job `LongLinkTest` |
 | [Reads waited 3 s for each frozen replica](bugs/reads-waited-for-frozen-replicas.md) | PC1 |
 | [Reads waited 3 s for a replica that answered only pings](bugs/reads-waited-for-stuck-replicas.md) | IC5, VF4 |
 | [A node was ready without a plan that it had just been sent](bugs/ready-without-a-plan.md) | KL11, mended |
@@ -670,6 +674,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A second header still swapped the rows below it](bugs/second-header-in-disguise.md) | FI2 |
 | [A member that was added again too soon stalled every change](bugs/second-sender.md) | no id |
 | [A stranger on a stopped node's port was sent the secret](bugs/secret-to-a-stranger.md) | KL27 |
+| [A seed that missed its own greeting stopped polling](bugs/seed-forgot-that-it-was-one.md) | SY1; an attempt at N34 |
 | [A merge took places that were out of order](bugs/segment-out-of-order.md) | KL9 |
 | [A series stopped while its last plan was only on dead nodes](bugs/series-on-dead-nodes.md) | K38, L2, VF3 |
 | [An HTTP server never stopped](bugs/server-that-never-stopped.md) |  |
@@ -719,6 +724,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A store whose node was down during the upgrade missed an erasure](bugs/store-unrecorded-at-an-upgrade.md) | UB3 |
 | [A stray quote swallowed rows (KL5, IN15)](bugs/stray-quotes.md) | KL5, IN15 |
 | [A stream confirmed rows that it never saved, once others had left its source](bugs/stream-after-a-purge.md) | SH1, CN1, CN2, RV1, N10, TO1, TO2 |
+| [A retraction called a stream's saved batch absent](bugs/stream-batch-called-absent.md) | TF3 |
 | [A stream that was read again after a loss counted rows twice](bugs/stream-past-a-lost-batch.md) | LD3, N12, N13, TL1; N12b is open |
 | [A move that could not finish kept its group from being repaired](bugs/stuck-move.md) | RA8 |
 | [What was suspected of callers](bugs/suspicions-callers.md) | no ids |
@@ -771,6 +777,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A vote between the check of an append and its entries (RA1)](bugs/vote-during-append.md) | RA1 |
 | [A forgotten vote for a newcomer made two leaders in one term (no id)](bugs/vote-for-a-newcomer.md) | no id |
 | [Beside a slow disk, a group never elected a leader](bugs/votes-slower-than-a-round.md) | SL1 |
+| [A test sent its batches before a split had ended](bugs/walks-raced-the-seal.md) | `WalksIT` failed once in CI. The product was sound |
 | [A new town ruined a warm plan under a cover or a capacity](bugs/warm-start-and-a-new-town.md) | MJ1, MJ2 |
 | [A short pause of the catalog renumbered every site (RQ10)](bugs/warm-start-pause.md) | RQ10 |
 | [A plan after one with no new site was not searched for](bugs/warm-start-without-sites.md) |  |

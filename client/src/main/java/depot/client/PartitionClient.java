@@ -157,8 +157,8 @@ public final class PartitionClient {
     var _ = put(partition, batchPath(partition, id) + query, id.getBytes(UTF_8), drops);
   }
 
-  /// 0 from a node of release 0.3 or earlier, which does not say.
-  int formatLevel() throws IOException {
+  /// The cluster's; 0 from a node of release 0.3 or earlier, which does not say.
+  public int formatLevel() throws IOException {
     return shapeJson().path("formatLevel").asInt(0);
   }
 

@@ -121,7 +121,7 @@ public record RemovalClient(
   }
 
   private int formatLevel() throws IOException {
-    return connection.getJson("/v1/partitions").path("formatLevel").asInt(0);
+    return new PartitionClient(connection).formatLevel();
   }
 
   /// Removes a partition's drops that are dated before a month. It refuses any such from then on.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import depot.KnownBug;
 import depot.client.PartitionClient;
+import depot.client.RemovalClient;
 import depot.client.StreamSender;
 import depot.cluster.TestCluster;
 import depot.geometry.Drops;
@@ -79,6 +80,9 @@ class StreamsIT {
 
       assertThatThrownBy(() -> client.save(0, "stream:orders:500:1:2609", rows(3)))
           .hasMessageContaining("has been saved by offsets");
+      assertThatThrownBy(() ->
+              new RemovalClient(connection, false).retract(0, "stream:orders:500:1:2609", rows(3)))
+          .hasMessageContaining("is a stream's");
       String sent = "/v1/partitions/0/batches/b?firstOffset=1&lastOffset=2";
       assertThat(cluster.send(node, "PUT", sent + "1", "[[1,1]]", "Depot-Path", sent).statusCode())
           .isEqualTo(408);

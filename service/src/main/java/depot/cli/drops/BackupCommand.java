@@ -171,10 +171,11 @@ public final class BackupCommand implements Callable<Integer> {
       }
       var backup =
           new BackupManifest(
-              shape.space().toString(),
-              copies.stream().map(Copy::part).toList(),
-              RoadMapBackup.in(directory).sha256(),
-              warnings);
+                  shape.space().toString(),
+                  copies.stream().map(Copy::part).toList(),
+                  RoadMapBackup.in(directory).sha256(),
+                  warnings)
+              .ofFormatLevel(new PartitionClient(connection).formatLevel());
       backup.write(directory);
       if (unchecked > 0) {
         terminal.warn(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import depot.cli.common.BackupRows;
+import depot.cluster.catalog.FormatLevels;
 import depot.geometry.Days;
 import depot.geometry.Space;
 import depot.load.LoadManifest;
@@ -45,12 +46,15 @@ import tools.jackson.databind.json.JsonMapper;
 /// @param roadsSha256 see [RoadMapBackup#sha256]
 /// @param warnings what the backup may lack. The checksum covers neither this nor `roadsSha256`, so
 ///   release 0.2.0 still reads the manifest
+/// @param formatLevel the least that a cluster needs to understand the receipts; null below level
+///   8. The checksum covers it, so a release that would pass over it refuses the backup
 record BackupManifest(
     String space,
     List<Part> partitions,
     @Nullable String sha256,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String roadsSha256,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer formatLevel) {
   static final String NAME = "backup.json";
 
   private static final String EMPTY_SHA256 = HexFormat.of().formatHex(Digest.sha256().digest());
@@ -149,16 +153,24 @@ record BackupManifest(
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String erasuresSha256) {}
 
   BackupManifest(String space, List<Part> partitions) {
-    this(space, partitions, checksum(space, partitions));
+    this(space, partitions, checksum(space, partitions, null));
   }
 
   BackupManifest(String space, List<Part> partitions, @Nullable String sha256) {
-    this(space, partitions, sha256, null, List.of());
+    this(space, partitions, sha256, null, List.of(), null);
   }
 
   BackupManifest(
       String space, List<Part> partitions, @Nullable String roadsSha256, List<String> warnings) {
-    this(space, partitions, checksum(space, partitions), roadsSha256, warnings);
+    this(space, partitions, checksum(space, partitions, null), roadsSha256, warnings, null);
+  }
+
+  /// For the backup of a cluster that is at this level once every file has been copied.
+  BackupManifest ofFormatLevel(int level) {
+    return level < FormatLevels.RELEASE_0_5
+        ? this
+        : new BackupManifest(
+            space, partitions, checksum(space, partitions, level), roadsSha256, warnings, level);
   }
 
   BackupManifest {
@@ -169,15 +181,15 @@ record BackupManifest(
     if (!numbers.equals(IntStream.range(0, numbers.size()).boxed().toList())) {
       throw new IllegalArgumentException("a backup has every partition once, not " + numbers);
     }
-    if (sha256 != null && !sha256.equals(checksum(space, partitions))) {
+    if (sha256 != null && !sha256.equals(checksum(space, partitions, formatLevel))) {
       throw new IllegalArgumentException("it fails its checksum");
     }
   }
 
-  /// Of a line with the space, and a line for each partition and further shard with its fields,
-  /// separated by spaces.
-  private static String checksum(String space, List<Part> partitions) {
-    var text = new StringBuilder(space).append('\n');
+  /// Of a line with the space and any level, and a line for each partition and further shard with
+  /// its fields, separated by spaces.
+  private static String checksum(String space, List<Part> partitions, @Nullable Integer level) {
+    var text = new StringBuilder(space).append(level == null ? "" : " " + level).append('\n');
     for (Part part :
         partitions.stream().sorted(Comparator.comparingInt(Part::partition)).toList()) {
       text.append(

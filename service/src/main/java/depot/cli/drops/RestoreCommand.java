@@ -9,6 +9,7 @@ import depot.client.ClusterConnection;
 import depot.client.LoadClient;
 import depot.client.PartitionClient;
 import depot.client.RemovalClient;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.membership.ClusterStatus;
 import depot.geometry.Days;
 import depot.geometry.Space;
@@ -83,6 +84,11 @@ public final class RestoreCommand implements Callable<Integer> {
             "this backup is from a version that kept no batch ids, so a batch that it holds counts twice if it is sent again");
       }
       ClusterStatus status = ClusterStatus.fetch(connection);
+      if (backup.formatLevel() != null && backup.formatLevel() > status.formatLevel()) {
+        throw new IllegalArgumentException(
+            "nothing was restored: "
+                + FormatLevels.notReached(backup.formatLevel(), status.formatLevel()));
+      }
       files.replaceAll((_, partition) -> partition.atFormatLevel(status.formatLevel()));
       ParallelTasks.forEach(
           status.partitions(),

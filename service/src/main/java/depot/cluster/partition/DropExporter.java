@@ -253,6 +253,15 @@ public final class DropExporter {
   /// Whether any shard on a batch's path has its id, or one that [collides][OffsetSpan#collide]
   /// with it. Empty if one does not answer.
   public Optional<Boolean> hasCollision(int partition, Digest id) {
+    return hasReceipt(partition, id, saved -> OffsetSpan.collide(saved, id));
+  }
+
+  /// The same for the batches that were sent under an id with their offsets.
+  public Optional<Boolean> hasSpans(int partition, Digest id) {
+    return hasReceipt(partition, id, saved -> !saved.equals(id) && OffsetSpan.collide(saved, id));
+  }
+
+  private Optional<Boolean> hasReceipt(int partition, Digest id, Predicate<Digest> sought) {
     for (ShardId shard = ShardId.root(partition); ; ) {
       CoveredResult<ShardStates> pinned =
           host.leaders().pinWithState(shard, Timing.CLIENT_READ).orElse(null);
@@ -266,7 +275,7 @@ public final class DropExporter {
                   Optional.of(OffsetSpan.groupOf(id).previous()))
               .map(page ->
                   BackupReceipt.decode(ByteBuffer.wrap(page)).stream()
-                      .anyMatch(it -> OffsetSpan.collide(it.batch().id(), id)));
+                      .anyMatch(it -> sought.test(it.batch().id())));
       if (here.orElse(true) || !pinned.result().get(shard).isSealed()) {
         return here;
       }

@@ -162,6 +162,10 @@ public final class PartitionRoutes {
     return exporter.hasCollision(partition, receiptId).orElseThrow(() -> unavailable(partition));
   }
 
+  boolean hasSpans(int partition, Digest hash) {
+    return exporter.hasSpans(partition, hash).orElseThrow(() -> unavailable(partition));
+  }
+
   /// Of a batch or an erasure.
   static String id(HttpCall call) {
     String id = call.path("id");

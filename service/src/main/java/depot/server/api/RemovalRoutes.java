@@ -79,6 +79,12 @@ public final class RemovalRoutes {
                     isDryRetraction(call),
                     Timing.CLIENT_COMMIT));
     if (outcome.kind() == PartitionReply.Kind.DONE && outcome.version() == 0) {
+      if (batches.hasSpans(partition, Batch.hashOf(id))) {
+        throw new ProblemException(
+            409,
+            "batch '%s' of partition %s is a stream's, saved by offsets, so no drop was taken. Erase its rows, or let them expire"
+                .formatted(id, partition));
+      }
       throw new ProblemException(
           404,
           "partition %s has no batch '%s', so no drop was taken. %s"

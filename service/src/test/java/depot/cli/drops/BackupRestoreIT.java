@@ -325,6 +325,7 @@ class BackupRestoreIT {
       CommandRun.depot("ingest", file, "--url", old.url()).exits(0);
       CommandRun.depot("backup", "--url", old.url(), "--out", backup).exits(0);
     }
+    assertThat(BackupManifest.read(backup).formatLevel()).isEqualTo(8);
     BackupManifest.Part part = BackupManifest.read(backup).partitions().getFirst();
     String noLoads =
         BackupManifest.sha256(Files.write(BackupManifest.loadsOf(backup, 0), new byte[0]));

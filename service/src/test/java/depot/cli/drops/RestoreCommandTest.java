@@ -81,6 +81,18 @@ class RestoreCommandTest {
     assertThat(filesSent).isEmpty();
   }
 
+  /// TF1. Below level 8 a cluster knows no receipts with offsets, so a stream would count twice.
+  @Test
+  void aBackupOfALaterFormatLevelIsRefused() throws IOException {
+    new BackupManifest("euclidean:2", List.of(part))
+        .ofFormatLevel(FormatLevels.RELEASE_0_5)
+        .write(directory);
+
+    assertThat(run(FormatLevels.RELEASE_0_4).exits(2).err()).contains("needs format level 8");
+    assertThat(filesSent).isEmpty();
+    run(FormatLevels.RELEASE_0_5).exits(0);
+  }
+
   /// The stand-in takes the loads and lists none, as a node does once the restore has ended.
   @Test
   void aRestoreThatLacksALoadOfTheBackupFails() throws IOException {
