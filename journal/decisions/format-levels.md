@@ -51,14 +51,21 @@ unknown entries and files in `CatalogStateTest`, `PartitionHostTest` and `Unknow
 - `WeightedQuery`, and a plan's `weighted`.
 - `PackedQuery`, for the last queries of a plan under a capacity.
 - `HelpCalls`, by which idle planners search for another's question. `BackgroundTurns`; below this level planners do their background work at once.
-- A question's `basePlan` and `close`; a plan's `basePlan` and `closed`; `family` in a plan's header and in the search for an earlier plan. A plan from below this level is a base only if it is named.
 - `Outrank`, which begins a generation of the map's epochs. At any level, an offer of a map has its `digest`.
 - `perCandidate`, in questions and plans under a capacity. Below this level, a planner of 0.3.0 may still open a candidate several times.
 - In a load's manifest, `late`; in its opening, `onlyIfFirst`. Below this level no unnamed load is begun, and `--late` with `--period` is refused.
 - `ResumeIds` in the chain of plans, and its flag in the checkpoint. A plan's `cluster`. A stored backup's `partitionCounts`, and the map's change `RestorePartitionCounts`. For partitions, `ClearRestore`.
-- `Salted` gives a batch's or a removal's receipt a random number, which is its share of the digest. A stream's batch keeps ten bits of its `lastOffset` there. The hashes of small batches are stored under secrets in the partition's manifest (format 6). `EndPurge` replaces `ForgetPlaces`, and deletes such secrets and the polygons of erasures.
+- `Salted` gives a batch's or a removal's receipt a random number, which is its share of the digest. The hashes of small batches are stored under secrets in the partition's manifest (format 6). `EndPurge` replaces `ForgetPlaces`, and deletes such secrets and the polygons of erasures.
 - Marks, cuts and queries name a shard by its code, which for shard 0 is the partition's number. In the chain of plans, `shardVersions`, `shardFloors` and `ForgetShards`; for partitions, `AdoptLineage`. A plan's `shards`.
 - In the backup store, the index has `damagedFiles`, a partition `removalsDigest`, `lineage` and `split`, and a run `changes`. Below this level one node reads the files back. A restore has `CheckImage` and `EndRestore`, and a shard's manifest may have its `lastRemoval`.
 - Splits: the map's `splits` and its change `SplitShards`; a shard's `Seal` and `Routed` entries, its state in replies and in its manifest (format 7), and lookups. A group's number is 100,000 times its shard's, plus its partition's.
 - `ApplyToLoads` and `FinishWalks`; a load's stage and own share; shard 0's unfinished removals, and a removal's `takenEarly`, in the manifest. Below this level an expiry by hand is refused, and the clients refuse an erasure of over 1,000 drops of a partition.
 - At any level, partition 0 notes that an abandoned restore's lost erasures have been noted in the others (`LostErasureIds`).
+
+## What level 8 adds
+
+- Receipts whose ids end in a stream's offsets (`OffsetSpan`). Entries, receipts and backups keep their layouts, and the route refuses offsets below this level. A conflict's `digest` gives the receipt in the way.
+- For partitions, the entries `m`, an erasure or an expiry with a limit, and `q`, a retraction with its load's revision. A batch of no drops is a tombstone. Format 8 of the manifest, only while a sealed shard 0 has an unfinished removal with a limit. Below this level removals behave as in 0.4.0, and our clients ask for `--expect` for any total over 1,000.
+- `formatLevel` in `backup.json`, and the note of its children in a middle shard's image from `depot restore`.
+- Relay routes without gateways, and their limit on detours. `OutermostDropsQuery` for `geo`.
+- At any level: the purge job's `acceptRisk`, the call `partition.erasure-state`, which a node of 0.4.0 does not answer, and `isFirstInZone` in a call for help. A stored run's `changes` is read, and no longer written.
