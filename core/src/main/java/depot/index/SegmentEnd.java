@@ -3,20 +3,19 @@ package depot.index;
 import static depot.index.SegmentFormat.TRAILER_BYTES;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
-import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 
 /// Counts the drops of a segment that cannot be mapped, from its last bytes. The caller has checked
 /// those.
 public final class SegmentEnd {
-  public interface Bytes {
-    byte[] read(long offset, int length) throws IOException;
+  public interface Bytes<E extends Exception> {
+    byte[] read(long offset, int length) throws E;
   }
 
   private SegmentEnd() {}
 
-  public static long drops(Bytes segment, long segmentBytes) throws IOException {
+  public static <E extends Exception> long drops(Bytes<E> segment, long segmentBytes) throws E {
     long end = segmentBytes - TRAILER_BYTES;
     MemorySegment trailer = movedToStart(segment.read(end, TRAILER_BYTES));
     if (SegmentFormat.hasMonths(trailer)) {
@@ -31,7 +30,8 @@ public final class SegmentEnd {
         .drops();
   }
 
-  private static long dropsOfMonths(Bytes segment, long directoryEnd) throws IOException {
+  private static <E extends Exception> long dropsOfMonths(Bytes<E> segment, long directoryEnd)
+      throws E {
     int months =
         littleEndian(segment.read(directoryEnd, MonthDirectory.SIZE_BYTES)).getInt(Integer.BYTES);
     int length = months * MonthDirectory.ENTRY_BYTES;

@@ -6,7 +6,6 @@ import depot.geometry.Days;
 import depot.geometry.Drops;
 import depot.geometry.Space;
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -16,7 +15,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class SegmentEndTest {
   @ParameterizedTest
   @EnumSource(Space.class)
-  void itCountsTheDropsOfEveryLayout(Space space) throws IOException {
+  void itCountsTheDropsOfEveryLayout(Space space) {
     var random = new SplittableRandom(1);
     for (int rows : List.of(0, 1, 500)) {
       for (int weight : List.of(2_000, 3_500)) {
