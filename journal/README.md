@@ -163,6 +163,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Splitting a partition into shards](decisions/splitting-partitions.md) | A child remembers its ancestors' seals, and every cut checks them; a start needs no rule of its own |
 | [A standby for each planner](decisions/standby-planner.md) | It holds the latest draft in memory, and resumes on the lost planner's cut |
 | [Starting commands sooner](decisions/starting-commands.md) | The nodes' AOT cache now serves commands over small inputs: a third less, and only `verify` is under a second |
+| [Tests that do not fail by chance](decisions/steady-tests.md) | Each test gets the cores that it assumes, waits for lasting states, and asks again only on a machine that is short of cores |
 | [A stream's receipts have their offsets](decisions/stream-offsets.md) | In the last bits of the receipt's id, so that a shard's log refuses overlaps with no new entry or table |
 | [A stream's rows count once, with no new state in the partitions](decisions/stream-sender.md) | Fixed ranges of offsets, each a chain of batches whose sizes a later sender learns from refusals |
 | [A replica's copy is streamed](decisions/streaming-a-copy.md) | A window of pieces that grows while they come quickly; old versions are left out only while writes wait |
@@ -572,7 +573,9 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Python lost ids, and saved masked rows (IN18)](bugs/python-sites-and-rows.md) | IN18 |
 | [The Python client did not check that its load was complete](bugs/python-unfinished-load.md) |  |
 | [A frozen planner's query ran on](bugs/query-of-a-frozen-planner.md) | TP1, IC14 |
+| [A query that got no thread kept its slot](bugs/query-without-a-thread.md) | Seen in the log of a check that passed |
 | [A restarted node's copies all waited in one queue](bugs/queue-of-copies.md) | IC10 |
+| [A call that waited at a peer's limit was never sent](bugs/queued-call-never-sent.md) | The likely cause of a failure in CI's job `LongLinkTest` |
 | [Reads waited 3 s for each frozen replica](bugs/reads-waited-for-frozen-replicas.md) | PC1 |
 | [Reads waited 3 s for a replica that answered only pings](bugs/reads-waited-for-stuck-replicas.md) | IC5, VF4 |
 | [A node was ready without a plan that it had just been sent](bugs/ready-without-a-plan.md) | KL11, mended |
@@ -655,6 +658,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A second header still swapped the rows below it](bugs/second-header-in-disguise.md) | FI2 |
 | [A member that was added again too soon stalled every change](bugs/second-sender.md) | no id |
 | [A stranger on a stopped node's port was sent the secret](bugs/secret-to-a-stranger.md) | KL27 |
+| [A seed that missed its own greeting stopped polling](bugs/seed-forgot-that-it-was-one.md) | SY1; an attempt at N34 |
 | [A merge took places that were out of order](bugs/segment-out-of-order.md) | KL9 |
 | [A series stopped while its last plan was only on dead nodes](bugs/series-on-dead-nodes.md) | K38, L2, VF3 |
 | [An HTTP server never stopped](bugs/server-that-never-stopped.md) |  |
@@ -756,6 +760,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A vote between the check of an append and its entries (RA1)](bugs/vote-during-append.md) | RA1 |
 | [A forgotten vote for a newcomer made two leaders in one term (no id)](bugs/vote-for-a-newcomer.md) | no id |
 | [Beside a slow disk, a group never elected a leader](bugs/votes-slower-than-a-round.md) | SL1 |
+| [A test sent its batches before a split had ended](bugs/walks-raced-the-seal.md) | `WalksIT` failed once in CI. The product was sound |
 | [A new town ruined a warm plan under a cover or a capacity](bugs/warm-start-and-a-new-town.md) | MJ1, MJ2 |
 | [A short pause of the catalog renumbered every site (RQ10)](bugs/warm-start-pause.md) | RQ10 |
 | [A plan after one with no new site was not searched for](bugs/warm-start-without-sites.md) |  |
