@@ -19,6 +19,7 @@ An independent tester then read the tests, and ranked nine kinds that can fail o
 | **4 cores for a cluster, 12 for a heavy class, 3 for a Raft group in a JVM of its own. At the end `FaultsIT` has 16 cores of its own, and the other trials and three classes that only compute share out the rest** | 2,064 s | Chosen |
 
 The simulation runs the real scheduler on the recorded times, which come from a more crowded run, and from heavy classes with no hard limit.
+In the first real run, with other work on the machine at a load of 110 to 350, the first 111 jobs took 1.24 times as long as simulated.
 
 ## The tests
 
