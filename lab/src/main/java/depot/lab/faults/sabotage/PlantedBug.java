@@ -116,7 +116,8 @@ public enum PlantedBug {
   RESEND_REVIVES_EXPIRED(
       FaultSchedule.DATES,
       Set.of(Promise.SAVED_ONCE, Promise.EXACT),
-      new BytecodeEdit.Call("depot.store.PartitionContents", "save", "find", "unexpiredReceipt"),
+      new BytecodeEdit.Call(
+          "depot.store.PartitionContents", "save", "firstCollision", "unexpiredReceipt"),
       new BytecodeEdit.Call(
           "depot.store.PartitionContents", "requireUnexpired", "anyMatch", "never")),
 
