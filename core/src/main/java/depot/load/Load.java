@@ -194,6 +194,10 @@ public record Load(
     return withManifest(manifest.withoutHashes(id()));
   }
 
+  public Load withHash(String sha256) {
+    return withManifest(manifest.withHash(sha256));
+  }
+
   private Load withManifest(LoadManifest other) {
     return new Load(partition, other, state, savedRows, rowsBySender, reopenings, stage, ownShare);
   }

@@ -103,6 +103,10 @@ public record LoadManifest(
     return new LoadManifest(shownId, rows, batchRows, WITHHELD_HASH, restore, period, late);
   }
 
+  LoadManifest withHash(String other) {
+    return new LoadManifest(id, rows, batchRows, other, restore, period, late);
+  }
+
   /// Whether it may have a row of this [day][depot.geometry.Days].
   public boolean allows(int day) {
     return period.isEmpty() || period.get().allows(day) || (late && day < period.get().first());

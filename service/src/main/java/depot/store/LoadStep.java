@@ -18,5 +18,8 @@ public enum LoadStep {
   /// Answers with those of its loads whose hashes would give away what a purge forgets.
   LIST_GUESSABLE,
   /// Forgets their hashes. Shard 0 spares the unfinished ones, and answers with the others.
-  FORGET_HASHES
+  FORGET_HASHES,
+  /// Shard 0, sealed or not, gives these hashes to those that lack theirs and have no saved row.
+  /// From format level 8.
+  ADOPT_HASHES
 }

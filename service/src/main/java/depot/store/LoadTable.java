@@ -108,9 +108,7 @@ final class LoadTable {
         && known.manifest().lacksHashes()
         && !manifest.lacksHashes()
         && known.manifest().rows() == manifest.rows()) {
-      throw new RefusedException.Forgotten(
-          "load '%s' of partition %s has saved %s of its %s rows, and a purge has since forgotten their hash, so these cannot be compared with them. If they are the same, do not send them again; other rows need a new id (--load)"
-              .formatted(known.id(), partition, known.savedRows(), known.manifest().rows()));
+      throw forgotten(known);
     }
     if (known != null && !known.manifest().hasSameRowsAs(manifest)) {
       throw new RefusedException(
@@ -157,6 +155,21 @@ final class LoadTable {
             ? new Load(
                 partition, manifest.withOnlyIfFirst(false), State.OPEN, 0, new LinkedHashMap<>())
             : changed(known, State.OPEN));
+  }
+
+  /// Whatever told its rows from others would also confirm a guess of a purged drop. So only its
+  /// sender can say that they are the same, by an opening that has no hash either.
+  private RefusedException forgotten(Load load) {
+    String fact =
+        "load '%s' of partition %s has saved %s of its %s rows, and a purge has since forgotten their hash, so these cannot be compared with them. "
+            .formatted(load.id(), partition, load.savedRows(), load.manifest().rows());
+    return load.hasAllRows()
+        ? new RefusedException.Forgotten(
+            fact
+                + "If they are the same, do not send them again; other rows need a new id (--load)")
+        : new RefusedException(
+            fact
+                + "If they are the same, in the same order, 'depot ingest --same-rows' saves the rest (over HTTP, give 64 zeros as sha256); other rows need a new id (--load)");
   }
 
   private void requireNoOverlap(LoadManifest manifest) {

@@ -43,6 +43,10 @@ final class ShardLoads {
                 known
                     .filter(load -> !(root && load.isUnfinished()))
                     .map(load -> table.put(load.withoutHashes()));
+            case ADOPT_HASHES ->
+                known
+                    .filter(load -> mayAdoptHash(load, given.manifest()))
+                    .map(load -> table.put(load.withHash(given.manifest().sha256())));
           };
       result.map(Load::withoutHashes).ifPresent(answer::add);
     }
@@ -156,6 +160,20 @@ final class ShardLoads {
     }
     long reopenings = Math.max(load.reopenings(), below.reopenings()) + 1;
     return table.put(counted.withProgress(reopenings, state, Stage.FENCING));
+  }
+
+  /// A load whose rows were all lost has none that other rows could be mixed with.
+  private boolean mayAdoptHash(Load load, LoadManifest opening) {
+    LoadManifest own = load.manifest();
+    return root
+        && own.lacksHashes()
+        && !own.restore()
+        && own.rows() == opening.rows()
+        && (opening.period().isEmpty() || opening.period().equals(own.period()))
+        && load.savedRows() == 0
+        && load.stage() != Stage.FENCING
+        && !load.isRetracted()
+        && !contents.has(RestoreGap.BATCH_IDS);
   }
 
   private Load requireRetractable(Load load) {

@@ -17,6 +17,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /// `depot ingest`: files of drops into a cluster.
@@ -34,6 +35,16 @@ public final class IngestCommand implements Callable<Integer> {
   @Mixin private LoadOptions loads;
   @Mixin private ClusterOptions cluster;
 
+  // Gains the rest of a load whose hash a purge has forgotten. Off, because nothing can check it:
+  // another file's rows would be mixed in. Turn it on when a refusal names it, and the file is the
+  // same. See journal/decisions/resuming-without-a-hash.md.
+  @Option(
+      names = "--same-rows",
+      description =
+          "Takes your word that a file has the rows of its load, in the same order, where a purge"
+              + " has forgotten that load's hash. Only the missing rows are saved.")
+  private boolean sameRows;
+
   @Override
   public Integer call() throws IOException {
     DropFiles given = loads.files();
@@ -45,7 +56,7 @@ public final class IngestCommand implements Callable<Integer> {
               given, new PartitionClient(connection).allowedArea(), connection, spool, terminal);
       var client = new LoadClient(connection);
       loads.requireFewRejects(files, client);
-      var ingestion = new Ingestion(files, client, terminal);
+      var ingestion = new Ingestion(files, client, terminal, sameRows);
       // Otherwise an empty file is in no partition, and its id may well serve other files.
       if (!loads.hasPartitionColumn()) {
         for (DropFile file : files.empty()) {

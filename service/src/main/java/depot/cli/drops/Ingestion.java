@@ -35,12 +35,15 @@ final class Ingestion {
   private final FileLoads files;
   private final LoadClient client;
   private final Terminal terminal;
+  private final boolean sameRows;
   private final Map<DropFile, String> refusals = new ConcurrentHashMap<>();
 
   /// Files with a load that was saved, and cannot be compared. Their other loads are still sent.
   private final Map<DropFile, String> forgotten = new ConcurrentHashMap<>();
 
-  Ingestion(FileLoads files, LoadClient client, Terminal terminal) {
+  /// @param sameRows whether the user vouches for the loads that can no longer be compared
+  Ingestion(FileLoads files, LoadClient client, Terminal terminal, boolean sameRows) {
+    this.sameRows = sameRows;
     this.files = files;
     this.client = client;
     this.terminal = terminal;
@@ -162,6 +165,9 @@ final class Ingestion {
               check.sameId().isEmpty()
                   ? check.manifest()
                   : files.terms().resuming(check.manifest());
+          if (sameRows && check.sameId().filter(check::mayBeForgotten).isPresent()) {
+            manifest = manifest.withoutHashes(manifest.id());
+          }
           try {
             opened.put(
                 part, client.open(part.partition(), manifest, files.shareOf(part).thousandths()));

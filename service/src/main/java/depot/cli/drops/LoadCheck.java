@@ -87,7 +87,7 @@ record LoadCheck(
   }
 
   /// Only its opening tells a hash that a purge has forgotten from one that is withheld.
-  private boolean mayBeForgotten(Load load) {
+  boolean mayBeForgotten(Load load) {
     return load.manifest().lacksHashes() && load.manifest().rows() == manifest.rows();
   }
 

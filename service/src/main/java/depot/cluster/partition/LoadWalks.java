@@ -1,6 +1,7 @@
 package depot.cluster.partition;
 
 import depot.cluster.catalog.ExpectedRevision;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.partition.LoadCommand.ListLoads;
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.cluster.partition.ShardWalk.StoppedException;
@@ -14,6 +15,7 @@ import depot.store.LoadQuery;
 import depot.store.LoadStep;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,10 +38,33 @@ record LoadWalks(ShardWalk walk, ShardId root) {
     var open = new LoadCommand.OpenLoad(root, manifest);
     PartitionReply reply = change(open, expected);
     // A retraction may have ended since it was counted, and left its days free.
-    if (reply.kind() == Kind.REJECTED && !manifest.restore() && countUnfinished()) {
-      reply = change(open, expected);
+    if (reply.kind() == Kind.REJECTED && !manifest.restore()) {
+      boolean counted = countUnfinished();
+      if (offerHash(manifest) || counted) {
+        reply = change(open, expected);
+      }
     }
     return answer(reply, manifest.id(), expected);
+  }
+
+  /// Returns whether a load has taken it, whose own hash was purged before its rows were lost.
+  private boolean offerHash(LoadManifest opening) throws StoppedException, InterruptedException {
+    if (walk.topology().map().formatLevel() < FormatLevels.RELEASE_0_5) {
+      return false;
+    }
+    List<Load> offers =
+        read(byId(opening.id())).loads().stream()
+            .filter(load -> load.manifest().lacksHashes() && load.savedRows() == 0)
+            .map(_ ->
+                new Load(
+                    root.partition(),
+                    opening.withoutFingerprints(),
+                    Load.State.OPEN,
+                    0,
+                    new LinkedHashMap<>()))
+            .toList();
+    return !offers.isEmpty()
+        && !walk.at(new ApplyToLoads(root, LoadStep.ADOPT_HASHES, offers)).loads().isEmpty();
   }
 
   /// @throws ExpectedRevision.StaleException if it is unfinished, and of another revision

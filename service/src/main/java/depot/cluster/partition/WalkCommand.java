@@ -31,6 +31,11 @@ sealed interface WalkCommand extends PartitionCommand {
     }
 
     @Override
+    public int formatLevel() {
+      return step == LoadStep.ADOPT_HASHES ? FormatLevels.RELEASE_0_5 : FormatLevels.RELEASE_0_4;
+    }
+
+    @Override
     public byte[] encode() {
       return command(
           shard,

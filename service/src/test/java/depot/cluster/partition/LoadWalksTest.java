@@ -307,6 +307,55 @@ class LoadWalksTest {
     }
   }
 
+  @Test
+  void aLoadThatHasLostItsHashAndAllItsRowsTakesTheHashOfItsNextOpening() throws Exception {
+    Path first = shards.checkpoint(1);
+    Path second = shards.checkpoint(2);
+    done(shards.open(manifest("b", 8)));
+    shards.saveAll("b", 0, 8);
+    shards.load("b");
+    eraseAndForgetHashes();
+    assertThat(shards.open(manifest("b", 8)).kind()).isEqualTo(Kind.FORGOTTEN);
+    shards.group(1).putBack(first);
+    shards.group(2).putBack(second);
+    done(shards.leaders.walks().recover(0, TIMEOUT));
+    long before = shards.drops();
+
+    assertThat(shards.open(manifest("b", 9)).text()).contains("other rows");
+    done(shards.open(manifest("b", 8)));
+
+    var other = new LoadManifest("b", 32, FakeShards.BATCH_ROWS, "cd".repeat(32), false);
+    assertThat(shards.open(other).text()).contains("other rows");
+    shards.saveAll("b", 0, 8);
+    assertThat(shards.load("b")).returns(manifest("b", 8), Load::manifest);
+    assertThat(shards.drops()).isEqualTo(before + 32);
+  }
+
+  @Test
+  void oneThatStillHasRowsIsNotCalledSavedAndResumesOnlyWithoutAHash() throws Exception {
+    done(shards.open(manifest("b", 8)));
+    shards.saveAll("b", 0, 3);
+    done(shards.close("b", TIMEOUT));
+    eraseAndForgetHashes();
+    long before = shards.drops();
+
+    PartitionReply refusal = shards.open(manifest("b", 8));
+
+    assertThat(refusal.kind()).isEqualTo(Kind.REJECTED);
+    assertThat(refusal.text()).contains("has saved 12 of its 32 rows", "--same-rows");
+    done(shards.open(manifest("b", 8).withoutHashes("b")));
+    shards.saveAll("b", 0, 8);
+    assertThat(shards.load("b").manifest().lacksHashes()).isTrue();
+    assertThat(shards.drops()).isEqualTo(before + 20);
+  }
+
+  private void eraseAndForgetHashes() throws Exception {
+    done(shards.eraseRow("e", 0, false, TIMEOUT));
+    var purged = new TreeMap<ShardId, Long>();
+    shards.shards().forEach(it -> purged.put(new ShardId(0, it), shards.store(it).version()));
+    done(shards.leaders.walks().forgetHashes(0, purged, TIMEOUT));
+  }
+
   private void keepUntil(Duration listing, BooleanSupplier condition) {
     WalkKeeper keeper = shards.keeper(listing);
     await()
