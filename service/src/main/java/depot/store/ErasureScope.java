@@ -46,6 +46,13 @@ public record ErasureScope(int partitions, boolean exact) {
     return key.id().high() ^ key.content().high();
   }
 
+  /// [StoreRemovals#scopeOfErasure] finds this in a shard that is
+  /// [exempt][StoreRemovals#exemptFrom] from a hash.
+  public static BatchKey keyOfExemption(long hash) {
+    Digest id = Remover.exemptionId(hash);
+    return new BatchKey(id, id);
+  }
+
   public static ErasureScope decode(int code) {
     return new ErasureScope(Math.floorDiv(code - 1, 2), code % 2 == 0);
   }

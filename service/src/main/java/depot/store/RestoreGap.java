@@ -28,7 +28,6 @@ public enum RestoreGap {
 
   /// [StoreRemovals#scopeOfErasure] finds this in a partition that has the gap.
   public BatchKey key() {
-    Digest id = Remover.exemptionId(hash);
-    return new BatchKey(id, id);
+    return ErasureScope.keyOfExemption(hash);
   }
 }

@@ -45,9 +45,12 @@ record LineageRepair(RecordCheck records, PartitionHost partitions) {
           partitions.leaders().seal(parent, split, Timing.CLIENT_COMMIT).state().isSealed(),
           parent);
     }
+    for (int number : brokenLineages(partition, pin(partition)).keySet()) {
+      var shard = new ShardId(partition, number);
+      require(partitions.leaders().walks().noteEarlierErasures(shard, Timing.CLIENT_COMMIT), shard);
+    }
     CoveredResult<ShardStates> cut = pin(partition);
-    for (Map.Entry<Integer, Long> broken :
-        CutRules.brokenLineages(cut.result().pinsOf(partition, cut.coverage())).entrySet()) {
+    for (Map.Entry<Integer, Long> broken : brokenLineages(partition, cut).entrySet()) {
       var shard = new ShardId(partition, broken.getKey());
       requireNoneTwice(shard, cut.coverage());
       long compared = cut.coverage().versionOf(shard);
@@ -59,6 +62,10 @@ record LineageRepair(RecordCheck records, PartitionHost partitions) {
     }
     PartitionReply walked = partitions.leaders().walks().recover(partition, Timing.CLIENT_COMMIT);
     require(walked.kind() == PartitionReply.Kind.DONE, ShardId.root(partition));
+  }
+
+  private static Map<Integer, Long> brokenLineages(int partition, CoveredResult<ShardStates> cut) {
+    return CutRules.brokenLineages(cut.result().pinsOf(partition, cut.coverage()));
   }
 
   /// A split that the catalog has lost opens again under the seal's id, with empty children.

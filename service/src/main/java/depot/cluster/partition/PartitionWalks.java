@@ -107,6 +107,17 @@ public final class PartitionWalks {
         });
   }
 
+  /// Before a shard whose ancestor has lost its seal takes a new lineage; see [ErasureDoubts]. This
+  /// may make a version. Returns whether it is known to be done.
+  public boolean noteEarlierErasures(ShardId shard, Duration timeout) throws InterruptedException {
+    if (!topology.confirmPartitions()) {
+      return false;
+    }
+    var notes = ErasureDoubts.notes(shard, topology.map().growth().erasures().orElse(List.of()));
+    return notes.erasures().isEmpty()
+        || new ShardWalk(topology, forwarder, timeout).submitBelow(notes).kind() == Kind.DONE;
+  }
+
   /// See [LoadWalks#forgetHashes].
   public PartitionReply forgetHashes(int partition, Map<ShardId, Long> purged, Duration timeout)
       throws InterruptedException {

@@ -14,6 +14,8 @@ import depot.cluster.partition.ShardWalk.StoppedException;
 import depot.cluster.partition.WalkCommand.FinishWalks;
 import depot.geometry.Days;
 import depot.plan.ShardId;
+import depot.store.BatchKey;
+import depot.store.ErasureScope;
 import depot.store.RefusedException;
 import depot.store.UnfinishedWalks;
 import depot.store.UnfinishedWalks.Erasure;
@@ -29,6 +31,9 @@ import java.util.function.Function;
 /// One with a limit goes to the shards in turn, each with what the earlier ones have left of it. A
 /// shard that has made it answers with what it took, so all who walk work out the same limits.
 record RemovalWalks(ShardWalk walk) {
+  /// In place of the refusal of a shard that was allowed no drop; see [ErasureDoubts].
+  private static final String IN_DOUBT = "its drops may be younger than the erasure";
+
   /// @param limit the most drops that it may take in all; see [UnfinishedWalks#NO_LIMIT]
   /// @param expected for the [ErasureFence], which a known repeat need not pass
   PartitionReply erase(Erase erase, long limit, Optional<ExpectedRevision> expected)
@@ -80,11 +85,13 @@ record RemovalWalks(ShardWalk walk) {
     });
   }
 
-  /// Below format level 8 no entry has a limit.
   private long enforceable(long limit, boolean dryRun) {
-    return dryRun || walk.topology().map().formatLevel() < FormatLevels.RELEASE_0_5
-        ? NO_LIMIT
-        : limit;
+    return hasLimits(dryRun) ? limit : NO_LIMIT;
+  }
+
+  /// Below format level 8 no entry has a limit.
+  private boolean hasLimits(boolean dryRun) {
+    return !dryRun && walk.topology().map().formatLevel() >= FormatLevels.RELEASE_0_5;
   }
 
   UnfinishedWalks unfinished(ShardId root) throws StoppedException, InterruptedException {
@@ -104,10 +111,14 @@ record RemovalWalks(ShardWalk walk) {
 
   private List<PartitionReply> eraseBelow(ShardId root, Erasure erasure, boolean dryRun)
       throws StoppedException, InterruptedException {
+    BatchKey key = ErasureScope.keyOf(erasure.id(), erasure.polygons());
+    Optional<ErasureDoubts> doubts =
+        hasLimits(dryRun) ? Optional.of(new ErasureDoubts(walk, key)) : Optional.empty();
     List<PartitionReply> replies =
         below(
             root,
             erasure.limit(),
+            doubts,
             shard -> new Erase(shard, dryRun, erasure.id(), erasure.polygons()));
     if (!dryRun) {
       var _ = walk.at(new FinishWalks(root, Optional.of(erasure.id()), Days.NONE));
@@ -117,7 +128,8 @@ record RemovalWalks(ShardWalk walk) {
 
   List<PartitionReply> expireBelow(ShardId root, int before, boolean dryRun, long limit)
       throws StoppedException, InterruptedException {
-    List<PartitionReply> replies = below(root, limit, shard -> new Expire(shard, dryRun, before));
+    List<PartitionReply> replies =
+        below(root, limit, Optional.empty(), shard -> new Expire(shard, dryRun, before));
     if (!dryRun && replies.stream().noneMatch(RemovalWalks::isOverLimit)) {
       var _ = walk.at(new FinishWalks(root, Optional.empty(), before));
     }
@@ -127,17 +139,26 @@ record RemovalWalks(ShardWalk walk) {
   /// An erasure goes past a shard that is over the limit, since each must use up its id. An expiry
   /// stops there: that shard may take it later, and its share must then still be left.
   private List<PartitionReply> below(
-      ShardId root, long limit, Function<ShardId, RemovalCommand> removal)
+      ShardId root,
+      long limit,
+      Optional<ErasureDoubts> doubts,
+      Function<ShardId, RemovalCommand> removal)
       throws StoppedException, InterruptedException {
-    if (limit == NO_LIMIT) {
+    if (limit == NO_LIMIT && doubts.isEmpty()) {
       return walk.below(root.partition(), shard -> new Ordered(removal.apply(shard)));
     }
     var replies = new ArrayList<PartitionReply>();
     long left = limit;
     for (var waiting = new ArrayDeque<>(root.children()); !waiting.isEmpty(); ) {
-      var step = new AtMost(left, new Ordered(removal.apply(waiting.remove())));
+      ShardId shard = waiting.remove();
+      boolean inDoubt = doubts.isPresent() && doubts.get().mayBeOlderThan(shard);
+      PartitionCommand step = AtMost.of(inDoubt ? 0 : left, new Ordered(removal.apply(shard)));
       PartitionReply reply = walk.submitBelow(step);
-      replies.add(isOverLimit(reply) ? reply : ShardWalk.requireDone(reply));
+      if (isOverLimit(reply)) {
+        replies.add(inDoubt ? PartitionReply.of(Kind.REJECTED, IN_DOUBT) : reply);
+      } else {
+        replies.add(ShardWalk.requireDone(reply));
+      }
       if (isOverLimit(reply) && step.unwrapped() instanceof Expire) {
         break;
       }
@@ -161,6 +182,12 @@ record RemovalWalks(ShardWalk walk) {
       boolean dryRun,
       String advice) {
     PartitionReply sum = sum(root, below, dryRun);
+    if (below.stream().anyMatch(it -> it.text().equals(IN_DOUBT))) {
+      return PartitionReply.of(
+          Kind.REJECTED,
+          "a shard of partition %s has lost its seal, and the ids of some erasures with it, so this one may be older than the drops in the shards below. It has taken %,d elsewhere, and left those. If they must go too, first accept the loss, if 'depot status' shows one, and then erase them under a new id"
+              .formatted(shard.partition(), sum.drops()));
+    }
     return below.stream().noneMatch(RemovalWalks::isOverLimit)
         ? sum
         : PartitionReply.of(

@@ -25,6 +25,7 @@ import depot.cut.Cut;
 import depot.formats.PlanJson;
 import depot.geometry.Drops;
 import depot.geometry.Points;
+import depot.geometry.Polygon;
 import depot.geometry.Space;
 import depot.load.LoadManifest;
 import depot.plan.Coverage;
@@ -59,6 +60,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -263,6 +266,35 @@ class ShardedCutsTest {
     assertThat(acceptLoss()).containsExactly(0);
 
     assertThat(plan(QUESTION).coverage().drops()).isEqualTo(1 + 2 + 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anErasureThatWasLostWithASealTakesNoLaterDropWhenItComesAgain(boolean acceptedFirst)
+      throws Exception {
+    Path old = checkpointOf(ROOT);
+    assertThat(eraseAll("lost").drops()).isEqualTo(2);
+    split();
+    save(1, 4);
+    records().recordAll();
+    groups.getFirst().putBack(old);
+    if (acceptedFirst) {
+      assertThat(acceptLoss()).containsExactly(0);
+    }
+
+    PartitionReply again = eraseAll("lost");
+
+    assertThat(again.kind()).isEqualTo(PartitionReply.Kind.REJECTED);
+    assertThat(again.text()).contains("lost its seal", "has taken 2 elsewhere");
+    assertThat(acceptLoss()).hasSize(acceptedFirst ? 0 : 1);
+    assertThat(eraseAll("lost").kind()).isEqualTo(PartitionReply.Kind.REJECTED);
+    assertThat(plan(QUESTION).coverage().drops()).isEqualTo(1 + 4);
+    assertThat(eraseAll("new").drops()).isEqualTo(4);
+  }
+
+  private PartitionReply eraseAll(String id) throws Exception {
+    List<Polygon> area = List.of(Polygon.rectangle(-1e6, -1e6, 1e6, 1e6));
+    return atCurrentRevision(it -> leaders().erase(0, id, area, false, it, TIMEOUT));
   }
 
   @Test
