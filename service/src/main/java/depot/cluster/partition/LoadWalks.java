@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -224,23 +225,40 @@ record LoadWalks(ShardWalk walk, ShardId root) {
 
   /// For shards that are of different times: shard 0 may lack a load, or its retraction, or count
   /// rows that are gone.
-  void recount() throws StoppedException, InterruptedException {
-    var all = new LoadQuery("", "", "", "");
-    var found = new ArrayList<Load>();
-    for (PartitionReply first : walk.below(root.partition(), shard -> new ListLoads(shard, all))) {
-      found.addAll(allPages(new ShardId(root.partition(), first.shard()), "", first));
-    }
+  ///
+  /// @param wanted is given each load's id
+  void recount(Predicate<String> wanted) throws StoppedException, InterruptedException {
+    Map<String, List<Load>> found = shares("");
     Map<String, Load> sums = new TreeMap<>();
-    for (Load load : allPages(root, "", read(all))) {
+    for (Load load : inRoot("")) {
       sums.put(
           load.id(), withSumOf(List.of(), load.withProgress(0, Load.State.OPEN, Stage.SETTLED)));
     }
-    byId(found).forEach((id, shares) -> sums.put(id, withSumOf(shares, latestOf(shares))));
-    sums.values().removeIf(load -> load.manifest().restore());
+    found.forEach((id, shares) -> sums.put(id, withSumOf(shares, latestOf(shares))));
+    sums.values().removeIf(load -> load.manifest().restore() || !wanted.test(load.id()));
     for (List<Load> some : pagesOf(sums.values())) {
       var _ = walk.at(new ApplyToLoads(root, LoadStep.RECOUNT, some));
     }
     count(allPages(root, OPEN, read(new LoadQuery(OPEN, "", "", ""))));
+  }
+
+  /// As shard 0 has them, uncounted.
+  ///
+  /// @param id empty for all loads
+  List<Load> inRoot(String id) throws StoppedException, InterruptedException {
+    return allPages(root, "", read(byId(id)));
+  }
+
+  /// The other shards' shares, by load.
+  ///
+  /// @param id empty for all loads
+  Map<String, List<Load>> shares(String id) throws StoppedException, InterruptedException {
+    var found = new ArrayList<Load>();
+    for (PartitionReply first :
+        walk.below(root.partition(), shard -> new ListLoads(shard, byId(id)))) {
+      found.addAll(allPages(new ShardId(root.partition(), first.shard()), "", first));
+    }
+    return byId(found);
   }
 
   /// No share is in the stage that it gets if they differ, so shard 0 then tells them all again.

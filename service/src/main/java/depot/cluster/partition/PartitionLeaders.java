@@ -229,7 +229,11 @@ public final class PartitionLeaders {
   public PartitionReply openLoad(
       int partition, LoadManifest manifest, ExpectedRevision expected, Duration timeout)
       throws InterruptedException {
-    return ShardWalk.orRefusal(() -> loadsOf(partition, timeout).open(manifest, expected));
+    LoadWalks loads = loadsOf(partition, timeout);
+    return ShardWalk.orRefusal(() -> {
+      new LoadReconciliation(loads).beforeOpening(manifest);
+      return loads.open(manifest, expected);
+    });
   }
 
   /// Ends a load as it stands. The answer holds the load.
@@ -244,7 +248,8 @@ public final class PartitionLeaders {
   /// The answer holds a page of loads, read through the log and so never stale.
   public PartitionReply listLoads(int partition, LoadQuery query, Duration timeout)
       throws InterruptedException {
-    return ShardWalk.orRefusal(() -> loadsOf(partition, timeout).list(query));
+    return ShardWalk.orRefusal(
+        () -> new LoadReconciliation(loadsOf(partition, timeout)).list(query));
   }
 
   /// The answer's `drops` are those of all the partition's shards.

@@ -103,7 +103,7 @@ public final class PartitionWalks {
             var _ =
                 removals.expireBelow(root, (int) first.drops(), false, UnfinishedWalks.NO_LIMIT);
           }
-          new LoadWalks(walk, root).recount();
+          new LoadWalks(walk, root).recount(_ -> true);
         });
   }
 
