@@ -216,7 +216,11 @@ public final class NodeReporter {
   /// Asks every member, and counts the copies that they really have. What cannot be found out
   /// within [#STATUS_TIMEOUT] is listed as a problem.
   public ClusterStatus cluster() {
-    Deadline limit = Timeouts.after(STATUS_TIMEOUT);
+    return cluster(Timeouts.after(STATUS_TIMEOUT), true);
+  }
+
+  /// @param mapMayBeOld whether it may lack shards that were open before the status was asked for
+  private ClusterStatus cluster(Deadline limit, boolean mapMayBeOld) {
     CatalogMap map = cache.map();
     // In a crowd this takes as long as the reports. It stands if every group proves to be led.
     Optional<CompletableFuture<ClusterStatus.Records>> early =
@@ -234,6 +238,19 @@ public final class NodeReporter {
                 .filter(_ -> map.assignments().stream().map(GroupAssignment::group).allMatch(isLed))
                 .map(CompletableFuture::join)
                 .orElseGet(() -> records(map, isLed, limit));
+    // The search for losses brings the map up to date if it meets an unknown seal.
+    if (mapMayBeOld && cache.map().openSplits() > map.openSplits()) {
+      if (limit.timeLeft().compareTo(STATUS_TIMEOUT.dividedBy(2)) > 0) {
+        return cluster(limit, false);
+      }
+      records =
+          new ClusterStatus.Records(
+              records.missing(),
+              records
+                  .failure()
+                  .or(() ->
+                      Optional.of("the counts lack shards that have just opened; ask again")));
+    }
     return ClusterStatus.of(map, copies, plans, records, partitions.clockProblem(), transport::url)
         .withStoredLoads(stored);
   }

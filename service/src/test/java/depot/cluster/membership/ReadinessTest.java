@@ -17,6 +17,7 @@ import depot.raft.RaftMember;
 import depot.raft.ReplicaStatus;
 import depot.raft.ReplicaStatus.Follower;
 import depot.raft.ReplicaStatus.Phase;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -156,6 +157,39 @@ class ReadinessTest {
     ended.countDown();
     assertThat(counted).isTrue();
     assertThat(status.problems()).anyMatch(it -> it.contains("cannot be counted"));
+  }
+
+  @Test
+  void theStatusHasTheShardsThatItsNodeLearnsOfMeanwhile() {
+    var _ = node(0, () -> status(Phase.LEADING, List.of()));
+    TestNode asked = node(1, () -> status(Phase.FOLLOWING, List.of()));
+    CatalogMap planned = new SplitShards(List.of(new SplitShards.Split(0, 0, 1))).applyTo(map);
+    List<Step> children = PlacementPolicy.ofAdded(planned, Set.of(), PartitionWeights.EQUAL);
+    CatalogMap split =
+        new MapChange.Founded(children.stream().map(Step::group).toList())
+            .applyTo(new MapChange.PlaceGroups(children).applyTo(planned));
+    PartitionLifecycle learning =
+        ReplicaReconcilerTest.fake(
+            PartitionLifecycle.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("countPlanCopies")) {
+                asked.cache.adopt(split);
+                throw new IOException("no plan is counted");
+              }
+              return method.invoke(asked.partitions, arguments);
+            });
+
+    ClusterStatus status =
+        new NodeReporter(
+                asked.transport,
+                asked.cache,
+                asked.parts.announcements(),
+                asked.replicas,
+                learning,
+                directory)
+            .cluster();
+
+    assertThat(status.partitions().getFirst().raftGroups()).hasSize(3);
   }
 
   private ReplicaStatus status(Phase phase, List<Follower> followers) {
