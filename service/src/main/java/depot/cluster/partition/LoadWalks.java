@@ -1,6 +1,7 @@
 package depot.cluster.partition;
 
 import depot.cluster.catalog.ExpectedRevision;
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.partition.LoadCommand.ListLoads;
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.cluster.partition.ShardWalk.StoppedException;
@@ -14,10 +15,12 @@ import depot.store.LoadQuery;
 import depot.store.LoadStep;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -36,10 +39,33 @@ record LoadWalks(ShardWalk walk, ShardId root) {
     var open = new LoadCommand.OpenLoad(root, manifest);
     PartitionReply reply = change(open, expected);
     // A retraction may have ended since it was counted, and left its days free.
-    if (reply.kind() == Kind.REJECTED && !manifest.restore() && countUnfinished()) {
-      reply = change(open, expected);
+    if (reply.kind() == Kind.REJECTED && !manifest.restore()) {
+      boolean counted = countUnfinished();
+      if (offerHash(manifest) || counted) {
+        reply = change(open, expected);
+      }
     }
     return answer(reply, manifest.id(), expected);
+  }
+
+  /// Returns whether a load has taken it, whose own hash was purged before its rows were lost.
+  private boolean offerHash(LoadManifest opening) throws StoppedException, InterruptedException {
+    if (walk.topology().map().formatLevel() < FormatLevels.RELEASE_0_5) {
+      return false;
+    }
+    List<Load> offers =
+        read(byId(opening.id())).loads().stream()
+            .filter(load -> load.manifest().lacksHashes() && load.savedRows() == 0)
+            .map(_ ->
+                new Load(
+                    root.partition(),
+                    opening.withoutFingerprints(),
+                    Load.State.OPEN,
+                    0,
+                    new LinkedHashMap<>()))
+            .toList();
+    return !offers.isEmpty()
+        && !walk.at(new ApplyToLoads(root, LoadStep.ADOPT_HASHES, offers)).loads().isEmpty();
   }
 
   /// @throws ExpectedRevision.StaleException if it is unfinished, and of another revision
@@ -199,23 +225,40 @@ record LoadWalks(ShardWalk walk, ShardId root) {
 
   /// For shards that are of different times: shard 0 may lack a load, or its retraction, or count
   /// rows that are gone.
-  void recount() throws StoppedException, InterruptedException {
-    var all = new LoadQuery("", "", "", "");
-    var found = new ArrayList<Load>();
-    for (PartitionReply first : walk.below(root.partition(), shard -> new ListLoads(shard, all))) {
-      found.addAll(allPages(new ShardId(root.partition(), first.shard()), "", first));
-    }
+  ///
+  /// @param wanted is given each load's id
+  void recount(Predicate<String> wanted) throws StoppedException, InterruptedException {
+    Map<String, List<Load>> found = shares("");
     Map<String, Load> sums = new TreeMap<>();
-    for (Load load : allPages(root, "", read(all))) {
+    for (Load load : inRoot("")) {
       sums.put(
           load.id(), withSumOf(List.of(), load.withProgress(0, Load.State.OPEN, Stage.SETTLED)));
     }
-    byId(found).forEach((id, shares) -> sums.put(id, withSumOf(shares, latestOf(shares))));
-    sums.values().removeIf(load -> load.manifest().restore());
+    found.forEach((id, shares) -> sums.put(id, withSumOf(shares, latestOf(shares))));
+    sums.values().removeIf(load -> load.manifest().restore() || !wanted.test(load.id()));
     for (List<Load> some : pagesOf(sums.values())) {
       var _ = walk.at(new ApplyToLoads(root, LoadStep.RECOUNT, some));
     }
     count(allPages(root, OPEN, read(new LoadQuery(OPEN, "", "", ""))));
+  }
+
+  /// As shard 0 has them, uncounted.
+  ///
+  /// @param id empty for all loads
+  List<Load> inRoot(String id) throws StoppedException, InterruptedException {
+    return allPages(root, "", read(byId(id)));
+  }
+
+  /// The other shards' shares, by load.
+  ///
+  /// @param id empty for all loads
+  Map<String, List<Load>> shares(String id) throws StoppedException, InterruptedException {
+    var found = new ArrayList<Load>();
+    for (PartitionReply first :
+        walk.below(root.partition(), shard -> new ListLoads(shard, byId(id)))) {
+      found.addAll(allPages(new ShardId(root.partition(), first.shard()), "", first));
+    }
+    return byId(found);
   }
 
   /// No share is in the stage that it gets if they differ, so shard 0 then tells them all again.
