@@ -154,7 +154,7 @@ class LostBatchesIT {
 
   private Path plan(TestCluster cluster) {
     Path out = root.resolve("plan");
-    CommandRun.ask(
+    CommandRun.depot(
             "plan",
             "-k",
             4,

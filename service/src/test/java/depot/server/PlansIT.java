@@ -215,7 +215,7 @@ class PlansIT {
 
   private void assertEveryNodeServesAsLatest(Plan plan, List<String> nodes) throws IOException {
     for (String node : nodes) {
-      JsonNode latest = json(cluster.ask(node, "GET", "/v1/plans/latest", ""));
+      JsonNode latest = json(cluster.send(node, "GET", "/v1/plans/latest", ""));
       assertThat(latest.path("id").asLong(0)).as("%s on %s", latest, node).isEqualTo(plan.id());
     }
   }

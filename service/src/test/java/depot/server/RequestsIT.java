@@ -148,8 +148,9 @@ class RequestsIT {
     for (int whatIf = 0; whatIf < 20; whatIf++) {
       assertThat(ask(LONG, "Prefer", "respond-async").statusCode()).isEqualTo(202);
     }
-    HttpResponse<String> nightly =
-        ask("{\"k\": 2, \"seconds\": 6, \"factor\": 2, \"name\": \"nightly\"}");
+    // Asked once: a refusal because of the what-ifs is the fault that this test looks for.
+    String question = "{\"k\": 2, \"seconds\": 6, \"factor\": 2, \"name\": \"nightly\"}";
+    HttpResponse<String> nightly = cluster.send(NODE, "POST", "/v1/plans", question);
     assertThat(nightly.statusCode()).as(nightly.body()).isEqualTo(201);
 
     JsonNode whatIfs = requests();
