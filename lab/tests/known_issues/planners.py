@@ -4,7 +4,7 @@ import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
-from cases import as_stated, mended, open_bug
+from cases import mended, open_bug
 from cluster import Node, alike, formed, kill, places, until
 from heaps import out_of_heap
 from membership import cut, require_own_network
@@ -38,7 +38,7 @@ def still_called() -> str:
     return refusal_of(planner_that_calls_nobody())
 
 
-@as_stated("K21", r"503 with missing \[0, 1\]: partitions \[0, 1\] are unavailable", "--net")
+@open_bug("K21", r"503 with missing \[0, 1\]: partitions \[0, 1\] are unavailable", "--net")
 def cut_both_ways() -> str:
     """Only the client reaches it. A rule by the callers' groups would let through what their closed sockets send again."""
     planner = planner_that_calls_nobody()

@@ -2,7 +2,7 @@
 import shutil
 import time
 
-from cases import as_stated, mended
+from cases import mended, open_bug
 from cluster import WORK, Node, alike, batch, depot, formed, kill, places, spawn, start, until
 
 
@@ -62,7 +62,7 @@ def plan_before_the_first_comparison() -> str:
     return plans_after_rollback(damage=False)
 
 
-@as_stated("VB1b", r"a plan is complete; once the store is back, plans are refused for the loss")
+@open_bug("VB1b", r"a plan is complete; once the store is back, plans are refused for the loss")
 def plan_while_the_store_is_away() -> str:
     return plans_after_rollback(damage=False, unmounted=True)
 

@@ -4,7 +4,7 @@ import shutil
 import signal
 import time
 
-from cases import as_stated, mended
+from cases import as_stated, mended, open_bug
 from cluster import Node, alike, depot, formed, kill, members, places, start, until, unwritable
 
 LOSS_IS_NOTICED = "a plan is refused for the loss"
@@ -76,6 +76,24 @@ def beside_an_absent_replica() -> str:
     start([emptied, old, absent])
     other.save(0, "fourth", places(10, 3))
     return describe_plan(other, 40)
+
+
+@open_bug("KL1a", "a complete plan has 20 of 30 drops")
+def while_the_third_replica_stays_down() -> str:
+    """Three replicas save a batch, and die at once. One disk is emptied, one is put back, and the third stays down."""
+    nodes = formed(alike(5, 1, "--repair-after", 3600), catalog_size=5)
+    holders = members(nodes[0].settled(catalog_size=5)["partitions"][0])
+    emptied, old, absent = (node for node in nodes if node.id in holders)
+    other = next(node for node in nodes if node.id not in holders)
+    other.save(0, "first", places(10))
+    copy_disk(old)
+    other.settled(catalog_size=5)
+    other.save(0, "second", places(10, 1))
+    kill([emptied, old, absent])
+    shutil.rmtree(emptied.dir)
+    put_back(old)
+    start([emptied, old])
+    return "the partition waits" if unwritable([other], [0], "third", 60) else describe_plan(other, 30)
 
 
 def forget_a_newcomer(leaver: str) -> list[Node]:
