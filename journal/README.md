@@ -45,6 +45,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [The matrix of disk faults, and power loss at every point](decisions/disk-fault-matrix.md) | Why random faults missed the loss of data; every fault on every file, and power loss at every point |
 | [Ending on time](decisions/ending-on-time.md) | A search leaves 2.5% of its time for a repair, and is skipped if it could only be late |
 | [An erasure walks down from shard 0, and the catalog does not number it](decisions/erasures-across-shards.md) | Each receipt says whether its shard was sealed, so a repeat reaches the same shards; no counter, and no polygons in the catalog |
+| [Below a lost seal, an erasure that may be old takes nothing](decisions/erasures-after-a-lost-seal.md) | A broken lineage shows the doubt, and the acceptance notes the erasures that the catalog knows |
 | [What stands behind "no known loss"](decisions/evidence-for-0-4-losses.md) | Every run after the fixes of 0.4.0, the failed ones too, and what was noticed and left |
 | [Finding every failure inside `--command`](decisions/failures-inside-a-command.md) | A trap on errors, and a `wait` that keeps the jobs' statuses |
 | [The fault suite](decisions/fault-suite.md) | Its mechanisms, its runs, the bugs that it found and its own mistakes |
@@ -134,6 +135,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Repair without loss](decisions/repair-without-loss.md) | Keep the log under a new checkpoint, verify before certifying, and wait when a majority is damaged |
 | [Earlier testers' reproductions, run on 0.4.0](decisions/reproductions-on-0-4.md) | All 189 cases and the upgrade from 0.3.0: every run, and each set-up that had to change |
 | [The restart gate](decisions/restart-gate.md) | A replica hears from all its peers before Ratis runs it |
+| [A load without a hash resumes by itself only if it has no rows](decisions/resuming-without-a-hash.md) | Otherwise its sender must vouch for the file, since any check would also confirm a purged address |
 | [What more planners can buy](decisions/rim-drops.md) | Three times the work raises the bound by 0.05 km; 39,000 drops from the rim, and a whole machine, raise it by 0.06 |
 | [Road maps on a cluster](decisions/road-maps-on-a-cluster.md) |  |
 | [One round or several](decisions/rounds.md) | A coarse net and audits; one round cannot keep ε = 0.1 even on a square |
@@ -335,6 +337,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A node that had deleted its replica could still run with an older log (no id)](bugs/entry-at-leaving.md) | no id |
 | [The polygons of erasures filled the heap](bugs/erased-polygons.md) | ST2 |
 | [After a loss in partition 0, an erasure that was sent again took later drops](bugs/erasure-after-a-loss.md) | UC1 |
+| [After a lost seal, an erasure that was sent again took later drops](bugs/erasure-after-a-lost-seal.md) | TL3, N3 |
 | [An erasure that was sent again took later drops from added partitions](bugs/erasure-after-added-partitions.md) | AD1, RE1, TF1, TF2 |
 | [An erasure was taken at any higher revision](bugs/erasure-at-a-higher-revision.md) | RM6 |
 | [An erasure that counted 5 drops took 50,005](bugs/erasure-beyond-its-count.md) | RM1, N5 |
@@ -377,6 +380,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A restore took any receipts, from the ingest token, for ever](bugs/forged-receipts.md) | SE2, ST6, KN2 |
 | [More ways in which a deleted replica revived an old list of members (no id)](bugs/forgetting-a-group.md) | no id |
 | [After a purge, other rows under a load's small batch were acknowledged](bugs/forgotten-batch-of-a-load.md) | A5 |
+| [A load that lacked rows was told "do not send them again"](bugs/forgotten-load-that-lacks-rows.md) | TL4, TL5 |
 | [A map that the catalog has forgotten spreads to every node](bugs/forgotten-map.md) | JB3, WF4 |
 | [A forgotten change of members (RB1)](bugs/forgotten-members.md) | RB1 |
 | [Nobody asked a newcomer that the map had forgotten (no id)](bugs/forgotten-newcomer.md) | no id |
@@ -453,6 +457,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Lists and answers were built without limit](bugs/lists-and-answers-built-without-limit.md) | SE4, SE9 |
 | [A load that could never finish stayed open](bugs/load-beyond-the-greatest-weight.md) | K43 |
 | [A load's hash gave its drop to any token](bugs/load-hash-gives-a-drop.md) | LI3, UF2 |
+| [After a loss, shard 0 alone answered for a load](bugs/loads-by-shard-0-alone.md) | CS2, LD4 |
 | [`up` failed under a locale with its own digits (OP15)](bugs/locale-digits.md) | OP15 |
 | [A log was reported without its latest members (no id)](bugs/log-without-its-members.md) | no id |
 | [A log's writer that outlived its run (no id)](bugs/log-writer-outlives-its-run.md) | no id |
@@ -718,6 +723,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A test's commands shared one node's part of the processor](bugs/starved-commands.md) | `StoredSamplesIT` failed once in CI. Linux shares the processor among sessions, and every node had one, but all of a test's commands had one together |
 | [A starved cluster refused a curve (IC4)](bugs/starved-curve.md) | IC4 |
 | [On a busy machine, the demo's plan was refused](bugs/starved-first-plan.md) | SL3, K67 |
+| [A node that had been paused counted a split partition by its old map](bugs/status-by-an-old-map.md) | LD12 |
 | [`depot status` took any JSON for a status (OP21)](bugs/status-of-a-stranger.md) | OP21 |
 | [`verify --url` rejected an earlier client's true plan (TL6)](bugs/steps-of-an-earlier-client.md) | TL6 |
 | [The cluster did not know how far its backup store had come](bugs/store-behind-or-ahead.md) | TH1, TH2, TG5 |

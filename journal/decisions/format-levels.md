@@ -66,6 +66,7 @@ unknown entries and files in `CatalogStateTest`, `PartitionHostTest` and `Unknow
 
 - Receipts whose ids end in a stream's offsets (`OffsetSpan`). Entries, receipts and backups keep their layouts, and the route refuses offsets below this level. A conflict's `digest` gives the receipt in the way.
 - For partitions, the entries `m`, an erasure or an expiry with a limit, and `q`, a retraction with its load's revision. A batch of no drops is a tombstone. Format 8 of the manifest, only while a sealed shard 0 has an unfinished removal with a limit. Below this level removals behave as in 0.4.0, and our clients ask for `--expect` for any total over 1,000.
+- The step `ADOPT_HASHES` of the entry `l`, and erasures that take nothing below a lost seal.
 - `formatLevel` in `backup.json`, and the note of its children in a middle shard's image from `depot restore`.
 - Relay routes without gateways, and their limit on detours. `OutermostDropsQuery` for `geo`.
 - At any level: the purge job's `acceptRisk`, the call `partition.erasure-state`, which a node of 0.4.0 does not answer, and `isFirstInZone` in a call for help. A stored run's `changes` is read, and no longer written.
