@@ -1,6 +1,9 @@
-"""Nodes that hold more replicas than their memory suits."""
+"""Nodes that hold more replicas than their memory or their cores suit."""
+import os
+import re
+
 from cases import open_bug
-from cluster import Node, formed, places, spawn, square, until
+from cluster import Node, alike, formed, kill, places, spawn, square, start, until
 from sharding import answer, healthy, split
 
 COLD = "-XX:MaxRAM=2g -XX:TieredStopAtLevel=1"
@@ -39,3 +42,22 @@ def split_into_too_many_shards() -> str:
         return sum("direct buffer memory" in node.log() for node in nodes)
     until(lambda: exhausted() == 3, 180)
     return f"the split got {code}, and {exhausted()} nodes ran out of direct memory"
+
+
+@open_bug("LM2", "live nodes were reported for replacement")
+def power_cut_of_uneven_machines() -> str:
+    """Twelve nodes have 60 replicas each. After the cut, seven share three cores, and five the fourth."""
+    nodes, allowed = formed(alike(12, 240, jvm=COLD), catalog_size=5), os.sched_getaffinity(0)
+    kill(nodes)
+    logged = [len(node.log()) for node in nodes]
+    for node, core in zip(nodes, [0, 1, 2, 0, 1, 2, 2, 3, 3, 3, 3, 3]):
+        os.sched_setaffinity(0, [sorted(allowed)[core]])
+        node.jvm = "-XX:MaxRAM=2g"
+        start([node])
+    os.sched_setaffinity(0, allowed)
+
+    def reported() -> bool:
+        return any(re.search("stays silent.*asking for its replacement", node.log()[since:]) for node, since in zip(nodes, logged))
+    until(lambda: reported() or nodes[0].status().get("state") == "healthy", 400)
+    assert all(node.process.poll() is None for node in nodes), "a node has ended"
+    return f"{'live' if reported() else 'no'} nodes were reported for replacement"
