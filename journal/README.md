@@ -26,6 +26,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Capacities: an assignment of boxes, and prices beside the rows](decisions/capacities.md) |  |
 | [Catching up before voting](decisions/catching-up.md) | Copy from a peer's files, with no leader |
 | [The changed tests of 0.4.0, read by someone who wrote none](decisions/changed-tests-of-0-4.md) | An independent reader's verdict on each changed test, and which fixes were taken out to see a test fail |
+| [The changed tests of 0.5.0, read by someone who wrote none](decisions/changed-tests-of-0-5.md) | An independent reader's verdict on each changed test; three that asked again beside a fault now ask once |
 | [A backup reads only what is new, or is about to be relied on](decisions/checking-backups.md) | Senders read their files back; a slice is scrubbed in each run; a backup goes only once the files that it lacks have been read |
 | [Backups by the cluster](decisions/cluster-backups.md) |  |
 | [The factors that plans reach on a cluster](decisions/cluster-factors.md) | Every target for the factor, met or missed |
@@ -45,6 +46,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Ending on time](decisions/ending-on-time.md) | A search leaves 2.5% of its time for a repair, and is skipped if it could only be late |
 | [An erasure walks down from shard 0, and the catalog does not number it](decisions/erasures-across-shards.md) | Each receipt says whether its shard was sealed, so a repeat reaches the same shards; no counter, and no polygons in the catalog |
 | [What stands behind "no known loss"](decisions/evidence-for-0-4-losses.md) | Every run after the fixes of 0.4.0, the failed ones too, and what was noticed and left |
+| [Finding every failure inside `--command`](decisions/failures-inside-a-command.md) | A trap on errors, and a `wait` that keeps the jobs' statuses |
 | [The fault suite](decisions/fault-suite.md) | Its mechanisms, its runs, the bugs that it found and its own mistakes |
 | [Fencing](decisions/fencing.md) | Two replicas promise to ignore the silent third, and the catalog records it, so that a restart need not wait |
 | [A cold plan fetches in order, and in three zones](decisions/fetching-in-order.md) | Hulls, then the bitmap, then fine nets; and one helper in each zone fetches only what its own search needs |
@@ -163,6 +165,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Splitting a partition into shards](decisions/splitting-partitions.md) | A child remembers its ancestors' seals, and every cut checks them; a start needs no rule of its own |
 | [A standby for each planner](decisions/standby-planner.md) | It holds the latest draft in memory, and resumes on the lost planner's cut |
 | [Starting commands sooner](decisions/starting-commands.md) | The nodes' AOT cache now serves commands over small inputs: a third less, and only `verify` is under a second |
+| [Tests that do not fail by chance](decisions/steady-tests.md) | Each test gets the cores that it assumes, waits for lasting states, and asks again only on a machine that is short of cores |
 | [A stream's receipts have their offsets](decisions/stream-offsets.md) | In the last bits of the receipt's id, so that a shard's log refuses overlaps with no new entry or table |
 | [A stream's rows count once, with no new state in the partitions](decisions/stream-sender.md) | Fixed ranges of offsets, each a chain of batches whose sizes a later sender learns from refusals |
 | [A replica's copy is streamed](decisions/streaming-a-copy.md) | A window of pieces that grows while they come quickly; old versions are left out only while writes wait |
@@ -218,8 +221,11 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The ingest token turned an alias back into a load's hash](bugs/alias-turned-back-into-a-hash.md) | RM4 |
 | [The allowed area gave false answers about saved batches](bugs/allowed-area-answers.md) | ST11 |
 | [Ambiguous weights and counts were guessed](bugs/ambiguous-quantities.md) | FI12, FI14 |
+| [A capacity or a weight of `12.000`, as text, was twelve](bugs/amounts-as-text.md) | FI4 |
 | [Python gave an Arrow table's nulls another row's value](bugs/arrow-nulls.md) | VL4 |
 | [A refusal outlived its time, in the catalog and in browsers (RQ13)](bugs/asked-again.md) | RQ13 |
+| [`assign` and `compare` forgot the plan's time zone](bugs/assign-forgot-the-zone.md) | FI11 |
+| [`assign` left out the columns in directories' names](bugs/assign-lost-directory-columns.md) | FI7 |
 | [`assign` replaced the link that `--out` named](bugs/assign-to-a-link.md) |  |
 | [`assign`, run file by file, overfilled depots in silence](bugs/assigned-file-by-file.md) | AN10 |
 | [The output of `assign` was read as more drops](bugs/assignment-with-codes-read-as-drops.md) | FI3 |
@@ -229,6 +235,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A backup's directory was unsynced and open to all](bugs/backup-directory.md) | ST16, SE13 |
 | [A backup from a follower that was behind lacked a confirmed retraction](bugs/backup-from-a-stale-follower.md) | TB8 |
 | [One flipped bit in a backup's manifest lost drops](bugs/backup-manifest-unchecked.md) | ST1 |
+| [A backup in files was restored below its format level, and its stream counted twice](bugs/backup-restored-below-its-level.md) | TF1 |
 | [A new backup shared a damaged file, and was listed as sound](bugs/backup-shared-a-damaged-file.md) | LD6 |
 | [A backup was dated by one node's clock](bugs/backup-time-from-one-clock.md) | TB1 |
 | [A backup with a road map was refused as a directory of drops](bugs/backup-with-roads-refused-as-drops.md) | WD10 |
@@ -241,6 +248,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A batch landed after its retraction](bugs/batch-after-its-retraction.md) | LD11 |
 | [Batches for an unavailable partition kept out the others](bugs/batches-for-a-leaderless-partition.md) | TR4 |
 | [A blocked stderr stopped a node's answers (KL17)](bugs/blocked-stderr.md) | KL17 |
+| [Borders that were cut at the 180th meridian were refused](bugs/borders-on-the-meridian.md) | FI10 |
 | [The read token got every drop from a plan's boxes](bugs/boxes-show-every-drop.md) | SE7b |
 | [`verify` passed an assignment whose boxes share drops](bugs/boxes-that-share-drops.md) | AN5 |
 | [A busy cluster was called unavailable](bugs/busy-is-not-unavailable.md) | A leader that is too busy to report is no outage; but most of the outages were real (AP1) |
@@ -265,6 +273,9 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The columns of a table of sites were taken for the drops'](bugs/columns-of-the-sites.md) | TC2 |
 | [A comb held a planner's slot](bugs/comb-polygons.md) | KL18 |
 | [A node with a comma in its path never served (OP11)](bugs/comma-in-a-path.md) | OP11 |
+| [`--command` cut off a writer in the background](bugs/command-cut-off-a-background-writer.md) | LD2 |
+| [`--command` saved the output of a list in which an export failed](bugs/command-hid-a-failed-export.md) | CN4 |
+| [`--command` ran its program in another locale](bugs/command-ran-in-another-locale.md) | CN3 |
 | [Two builds, or two calls of `up`, failed each other (OP6)](bugs/commands-at-once.md) | OP6 |
 | [`compare` ignored a capacity's assignment, and outputs ignored their names](bugs/compare-ignored-the-assignment.md) | PL3 |
 | [`compare --url` left out added partitions](bugs/compare-without-added-partitions.md) | LE1 |
@@ -465,6 +476,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The map asked another question than it showed](bugs/map-asked-another-question.md) | MQ1, MQ2, MQ3, MQ4, MQ5, MQ6, TH5 |
 | [The map and Python asked again under other rules](bugs/map-forgot-the-rules.md) | MP1, MP2, RV4, TH4, TL7, TL9 |
 | [The map misread uploaded depots and drawn areas](bugs/map-misread-its-input.md) | TL3, TL4, TL10 |
+| [The map overwrote an address that it had just been given](bugs/map-overwrote-a-new-address.md) | MW12 |
 | [The map said what was true only of plain plans](bugs/map-under-rules.md) | MP3, MP4, MP5, MP6, MP7, MP8, MP9, MP10, MP11, MP12, MP13 |
 | [The maps that former members go by (no id)](bugs/maps-of-former-members.md) | no id |
 | [A follower committed what only a newcomer shared](bugs/mark-under-a-newcomer.md) | A pin could cover a batch that two old disks in turn then lost. A follower now marks its tail only under a leader that is in every list |
@@ -478,10 +490,12 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A kept replica that blocked a move back (no id)](bugs/move-back-to-a-differing-replica.md) | no id |
 | [A partition that moved before its founding was recorded could run twice (no id)](bugs/move-before-founding.md) | no id |
 | [More sites moved than were allowed](bugs/moves-at-nanometres.md) | PL8 |
+| [Named columns silenced a `.prj` of another datum](bugs/named-columns-silenced-a-prj.md) | FI5 |
 | [A NaN in the metadata of pandas made a Parquet file "damaged"](bugs/nan-in-the-metadata-of-pandas.md) | WH8 |
 | [Sound Parquet was called damaged (OP13)](bugs/native-codecs.md) | OP13 |
 | [Depots that reached exactly the radius got a further site](bugs/needless-site-at-the-radius.md) | FL6 |
 | [One-round plans ended their planners](bugs/nets-beyond-a-slot.md) | KN4 |
+| [New relay routes and restored images did not wait for their format level](bugs/new-routes-in-a-rolling-upgrade.md) | Never released |
 | [New scans at old places were refused as a repeat](bugs/new-scans-taken-for-a-repeat.md) | WL3, WL3b, WH1, WJ1 |
 | [A dead newcomer that blocked a busy group (RA2)](bugs/newcomer-dies.md) | RA2 |
 | [One planner's clock used up the next night (RQ7, RQ14)](bugs/nightly-clock.md) | RQ7, RQ14 |
@@ -490,7 +504,8 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [With no locale, commands wrote to another directory (OP2)](bugs/no-locale.md) | OP2 |
 | [A 429 from a planner that had just been cut off](bugs/no-slot-on-a-cut-off-planner.md) | A request that found no slot ended there, though other planners were idle |
 | [A secured cluster's files were readable by all (SE13)](bugs/node-directory-mode.md) | SE13 |
-| [The backup command of 0.3.0 left out a split partition's batch ids](bugs/old-backup-of-a-split-partition.md) | SH3 |
+| [The numbers of Polars' parts were taken for partitions](bugs/numbered-parts.md) | FI6 |
+| [The backup command of 0.3.0 left out a split partition's batch ids](bugs/old-backup-of-a-split-partition.md) | SH3, OT2, TO5 |
 | [A backup of 0.2.0 that lost its road maps restores without them](bugs/old-backup-without-its-maps.md) | OR2 |
 | [A load that was listed as it ended had an old count](bugs/old-count-of-an-ending-load.md) | In a partition that has split |
 | [A replica of the catalog that differed long ago took its peers' state in silence](bugs/old-difference-in-the-catalog.md) | K24 |
@@ -563,15 +578,19 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Overlapping purges ended a partition for good](bugs/purges-out-of-order.md) | SR1 |
 | [The Python client gave a new site the id of a closed one](bugs/python-closed-site.md) | TC3 |
 | [The Python client swapped the axes of columns given as a dict](bugs/python-columns-in-no-order.md) | XF4 |
+| [Python erased drops outside a projected area](bugs/python-erased-outside-a-projected-area.md) | FI1 |
 | [Python failed on columns that it was not asked to read](bugs/python-failed-on-unread-columns.md) | WL7 |
 | [Python lost capacities, the names of axes and a zone](bugs/python-frames-and-named-rows.md) | UL8, UL9a, UL9b, UF5 |
 | [Python saved a frame in part, or twice](bugs/python-lacked-the-commands-checks.md) | CL1, CL3 |
 | [In Python a depot's capacity was lost on its way through a plan](bugs/python-plan-forgot-capacities.md) | WL8 |
 | [Python printed the token](bugs/python-printed-the-token.md) | TL5 |
 | [Python lost ids, and saved masked rows (IN18)](bugs/python-sites-and-rows.md) | IN18 |
+| [Python swapped the axes of a Polars struct](bugs/python-swapped-a-struct.md) | FI8 |
 | [The Python client did not check that its load was complete](bugs/python-unfinished-load.md) |  |
 | [A frozen planner's query ran on](bugs/query-of-a-frozen-planner.md) | TP1, IC14 |
+| [A query that got no thread kept its slot](bugs/query-without-a-thread.md) | Seen in the log of a check that passed |
 | [A restarted node's copies all waited in one queue](bugs/queue-of-copies.md) | IC10 |
+| [A call that waited at a peer's limit was never sent](bugs/queued-call-never-sent.md) | The likely cause of a failure in CI's job `LongLinkTest` |
 | [Reads waited 3 s for each frozen replica](bugs/reads-waited-for-frozen-replicas.md) | PC1 |
 | [Reads waited 3 s for a replica that answered only pings](bugs/reads-waited-for-stuck-replicas.md) | IC5, VF4 |
 | [A node was ready without a plan that it had just been sent](bugs/ready-without-a-plan.md) | KL11, mended |
@@ -613,6 +632,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [In zones of N, 1 and 1, a restart beside a dead node stopped everything](bugs/restart-in-uneven-zones.md) | CO1, UG1 |
 | [After a restart, an expiry replaced an older backup](bugs/restart-takes-expiry-for-removal.md) | A4 |
 | [After a restore into more partitions, the others took expired drops](bugs/restore-into-more-partitions.md) | BA2, RE2 |
+| [A backup could not be restored onto the disks that had held it](bugs/restore-needed-twice-the-disk.md) | LM1 |
 | [`verify` rejected a restored plan from before an added partition](bugs/restored-plan-and-added-partition.md) | VO10, WO7, WO7b, WO7c, WD12 |
 | [`restore --resume` began a restore beside other drops (TL3)](bugs/resume-beside-other-drops.md) | TL3 |
 | [The retention counted a partition that had lost changes](bugs/retention-beside-a-loss.md) | UB6 |
@@ -627,6 +647,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [After a power cut, retries and polls used up the cores that recovery needed](bugs/retry-storm.md) | SL4, K35, K49, IC10, IC13 |
 | [A node that returned to its former machine ran beside a peer](bugs/return-to-a-machine.md) | TO9 |
 | [A version was used again, and the status was healthy](bugs/reused-versions.md) | KL4 |
+| [A road with `oneway` of -1 was driven the wrong way](bugs/reversed-one-way.md) | FI9 |
 | [A partition was called missing while a removal was rewritten](bugs/rewrite-taken-for-a-hang.md) | TK2 |
 | [The library took a ring that was open by a hair](bugs/ring-open-by-a-hair.md) |  |
 | [A road map was acknowledged while all its copies were in one zone](bugs/road-map-in-one-zone.md) | VC2 |
@@ -654,6 +675,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A second header still swapped the rows below it](bugs/second-header-in-disguise.md) | FI2 |
 | [A member that was added again too soon stalled every change](bugs/second-sender.md) | no id |
 | [A stranger on a stopped node's port was sent the secret](bugs/secret-to-a-stranger.md) | KL27 |
+| [A seed that missed its own greeting stopped polling](bugs/seed-forgot-that-it-was-one.md) | SY1; an attempt at N34 |
 | [A merge took places that were out of order](bugs/segment-out-of-order.md) | KL9 |
 | [A series stopped while its last plan was only on dead nodes](bugs/series-on-dead-nodes.md) | K38, L2, VF3 |
 | [An HTTP server never stopped](bugs/server-that-never-stopped.md) |  |
@@ -703,6 +725,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A store whose node was down during the upgrade missed an erasure](bugs/store-unrecorded-at-an-upgrade.md) | UB3 |
 | [A stray quote swallowed rows (KL5, IN15)](bugs/stray-quotes.md) | KL5, IN15 |
 | [A stream confirmed rows that it never saved, once others had left its source](bugs/stream-after-a-purge.md) | SH1, CN1, CN2, RV1, N10, TO1, TO2 |
+| [A retraction called a stream's saved batch absent](bugs/stream-batch-called-absent.md) | TF3 |
 | [A stream that was read again after a loss counted rows twice](bugs/stream-past-a-lost-batch.md) | LD3, N12, N13, TL1; N12b is open |
 | [A move that could not finish kept its group from being repaired](bugs/stuck-move.md) | RA8 |
 | [What was suspected of callers](bugs/suspicions-callers.md) | no ids |
@@ -755,6 +778,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A vote between the check of an append and its entries (RA1)](bugs/vote-during-append.md) | RA1 |
 | [A forgotten vote for a newcomer made two leaders in one term (no id)](bugs/vote-for-a-newcomer.md) | no id |
 | [Beside a slow disk, a group never elected a leader](bugs/votes-slower-than-a-round.md) | SL1 |
+| [A test sent its batches before a split had ended](bugs/walks-raced-the-seal.md) | `WalksIT` failed once in CI. The product was sound |
 | [A new town ruined a warm plan under a cover or a capacity](bugs/warm-start-and-a-new-town.md) | MJ1, MJ2 |
 | [A short pause of the catalog renumbered every site (RQ10)](bugs/warm-start-pause.md) | RQ10 |
 | [A plan after one with no new site was not searched for](bugs/warm-start-without-sites.md) |  |
@@ -770,3 +794,4 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Zero bytes in place of rows were read as text or space](bugs/zeros-for-rows.md) | KL5 |
 | [A sector of zeros in UTF-16 was not noticed](bugs/zeros-in-utf-16.md) | TC10 |
 | [A zone that was cut off was found silent one node at a time (KL17)](bugs/zone-found-silent-slowly.md) | KL17 |
+| [A date pattern guessed a zone, or missed it](bugs/zones-under-a-date-pattern.md) | FI2, FI3 |

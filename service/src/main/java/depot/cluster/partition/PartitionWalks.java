@@ -103,8 +103,19 @@ public final class PartitionWalks {
             var _ =
                 removals.expireBelow(root, (int) first.drops(), false, UnfinishedWalks.NO_LIMIT);
           }
-          new LoadWalks(walk, root).recount();
+          new LoadWalks(walk, root).recount(_ -> true);
         });
+  }
+
+  /// Before a shard whose ancestor has lost its seal takes a new lineage; see [ErasureDoubts]. This
+  /// may make a version. Returns whether it is known to be done.
+  public boolean noteEarlierErasures(ShardId shard, Duration timeout) throws InterruptedException {
+    if (!topology.confirmPartitions()) {
+      return false;
+    }
+    var notes = ErasureDoubts.notes(shard, topology.map().growth().erasures().orElse(List.of()));
+    return notes.erasures().isEmpty()
+        || new ShardWalk(topology, forwarder, timeout).submitBelow(notes).kind() == Kind.DONE;
   }
 
   /// See [LoadWalks#forgetHashes].

@@ -89,7 +89,7 @@ class BackupRestoreIT {
       assertThat(rows(again, 2)).isEqualTo(rows(REPEATED.concat(REPEATED)));
 
       Path out = directory.resolve("plan");
-      CommandRun.depot("plan", "--url", fresh.url(), "-k=2", "--seconds=0", "--out", out).exits(0);
+      CommandRun.ask("plan", "--url", fresh.url(), "-k=2", "--seconds=0", "--out", out).exits(0);
       assertThat(PlanFiles.read(out).id()).as("above the old cluster's").isGreaterThan(1L << 34);
       assertThat(PlanFiles.read(out).labels()).allMatch(site -> site.id() > 1L << 41);
     }
@@ -325,6 +325,7 @@ class BackupRestoreIT {
       CommandRun.depot("ingest", file, "--url", old.url()).exits(0);
       CommandRun.depot("backup", "--url", old.url(), "--out", backup).exits(0);
     }
+    assertThat(BackupManifest.read(backup).formatLevel()).isEqualTo(8);
     BackupManifest.Part part = BackupManifest.read(backup).partitions().getFirst();
     String noLoads =
         BackupManifest.sha256(Files.write(BackupManifest.loadsOf(backup, 0), new byte[0]));
@@ -343,8 +344,7 @@ class BackupRestoreIT {
 
   private Coverage plan(TestCluster cluster) throws IOException {
     Path out = directory.resolve("plan");
-    CommandRun.depot("plan", "--url", cluster.url(), "-k=3", "--seconds=0.2", "--out", out)
-        .exits(0);
+    CommandRun.ask("plan", "--url", cluster.url(), "-k=3", "--seconds=0.2", "--out", out).exits(0);
     CommandRun.depot("verify", out, "--url", cluster.url()).exits(0);
     return PlanFiles.read(out).coverage();
   }
