@@ -7,6 +7,8 @@ All ran unchanged nodes as processes, on one machine whose load was 100 to 350. 
 
 ## Finds
 
+The ids are these testers' own. Entries of earlier releases use some of them for other bugs.
+
 | Id | What happened | Now |
 |---|---|---|
 | TO1, TO2 | The unreleased label of a stream's last offset stopped old streams, and forked replicas in mid-upgrade | Deleted, for [spans](stream-offsets.md) |
