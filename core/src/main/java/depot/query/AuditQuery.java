@@ -30,6 +30,11 @@ public record AuditQuery(AuditRequest audit) implements PerSiteQuery {
   }
 
   @Override
+  public boolean isHeavy() {
+    return audit.counts();
+  }
+
+  @Override
   public QueryType type() {
     return QueryType.AUDIT;
   }

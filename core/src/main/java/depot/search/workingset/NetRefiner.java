@@ -13,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.DoublePredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// Gives a search ever finer nets of a [WorkingSet]. It fetches and indexes them in the background,
@@ -156,7 +157,10 @@ public final class NetRefiner<T> {
     requests.put(
         cells,
         scheduler.start(() -> {
-          int allowed = first ? cells : inTurn(cells);
+          int allowed =
+              first
+                  ? cells
+                  : inTurn(cells, order -> order.awaitTurn(FetchOrder.Summary.FINE_NET, scheduler));
           return indexer.index(workingSet.fetch(error, allowed, scheduler).points(), radius);
         }));
   }
@@ -164,10 +168,9 @@ public final class NetRefiner<T> {
   /// Waits for a net's turn in the [FetchOrder], unless a cached one is nearly as fine.
   ///
   /// @return the budget, or that of the cached net if the search has ended meanwhile
-  private int inTurn(int cells) {
+  private int inTurn(int cells, Predicate<FetchOrder> awaitTurn) {
     int cached = workingSet.cachedCells();
-    return !NetSizes.isMuchFiner(cells, cached)
-            || workingSet.order().awaitTurn(FetchOrder.Summary.FINE_NET, scheduler)
+    return !NetSizes.isMuchFiner(cells, cached) || awaitTurn.test(workingSet.order())
         ? cells
         : Math.max(1, cached);
   }
@@ -177,7 +180,10 @@ public final class NetRefiner<T> {
       int cells, int maxCells, int depots, double radius, SiteSchedule schedule) {
     Callable<T> fetch =
         () -> {
-          int allowed = cells == NetSizes.coarse(depots) ? cells : inTurn(cells);
+          int allowed =
+              cells == NetSizes.coarse(depots)
+                  ? cells
+                  : inTurn(cells, order -> order.awaitTurnOfSites(scheduler));
           DoublePredicate arrivesInTime = schedule.timeFetch();
           NetSource.Coreset net = workingSet.fetch(0, allowed, scheduler);
           double limit = maxCells * NetSizes.usefulShare(net.points(), depots, scheduler);

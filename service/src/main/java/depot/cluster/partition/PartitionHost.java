@@ -301,6 +301,7 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   public void notePlan(boolean asked) {
     mergeThrottle.noteQuery();
     if (asked) {
+      mergeThrottle.noteQuestion();
       throttle.noteQuery();
     }
   }

@@ -1,6 +1,7 @@
 package depot.cluster.tree;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import depot.cluster.catalog.ClusterMap;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.Marks;
@@ -498,7 +499,26 @@ public final class AggregationTree {
                 "a query of type %s was not sent: %s".formatted(query.type(), reason));
           });
       var operation = new TreeOperation.Query<>(query, query.encode());
-      return run(operation, tasksFor(cut.entries(), true), retryUntil, deadline);
+      List<PartitionTask> tasks = tasksFor(cut.entries(), true);
+      return run(operation, spreads(query) ? spread(tasks) : tasks, retryUntil, deadline);
+    }
+
+    /// Background work fetches its summaries in its own zone, whose replicas then keep them. A root
+    /// that needs relays would gain less than they cost.
+    private boolean spreads(PartitionQuery<?> query) {
+      return query.isHeavy()
+          && !(query.isBulk() && owner.priority() == Priority.BACKGROUND)
+          && caller.relays(fanIn).size() <= caller.maxDirectNodes().get();
+    }
+
+    private List<PartitionTask> spread(List<PartitionTask> tasks) {
+      ClusterMap map = topology.map();
+      return ReplicaSpread.of(
+          tasks,
+          node -> map.member(node).map(Member::machine).orElse(node),
+          (shard, node) ->
+              passedOver.getOrDefault(shard, Set.of()).contains(node)
+                  || caller.peers().detector().isSuspected(node));
     }
 
     @Override

@@ -12,9 +12,13 @@ final class HedgePolicy {
 
   /// Among so many tasks some are always on slow machines. The last of them are hedged soon after
   /// the rest are done, as MapReduce does.
-  private static final int MIN_TASKS_FOR_TAIL = 100;
+  private static final int MIN_TASKS_FOR_TAIL = 32;
 
   private static final double TAIL_SHARE = 0.06;
+
+  /// About as many as one machine has of a spread query.
+  private static final int MIN_TAIL_TASKS = 6;
+
   private static final double TAIL_TIME_FACTOR = 1.2;
 
   private double tailSeconds = Double.POSITIVE_INFINITY;
@@ -26,7 +30,7 @@ final class HedgePolicy {
     if (tasksDone > 0 || alone) {
       anyDoneSeconds = Math.min(anyDoneSeconds, seconds);
     }
-    if (tasks >= MIN_TASKS_FOR_TAIL && tasks - tasksDone <= TAIL_SHARE * tasks) {
+    if (tasks >= MIN_TASKS_FOR_TAIL && tasks - tasksDone <= Math.max(MIN_TAIL_TASKS, TAIL_SHARE * tasks)) {
       tailSeconds = Math.min(tailSeconds, seconds);
     }
     if (2 * tasksDone >= tasks) {

@@ -18,6 +18,12 @@ class CompactionThrottleTest {
     assertThat(millisToMerge(() -> {})).isBetween(2_800L, 3_000L);
   }
 
+  @Test
+  void itAllButStopsForTheFirstTenSecondsOfAQuestionAndThenKeepsATenthOfItsPace() {
+    // Ten seconds at a hundredth of the pace leave 1.9 s of work.
+    assertThat(millisToMerge(plans::noteQuestion)).isBetween(28_800L, 29_200L);
+  }
+
   private long millisToMerge(Runnable meanwhile) {
     long start = nanos;
     Runnable yieldPoint = plans.yieldPoint();
