@@ -48,7 +48,8 @@ class SummaryForecastTest {
 
   private final Set<Kind> asked = ConcurrentHashMap.newKeySet();
   private final Set<Integer> silent = new HashSet<>();
-  private final Queue<QueryType> heavy = new ConcurrentLinkedQueue<>();
+  private final Queue<QueryType> queries = new ConcurrentLinkedQueue<>();
+  private volatile Runnable onAudit = () -> {};
 
   /// The sides are half a level of the bitmap apart.
   @ParameterizedTest
@@ -111,18 +112,16 @@ class SummaryForecastTest {
   }
 
   @Test
-  void aColdPlannerLeavesTheBitmapToAHelperAndTalliesOnlyAtTheEnd() {
+  void aColdPlannerLeavesTheBitmapToAHelperAndAuditsNoGreedySites() {
     var _ = answer(plannerOn(square(1)), new BoundHelper());
 
-    assertThat(heavy.stream().dropWhile(QueryType.NET::equals))
-        .startsWith(QueryType.HULLS)
+    assertThat(queries.stream().takeWhile(type -> type != QueryType.AUDIT))
+        .contains(QueryType.HULLS)
         .doesNotContain(QueryType.OCCUPANCY);
   }
 
-  /// It is at work until the planner's own search has ended, and finds nothing.
+  /// It is at work until the first audit, and finds nothing.
   private final class BoundHelper implements DraftHandover, HelpingPlanners {
-    private Runnable end = () -> {};
-
     @Override
     public Optional<SearchDraft> inherited() {
       return Optional.empty();
@@ -144,7 +143,7 @@ class SummaryForecastTest {
     @Override
     public void ask(SearchTask task, Times times, DoubleSupplier known, Listener listener) {
       listener.asked("n2", SearchFocus.BOUND);
-      end = () -> listener.ended("n2", Ending.GIVEN_UP);
+      onAudit = () -> listener.ended("n2", Ending.GIVEN_UP);
     }
   }
 
@@ -209,8 +208,9 @@ class SummaryForecastTest {
       @Override
       public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline deadline) {
         Kind.askedBy(query, ShardId.root(1)).ifPresent(asked::add);
-        if (query.isHeavy()) {
-          heavy.add(query.type());
+        queries.add(query.type());
+        if (query.type() == QueryType.AUDIT) {
+          onAudit.run();
         }
         SortedSet<Integer> answering = cut.partitions();
         answering.removeAll(silent);
