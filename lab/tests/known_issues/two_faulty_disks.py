@@ -4,7 +4,7 @@ import shutil
 import signal
 import time
 
-from cases import as_stated, mended, open_bug
+from cases import as_stated, mended
 from cluster import Node, alike, depot, formed, kill, members, places, start, until, unwritable
 
 LOSS_IS_NOTICED = "a plan is refused for the loss"
@@ -78,9 +78,9 @@ def beside_an_absent_replica() -> str:
     return describe_plan(other, 40)
 
 
-@open_bug("KL1a", "a complete plan has 20 of 30 drops")
+@mended("KL1a", "the partition waits; a complete plan has 30 of 30 drops")
 def while_the_third_replica_stays_down() -> str:
-    """Three replicas save a batch, and die at once. One disk is emptied, one is put back, and the third stays down."""
+    """Three replicas save a batch, and die at once. One disk is emptied, one is put back, and the third stays down for a minute."""
     nodes = formed(alike(5, 1, "--repair-after", 3600), catalog_size=5)
     holders = members(nodes[0].settled(catalog_size=5)["partitions"][0])
     emptied, old, absent = (node for node in nodes if node.id in holders)
@@ -93,7 +93,11 @@ def while_the_third_replica_stays_down() -> str:
     shutil.rmtree(emptied.dir)
     put_back(old)
     start([emptied, old])
-    return "the partition waits" if unwritable([other], [0], "third", 60) else describe_plan(other, 30)
+    if not unwritable([other], [0], "third", 60):
+        return describe_plan(other, 30)
+    start([absent])
+    other.save(0, "fourth", places(10, 3))
+    return f"the partition waits; {describe_plan(other, 30)}"
 
 
 def forget_a_newcomer(leaver: str) -> list[Node]:

@@ -135,11 +135,11 @@ class ReturningHolderTest {
     // As if no member were late from now on.
     FenceRecord unmarked = registry.record();
     group.assertNothingLost(List.of(a, b, c));
-    Callable<Path> oldDisk = b.backUp();
+    Callable<Path> oldDiskOfA = a.backUp(), oldDiskOfB = b.backUp();
     saveAndStop(c);
     Stalls.write(registry, "record", unmarked);
-    a.wipe();
-    oldDisk.call();
+    oldDiskOfA.call();
+    oldDiskOfB.call();
     goOnWith(List.of(a, b));
   }
 

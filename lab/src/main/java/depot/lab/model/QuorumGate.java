@@ -43,6 +43,10 @@ final class QuorumGate {
     if (hear(x, y.starts)) {
       y.starts = y.starts.merged(x.starts.only(x.name));
       x.answers.put(y.name, y.disk());
+      x.ranWhenAsked.remove(y.name);
+      if (y.running()) {
+        x.ranWhenAsked.add(y.name);
+      }
     }
     return true;
   }
@@ -148,8 +152,16 @@ final class QuorumGate {
   private boolean heardItsList(QuorumNode x, Disk best) {
     return silent(x, best.voters()).isEmpty()
         || (best.voters().contains(x.name)
-            ? mayMissOne(x, best)
+            ? mayMissOne(x, best) && !doubtsRestartedPeers(x, best)
             : best.log().isMajority(x.answers.keySet()));
+  }
+
+  /// See `RestartGate.doubtsRestartedPeers`.
+  private boolean doubtsRestartedPeers(QuorumNode x, Disk best) {
+    Set<NodeName> doubted = best.voters();
+    doubted.removeIf(
+        it -> it == x.name || (x.answers.containsKey(it) && x.ranWhenAsked.contains(it)));
+    return x.incomplete && doubted.size() > 1 && !model.is(Weakening.EMPTIED_DISK_TRUSTS_A_RESTART);
   }
 
   /// See `RestartGate.awaitedAmongRecorded`.
@@ -181,7 +193,8 @@ final class QuorumGate {
                 && record.adopted()
                 && (shortestList > 2 || model.is(Weakening.START_MISSES_ONE_OF_TWO));
     return threeDisks
-        && (!model.allowsTwoFaultyDisks() || model.is(Weakening.ONLY_SOUND_DISK_IS_SILENT))
+        && (model.names(it -> it.owed != null && !it.incomplete).size() <= 1
+            || model.is(Weakening.ONLY_SOUND_DISK_IS_SILENT))
         && missed.size() <= (model.is(Weakening.START_MISSES_TWO) ? 2 : 1)
         && (!x.lostFiles || model.is(Weakening.REPAIR_IN_PROCESS_MISSES_ONE));
   }

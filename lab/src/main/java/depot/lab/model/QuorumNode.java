@@ -4,6 +4,7 @@ import static depot.lab.model.ModelViolation.require;
 
 import depot.lab.model.ModelNode.Role;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +99,7 @@ final class QuorumNode {
 
   // While it waits.
   final Map<NodeName, Disk> answers = new EnumMap<>(NodeName.class);
+  final Set<NodeName> ranWhenAsked = EnumSet.noneOf(NodeName.class);
   @Nullable QuorumRecord record;
 
   /// The group had not been founded when it read that record.

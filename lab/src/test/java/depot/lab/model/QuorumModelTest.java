@@ -24,7 +24,7 @@ class QuorumModelTest {
   }
 
   @Test
-  void twoFaultyDisksLoseNothingSilentlyWhileTheCatalogAndEveryMemberAnswer() {
+  void twoFaultyDisksLoseNothingSilentlyUnlessBothAreOldAndTheThirdIsSilent() {
     GroupModelTest.assertNoViolation(Weakening.TWO_FAULTY_DISKS, RUNS);
   }
 
@@ -96,7 +96,8 @@ class QuorumModelTest {
   }
 
   /// The table of `journal/decisions/three-disks.md`, for every choice of victims and disks. To a
-  /// partition the catalog is always up, so a cluster outlives only what both of them do.
+  /// partition the catalog is always up, so a cluster outlives only what both of them do. After a
+  /// power cut, an emptied disk waits for every member.
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -124,10 +125,19 @@ class QuorumModelTest {
                 .isEqualTo(
                     waits.equals("all but a return")
                         ? outage == Outage.RETURN_AND_THEN_A_DEATH
-                        : !List.of(waits.split(" ")).contains(outage.name()));
+                        : !List.of(waits.split(" ")).contains(outage.name())
+                            && !(restart == Action.CRASH_TO_EMPTY_DISK
+                                && emptiedMemberWaits(scenario, outage)));
           }
         }
       }
     }
+  }
+
+  /// A catalog of five has dropped the emptied one, if it went on without it.
+  private static boolean emptiedMemberWaits(ModelScenario scenario, Outage outage) {
+    return scenario == ModelScenario.CATALOG_OF_FIVE
+        ? outage == Outage.POWER_CUT
+        : outage.name().contains("POWER_CUT");
   }
 }
