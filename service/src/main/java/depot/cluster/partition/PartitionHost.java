@@ -89,6 +89,10 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     return new WalkKeeper(hosted, leaders.walks(), WalkKeeper.LISTING);
   }
 
+  public LostClosings lostClosings() {
+    return new LostClosings(hosted, leaders.walks());
+  }
+
   /// From now on it keeps summaries of its large replicas, in a directory of their own.
   public void keepSummariesIn(Path directory) {
     upkeep = Optional.of(new SummaryUpkeep(topology, hosted, mergeThrottle, directory));

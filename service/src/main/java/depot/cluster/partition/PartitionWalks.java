@@ -139,6 +139,10 @@ public final class PartitionWalks {
     });
   }
 
+  ShardWalk begin(Duration timeout) {
+    return new ShardWalk(topology, forwarder, timeout);
+  }
+
   private PartitionReply ifSplit(int partition, Duration timeout, Work work)
       throws InterruptedException {
     var walk = new ShardWalk(topology, forwarder, timeout);
