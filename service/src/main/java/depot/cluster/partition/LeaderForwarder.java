@@ -210,7 +210,7 @@ final class LeaderForwarder {
     if (here.isEmpty() || aboveFormatLevel(command)) {
       return PartitionReply.of(Kind.NOT_LEADER, "");
     }
-    Optional<PartitionCommand.Seal> seal = overdueSeals.before(command, here.get(), topology.map());
+    Optional<PartitionCommand.Seal> seal = overdueSeals.before(command, here.get(), topology);
     if (seal.isPresent()) {
       PartitionReply sealed =
           here.get().submit(seal.get(), seal.get().encode(), deadline.timeLeft());
