@@ -193,6 +193,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Verifying in blocks](decisions/verifying-in-blocks.md) | Each chunk is ordered in space once for all plans: 20 plans against 57 million drops take one core two minutes, where one plan took 42 s |
 | [Verifying in shares](decisions/verifying-in-shares.md) | Each share passes on the regions that it fills, and the drops along their border |
 | [Old versions must not hold compaction back](decisions/versions-under-compaction.md) | Merges mostly ignore pins, and one file serves many versions |
+| [Where a running node has reason to doubt, it waits](decisions/waiting-for-evidence.md) | An emptied disk waits for the third replica, and plans for the store; what no node can doubt stays silent |
 | [Warm plans on a cluster](decisions/warm-plans.md) | Cached nets are used without a refresh, moving sites is penalised, and dense drops are annealed with a price on moves |
 | [The promises and tests that release 0.2.0 weakened](decisions/weakened-promises.md) | Each is restored, listed as an open bug, or kept because users gain by it |
 | [Weights and counts of drops](decisions/weights.md) |  |
@@ -329,6 +330,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The library trusted an earlier plan of other drops](bugs/earlier-plan-of-other-drops.md) | PL1 |
 | [Directories of early development builds were opened, and then failed](bugs/early-builds.md) | KL29 |
 | [An edge at longitude 180 missed the drops at -180](bugs/edge-at-longitude-180.md) | K28 |
+| [An emptied disk caught up from an old one while the third replica was down](bugs/emptied-beside-an-old-disk.md) | KL1a |
 | [An emptied file went unnoticed among the parts of one load](bugs/emptied-part-of-a-load.md) | A3 |
 | [After a restore, an erasure that had taken nothing took later drops](bugs/empty-erasures-in-backups.md) | K3 |
 | [An empty key replayed an old plan](bugs/empty-key.md) | Empty key |
@@ -346,6 +348,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [An erasure missed an added partition, or took its later drops](bugs/erasure-scope-gaps.md) | VO2, VO4, VG1, VG4, VG4b |
 | [No restored load could be retracted after an erasure](bugs/erasures-in-backups.md) | ST7 |
 | [Parquet moved evening deliveries to the next day](bugs/evenings-moved-to-the-next-day.md) | RW2 |
+| [A node that was killed as it took the catalog's map forgot a lost partition](bugs/evidence-lost-with-the-map.md) | N11 |
 | [Nodes that came back with each other's addresses never recovered](bugs/exchanged-addresses.md) | TO7 |
 | [A purge left an expired drop's place in a plan](bugs/expired-place-in-a-plan.md) | RV2 |
 | [An export at a lost plan's version gave other drops](bugs/export-of-a-lost-version.md) | LE7, LE7b |
@@ -469,9 +472,11 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A loss stayed silent though the disk with the batches had returned](bugs/loss-stayed-silent-after-a-return.md) | KL1, KL1b |
 | [Losses beyond the fault model went unnoticed](bugs/losses-beyond-the-model.md) | KL1d |
 | [`admin lost` did not reach nodes at new addresses](bugs/lost-after-new-addresses.md) | TC2 |
+| [A sealed shard 0 lost a load's closing, and nothing said so](bugs/lost-closing.md) | LD4, the rest |
 | [Retention did not make a lost expiry again](bugs/lost-expiry-not-made-again.md) | WO3 |
 | [A node that was declared lost ran again and voted](bugs/lost-node-votes.md) | KL4 |
 | [A lost ping made a healthy partition missing (KL17)](bugs/lost-ping.md) | KL17 |
+| [After a lost seal, plans and exports called a running partition unavailable](bugs/lost-seal-called-an-outage.md) | CS5, N36 |
 | [A lost version that no listed plan covered was exported with other drops](bugs/lost-version-without-a-plan.md) | TH6 |
 | [A test of warm plans had one seed](bugs/lucky-seed.md) | K75 |
 | [Thousands of strangers, each within its slice, delayed everybody](bugs/many-small-requests.md) | KL27 |
@@ -560,6 +565,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Plans show drops, and other disclosures that stay](bugs/plans-show-drops.md) | SE7, KL27, KL28 |
 | [Three kinds of plan could not be read back](bugs/plans-that-could-not-be-read.md) | Found by an independent tester, and the third by writing and reading random plans |
 | [Plans could fill a disk to its last byte](bugs/plans-took-the-reserve.md) | JB2, WG1 |
+| [Plans were complete over a loss while the backup store was away](bugs/plans-without-the-store.md) | VB1 |
 | [A schedule no longer reached the guard that it tests (no id)](bugs/planted-bug-behind-the-catalog.md) | no id |
 | [The Java client saved points of another space (TC4)](bugs/points-of-another-space.md) | TC4 |
 | [A polygon's reference system was ignored](bugs/polygons-in-another-system.md) | TC5 |
@@ -639,6 +645,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [After a restart, an expiry replaced an older backup](bugs/restart-takes-expiry-for-removal.md) | A4 |
 | [After a restore into more partitions, the others took expired drops](bugs/restore-into-more-partitions.md) | BA2, RE2 |
 | [A backup could not be restored onto the disks that had held it](bugs/restore-needed-twice-the-disk.md) | LM1 |
+| [A restored partition was behind the restored plans, and no loss was recorded](bugs/restored-behind-its-plans.md) | OT4, elsewhere |
 | [`verify` rejected a restored plan from before an added partition](bugs/restored-plan-and-added-partition.md) | VO10, WO7, WO7b, WO7c, WD12 |
 | [`restore --resume` began a restore beside other drops (TL3)](bugs/resume-beside-other-drops.md) | TL3 |
 | [The retention counted a partition that had lost changes](bugs/retention-beside-a-loss.md) | UB6 |

@@ -2,7 +2,7 @@
 import os
 import time
 
-from cases import open_bug
+from cases import mended, open_bug
 from cluster import Node, alike, depot, formed, kill, members, places, spawn, until
 from sharding import answer, await_loss, healthy, lone_node, shards, snapshot, split
 from tight_disks import on_small_disks
@@ -29,7 +29,7 @@ def drain_by_the_command_of_0_3() -> str:
     return f"the drain exited with {code} while the node {'still held' if held() else 'held no'} shards"
 
 
-@open_bug("CS5", "the status names the loss; a plan gets 503 as unavailable, and an export 503")
+@mended("CS5", "the status names the loss; a plan gets 503 for the loss, and an export 409")
 def lost_seal() -> str:
     node = lone_node()
     node.save(0, "first", places(10))
@@ -43,7 +43,7 @@ def lost_seal() -> str:
     await_loss(node)
     assert until(lambda: "were lost" in str(node.status()))
     code, refusal = node.plan(k=2, seconds=5)
-    reason = "as unavailable" if "are unavailable" in str(refusal) else refusal
+    reason = "as unavailable" if "are unavailable" in str(refusal) else "for the loss" if "were lost" in str(refusal) else refusal
     return f"the status names the loss; a plan gets {code} {reason}, and an export {node.call('GET', '/v1/partitions/0/drops')[0]}"
 
 

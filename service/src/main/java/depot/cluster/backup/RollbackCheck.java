@@ -62,10 +62,18 @@ final class RollbackCheck implements BackupSchedule.Duty {
   }
 
   /// The stored versions that have yet to be compared. It waits for no partition, unless the map
-  /// has lost some, which no cut would show.
+  /// has lost some, which no cut would show. Another cluster's store has none.
   Marks uncompared() throws IOException {
-    Marks versions =
-        unseen(cluster.records()::unrecordedAmong).map(Unseen::versions).orElse(Marks.NONE);
+    Marks versions;
+    try {
+      versions =
+          unseen(cluster.records()::unrecordedAmong).map(Unseen::versions).orElse(Marks.NONE);
+    } catch (BackupRefusedException e) {
+      if (Claim.readIndex(cluster.store()).isWritableBy(cluster.identity())) {
+        throw new IOException(e.getMessage(), e);
+      }
+      return Marks.NONE;
+    }
     if (!versions.partitions().tailSet(cluster.topology().map().partitions()).isEmpty()) {
       var _ = run();
     }

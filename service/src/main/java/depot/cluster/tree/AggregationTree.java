@@ -102,6 +102,7 @@ public final class AggregationTree {
   private final Topology topology;
   private final BranchCaller caller;
   private final PartitionOutages outages = new PartitionOutages();
+  private final Set<Integer> stuck = ConcurrentHashMap.newKeySet();
   private final CutOffDetector cutOffDetector;
   private final Withdrawals withdrawals;
   private final int fanIn;
@@ -197,6 +198,11 @@ public final class AggregationTree {
       Set<Integer> partitions, PinOrder order, Deadline deadline) {
     return new Root(Priority.NORMAL, cutOffDetector::noteStall)
         .pinAndNote(partitions, order, deadline);
+  }
+
+  /// The partitions whose shards answered a pin, but did not fit together, and have not since.
+  public Set<Integer> stuckPartitions() {
+    return Set.copyOf(stuck);
   }
 
   /// Finds the marks that the partitions of a pinned cut lack, on replicas that have that cut. The
@@ -463,13 +469,18 @@ public final class AggregationTree {
           }
           due = cut.advance(topology.map());
           if (cut.isStuck()) {
+            stuck.addAll(cut.stuck());
             Thread.sleep(Timeouts.within(deadline, PAUSE_WHILE_STUCK));
           }
         } while (!cut.isFinal() && !deadline.passed() && !Thread.currentThread().isInterrupted());
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
       }
-      return cut.result();
+      CoveredResult<ShardStates> result = cut.result();
+      if (order != PinOrder.ROOT_FIRST_DESPITE_LOSSES && !stuck.isEmpty()) {
+        stuck.removeAll(result.coverage().partitions());
+      }
+      return result;
     }
 
     @Override

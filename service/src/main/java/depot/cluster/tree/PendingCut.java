@@ -40,7 +40,7 @@ final class PendingCut {
   private final Set<ShardId> rejected = new TreeSet<>();
 
   private boolean lacksSplit;
-  private boolean isStuck;
+  private final Set<Integer> stuck = new TreeSet<>();
 
   PendingCut(Set<Integer> partitions, ClusterMap map, PinOrder order) {
     this.order = order;
@@ -62,7 +62,7 @@ final class PendingCut {
   /// Notes which partitions have become final, and returns the shards of the next round.
   SortedSet<ShardId> advance(ClusterMap map) {
     lacksSplit = false;
-    isStuck = false;
+    stuck.clear();
     var due = new TreeSet<ShardId>();
     unfinished
         .entrySet()
@@ -83,9 +83,10 @@ final class PendingCut {
     if (wanted.isEmpty() && order != PinOrder.ROOT_FIRST_DESPITE_LOSSES) {
       wanted.addAll(RULES.shardsToPinAgain(own, Map.of(), now));
       wanted.forEach(shard -> rejected.add(new ShardId(partition, shard)));
-      isStuck |=
-          !wanted.isEmpty()
-              && rejections.merge(partition, 1, Integer::sum) > MAX_ORDINARY_REJECTIONS;
+      if (!wanted.isEmpty()
+          && rejections.merge(partition, 1, Integer::sum) > MAX_ORDINARY_REJECTIONS) {
+        stuck.add(partition);
+      }
     }
     if (order != PinOrder.AT_ONCE && wanted.contains(ShardTree.ROOT)) {
       wanted.retainAll(Set.of(ShardTree.ROOT));
@@ -105,7 +106,11 @@ final class PendingCut {
 
   /// Whether pinning again has not helped a partition, which has then probably lost a seal.
   boolean isStuck() {
-    return isStuck;
+    return !stuck.isEmpty();
+  }
+
+  Set<Integer> stuck() {
+    return stuck;
   }
 
   /// The partitions that are final, each with all its shards.

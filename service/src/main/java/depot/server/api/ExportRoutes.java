@@ -27,6 +27,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -273,22 +274,46 @@ public final class ExportRoutes {
       throws ArchiveUnavailableException {
     Optional<Coverage> confirmed =
         records.pinPartition(partition, Timing.CLIENT_READ).map(ExportRoutes::withChildrenOfSeals);
+    if (confirmed.isEmpty()) {
+      refuseIfBroken(partition);
+    }
     Coverage pinned =
         confirmed
             .or(() -> rescues(call) ? unconfirmedCut(partition) : Optional.empty())
             .orElseThrow(() -> PartitionRoutes.unavailable(partition));
-    Optional<String> reason = records.objectionTo(pinned, () -> unchecked.set(true));
+    var storeUnread = new AtomicBoolean();
+    Optional<String> reason =
+        records.objectionTo(pinned, () -> unchecked.set(true), () -> storeUnread.set(true));
     if (confirmed.isEmpty() && !unchecked.get()) {
       throw PartitionRoutes.unavailable(partition);
     }
+    unchecked.compareAndSet(false, storeUnread.get());
     if (reason.isPresent()) {
-      var refusal =
-          new ProblemException(409, reason.get()).with("version", pinned.versionOf(partition));
-      throw pinned.entries().size() == 1
-          ? refusal
-          : refusal.with("shards", pinned.entries().stream().map(ShardVersion::new).toList());
+      throw refusal(reason.get(), pinned, partition);
     }
     return pinned;
+  }
+
+  /// The shards of a partition that has lost a seal all answer, but make no cut.
+  private void refuseIfBroken(int partition) {
+    Optional<String> reason =
+        records
+            .lossesOfStuck(Set.of(partition))
+            .map(found -> found.causesAmong(Set.of(partition)).getLast().detail());
+    Optional<Coverage> shards =
+        reason
+            .flatMap(_ -> records.pinDespiteLosses(partition, Timing.CLIENT_READ))
+            .map(ExportRoutes::withChildrenOfSeals);
+    if (shards.isPresent()) {
+      throw refusal(reason.orElseThrow(), shards.get(), partition);
+    }
+  }
+
+  private static ProblemException refusal(String reason, Coverage pinned, int partition) {
+    var refusal = new ProblemException(409, reason).with("version", pinned.versionOf(partition));
+    return pinned.entries().size() == 1
+        ? refusal
+        : refusal.with("shards", pinned.entries().stream().map(ShardVersion::new).toList());
   }
 
   /// A shard that has split since the cut began is listed with its children, which it covers at
