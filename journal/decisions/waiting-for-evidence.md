@@ -4,6 +4,8 @@
 
 **Problem.** [Two silent losses](limits-of-three-copies.md) had been put outside the fault model, because each has a twin in which waiting is needless. But a delay is allowed, and a wrong answer is not. The question is only how rare the twin can be made.
 
+The losses that no running node can see (KL1, KL1b to KL1e, and KL1a on fewer than five machines) are known issues again. Their tests state the right behaviour, and expect to fail with exactly the loss that is seen.
+
 ## An emptied disk, an old one, and the third down (KL1a)
 
 | Option | Why, or why not |

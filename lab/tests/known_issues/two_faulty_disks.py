@@ -4,7 +4,7 @@ import shutil
 import signal
 import time
 
-from cases import as_stated, mended
+from cases import mended, open_bug
 from cluster import Node, alike, depot, formed, kill, members, places, start, until, unwritable
 
 LOSS_IS_NOTICED = "a plan is refused for the loss"
@@ -146,12 +146,12 @@ def after_the_return(old: Node, newcomer: Node) -> str:
     return describe_plan(old, 30)
 
 
-@as_stated("KL1", "a complete plan has 10 of 20 drops")
+@open_bug("KL1", "a complete plan has 10 of 20 drops")
 def replaced_member_on_an_old_disk() -> str:
     return describe_plan(go_on_with_the_replaced_member()[0], 20)
 
 
-@as_stated("KL1b", "a complete plan has 10 of 20 drops")
+@open_bug("KL1b", "a complete plan has 10 of 20 drops")
 def lost_member_beside_an_old_disk() -> str:
     return describe_plan(go_on_beside_a_lost_member()[0], 20)
 

@@ -2,6 +2,7 @@ package depot.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.KnownBug;
 import depot.raft.TestGroup.Node;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -34,7 +35,10 @@ class ForgetfulDisksTest {
 
       Node leader = group.request(replica -> replica.submit(new byte[0], TestGroup.TIMEOUT));
       List<String> lines = leader.machine.lines().stream().distinct().toList();
-      assertThat(lines).containsExactly("line1");
+      KnownBug.expectFailure(
+          "KL1d",
+          "actual: [\"line1\"] to contain exactly",
+          () -> assertThat(lines).containsExactly("line1", "line2"));
     }
   }
 }

@@ -2,6 +2,7 @@ package depot.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.KnownBug;
 import depot.raft.TestGroup.Node;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,8 +31,11 @@ class TwoFaultyDisksTest {
 
       startAll(group);
 
-      Node leader = group.leader();
-      assertThat(leader.machine.lines()).containsExactly("line1");
+      List<String> lines = group.leader().machine.lines();
+      KnownBug.expectFailure(
+          "KL1a",
+          "actual: [\"line1\"] to contain exactly",
+          () -> assertThat(lines).containsExactly("line1", "line2"));
     }
   }
 
@@ -56,7 +60,10 @@ class TwoFaultyDisksTest {
       }
 
       List<String> lines = group.leader().machine.lines().stream().distinct().toList();
-      assertThat(lines).containsExactly("line1");
+      KnownBug.expectFailure(
+          "KL1",
+          "actual: [\"line1\"] to contain exactly",
+          () -> assertThat(lines).containsExactly("line1", "line2"));
     }
   }
 

@@ -423,7 +423,11 @@ class TwoProcessesTest {
     splitOffTheFirstAndC(group, second);
     joinTheFirstWithC(group);
 
-    eventually(() -> commits(a.replica()) || commits(c.replica()));
+    boolean otherSideCommits =
+        Stalls.happensWithin(
+            Duration.ofMinutes(2), () -> commits(a.replica()) || commits(c.replica()));
+
+    KnownBug.expectFailure("KL1c", "but was true", () -> assertThat(otherSideCommits).isFalse());
   }
 
   private static StartTable startsOf(Replication replication) throws ReflectiveOperationException {
@@ -564,7 +568,7 @@ class TwoProcessesTest {
             Duration.ofMinutes(2),
             () -> commits(group.node("a").replica()) || commits(group.node("c").replica()));
 
-    assertThat(otherSideCommits).isTrue();
+    KnownBug.expectFailure("KL1e", "but was true", () -> assertThat(otherSideCommits).isFalse());
   }
 
   /// Returns once b has committed with the second process.

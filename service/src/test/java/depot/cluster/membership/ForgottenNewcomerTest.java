@@ -6,6 +6,7 @@ import static depot.raft.TestGroup.holdsThroughout;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.KnownBug;
 import depot.cluster.FakeNetwork;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogMap;
@@ -133,7 +134,8 @@ class ForgottenNewcomerTest {
       hasRun.set(a.phase().running());
       return hasRun.get() || a.replica().status().detail().contains("may have joined");
     });
-    assertThat(hasRun).as("the old disk runs").isTrue();
+    KnownBug.expectFailure(
+        "KL1b", "but was true", () -> assertThat(hasRun.get()).as("the old disk runs").isFalse());
   }
 
   /// It answers, and its report lists no replica.

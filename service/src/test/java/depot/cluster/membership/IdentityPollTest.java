@@ -2,6 +2,7 @@ package depot.cluster.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import depot.KnownBug;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.rpc.RpcEndpoint;
@@ -148,13 +149,15 @@ class IdentityPollTest {
   /// The true cluster is `x`. The answers are those of one old disk beside two true ones.
   @Test
   void twoDisksOfALaterClusterDisplaceTheThird() {
-    assertThat(decide("xyy")).isEqualTo("y");
+    KnownBug.expectFailure(
+        "KL7", "but was: \"y\"", () -> assertThat(decide("xyy")).isEqualTo("wait"));
   }
 
   /// The true cluster is `x`. The answers are those of one true disk beside two old ones.
   @Test
   void afterAPowerCutADiskOfALaterClusterWaitsForAnOperator() {
-    assertThat(decide("yxx")).isEqualTo("wait");
+    KnownBug.expectFailure(
+        "KL7", "but was: \"wait\"", () -> assertThat(decide("yxx")).isEqualTo("x"));
   }
 
   /// A seed that is given by another name than it advertises is asked at both.
