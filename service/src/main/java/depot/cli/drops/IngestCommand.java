@@ -28,7 +28,7 @@ import picocli.CommandLine.Spec;
       "Saves the drops of files in a cluster.",
       "Each file is a load, which counts once: if the command is interrupted, run it again. Every"
           + " load but a partition's first needs --load. The same id with other rows is refused,"
-          + " and under a new id every row counts."
+          + " and so are the same rows under a new id."
     })
 public final class IngestCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
@@ -45,6 +45,15 @@ public final class IngestCommand implements Callable<Integer> {
               + " has forgotten that load's hash. Only the missing rows are saved.")
   private boolean sameRows;
 
+  // Gains a way in for deliveries that look like saved ones; there is nothing to measure. Off,
+  // because a retry under a new id would count twice. Turn it on when a refusal names it, and the
+  // rows are new. See journal/decisions/refusing-repeats.md.
+  @Option(
+      names = "--repeats",
+      description =
+          "Saves a file although another load has its very rows, or there are drops on its days.")
+  private boolean repeats;
+
   @Override
   public Integer call() throws IOException {
     DropFiles given = loads.files();
@@ -56,7 +65,7 @@ public final class IngestCommand implements Callable<Integer> {
               given, new PartitionClient(connection).allowedArea(), connection, spool, terminal);
       var client = new LoadClient(connection);
       loads.requireFewRejects(files, client);
-      var ingestion = new Ingestion(files, client, terminal, sameRows);
+      var ingestion = new Ingestion(files, client, terminal, sameRows, repeats);
       // Otherwise an empty file is in no partition, and its id may well serve other files.
       if (!loads.hasPartitionColumn()) {
         for (DropFile file : files.empty()) {

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.Collectors;
 
 /// One run of `depot ingest`. It reads every file to make its manifests, checks them against the
 /// cluster, opens all the loads, and then reads again the files that have rows to send. So a bad
@@ -36,13 +35,16 @@ final class Ingestion {
   private final LoadClient client;
   private final Terminal terminal;
   private final boolean sameRows;
+  private final boolean repeats;
   private final Map<DropFile, String> refusals = new ConcurrentHashMap<>();
 
   /// Files with a load that was saved, and cannot be compared. Their other loads are still sent.
   private final Map<DropFile, String> forgotten = new ConcurrentHashMap<>();
 
   /// @param sameRows whether the user vouches for the loads that can no longer be compared
-  Ingestion(FileLoads files, LoadClient client, Terminal terminal, boolean sameRows) {
+  /// @param repeats whether the user vouches that rows which look like saved ones are new
+  Ingestion(FileLoads files, LoadClient client, Terminal terminal, boolean sameRows, boolean repeats) {
+    this.repeats = repeats;
     this.sameRows = sameRows;
     this.files = files;
     this.client = client;
@@ -87,7 +89,7 @@ final class Ingestion {
   private List<LoadCheck> check() throws IOException {
     var byPart = new ConcurrentHashMap<FilePart, LoadCheck>();
     ParallelTasks.forEach(
-        files.parts(), CALLS_AT_ONCE, part -> byPart.put(part, LoadCheck.of(part, files, client)));
+        files.parts(), CALLS_AT_ONCE, part -> byPart.put(part, LoadCheck.of(part, files, repeats, client)));
     List<LoadCheck> checks =
         files.parts().stream().map(part -> Objects.requireNonNull(byPart.get(part))).toList();
     for (LoadCheck check : checks) {
@@ -113,14 +115,14 @@ final class Ingestion {
   private void refuseRepeat(FilePart part, Load load) {
     refusals.putIfAbsent(
         part.file(),
-        "%s has the rows of %s. If it is the same file, they are saved already. If they are new deliveries to the same places, give a new id with --load"
+        "%s has the rows of %s. If it is the same file, they are saved already. If they are new deliveries to the same places, give a new id with --load, and --repeats"
             .formatted(part.file(), LoadCheck.describe(load)));
   }
 
   private void refusePartRepeat(LoadCheck check, List<Integer> lacking) {
     refusals.putIfAbsent(
         check.part().file(),
-        "%s has the rows of %s, but %s of these files, such as partition %s, %s no such load. If some of the rows are saved already, as after a restore or a loss, give --load %s to save only the rest. If all are new deliveries to the same places, give a new id with --load"
+        "%s has the rows of %s, but %s of these files, such as partition %s, %s no such load. If some of the rows are saved already, as after a restore or a loss, give --load %s to save only the rest. If all are new deliveries to the same places, give a new id with --load, and --repeats"
             .formatted(
                 check.part().file(),
                 LoadCheck.describe(check.sameId().orElseThrow()),
@@ -131,15 +133,6 @@ final class Ingestion {
   }
 
   private void warn(List<LoadCheck> checks) {
-    checks.stream()
-        .collect(Collectors.groupingBy(check -> check.part().file()))
-        .forEach((file, ofFile) -> {
-          if (ofFile.stream().allMatch(check -> check.sameRows().isPresent())) {
-            terminal.warn(
-                "%s has exactly the rows of load '%s'. They count again, because the id is new"
-                    .formatted(file, ofFile.getFirst().sameRows().orElseThrow().id()));
-          }
-        });
     checks.stream()
         .flatMap(check -> check.otherOpen().stream())
         .map(Load::asOpenLoad)
@@ -170,7 +163,7 @@ final class Ingestion {
           }
           try {
             opened.put(
-                part, client.open(part.partition(), manifest, files.shareOf(part).thousandths()));
+                part, client.open(part.partition(), manifest, files.shareOf(part).thousandths(), repeats));
           } catch (ClusterException problem) {
             if (problem.status() != 409 && problem.status() != 410) {
               throw problem;

@@ -31,6 +31,7 @@ import depot.cluster.partition.RestoreCommand.FinishRestore;
 import depot.cluster.partition.RestoreCommand.InstallImage;
 import depot.cluster.partition.RestoreCommand.Restore;
 import depot.cluster.partition.RestoreCommand.StageImage;
+import depot.load.LoadPeriod;
 import depot.plan.ShardId;
 import depot.query.PolygonCodec;
 import depot.store.BackupReceipt;
@@ -55,7 +56,8 @@ import java.util.stream.Stream;
 /// pin     = 'P'
 /// retain  = 'K' version:8
 /// save    = 'S' part request:8 (0 | 1 load:text sender:text index:4 rows:4) block
-/// open    = 'O' manifest
+/// open    = 'O' manifest | 'e' check:1 manifest
+/// days    = 'd' first:4 last:4
 /// close   = 'C' load:text
 /// list    = 'L' state:text id:text sha256:text afterId:text
 /// restore = 'R' load:text loads receipt*
@@ -141,7 +143,7 @@ final class CommandFormat {
               new ExpectedRevision(bytes.getLong()), readWrapped(shard, "Nl", bytes));
       case 'M' -> new Expire(shard, readFlag(bytes), bytes.getInt());
       case 'U' -> Purge.read(shard, bytes);
-      case 'X' -> new Strict(readWrapped(shard, "OCRTEU", bytes));
+      case 'X' -> new Strict(readWrapped(shard, "OeCRTEU", bytes));
       case 'Y' -> new Recorded(readWrapped(shard, "TEAMU", bytes));
       case 'N' -> new Ordered(readWrapped(shard, "TEAM", bytes));
       case 's' -> new Salted(Salt.read(bytes), readWrapped(shard, "STEARXYNrmq", bytes));
@@ -165,6 +167,8 @@ final class CommandFormat {
       case 'G' -> new ForgetPlaces(shard, bytes.getLong());
       case 'F' -> new FinishRestore(shard, LoadFormat.readText(bytes), bytes.getLong());
       case 'O' -> new OpenLoad(shard, LoadFormat.readManifest(bytes));
+      case 'e' -> OpenLoad.readChecked(shard, bytes);
+      case 'd' -> new LoadCommand.FindDays(shard, new LoadPeriod(bytes.getInt(), bytes.getInt()));
       case 'C' -> new CloseLoad(shard, LoadFormat.readText(bytes));
       case 'L' ->
           new ListLoads(

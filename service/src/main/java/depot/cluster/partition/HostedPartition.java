@@ -123,6 +123,12 @@ record HostedPartition(
       PartitionReply pinned = commit(new PartitionCommand.Pin(entry.shard()).encode(), timeout);
       return pinned.kind() == Kind.DONE ? machine.rehearse(command) : pinned;
     }
+    if (entry instanceof LoadCommand.FindDays) {
+      // The same with a listing, since a pin for each load would push others out.
+      var listing = new LoadCommand.ListLoads(entry.shard(), PartitionLeaders.NO_LOAD);
+      PartitionReply listed = commit(listing.encode(), timeout);
+      return listed.kind() == Kind.DONE ? machine.rehearse(command) : listed;
+    }
     if (entry instanceof RestoreCommand.FinishRestore) {
       // From a node of release 0.3.0, which counts on the leader to check the receipts.
       return PartitionReply.of(
