@@ -169,6 +169,10 @@ final class FileLoads {
     return joined ? first() : file;
   }
 
+  boolean hasPartitionColumn() {
+    return files.columns().partition().isPresent();
+  }
+
   LoadTerms terms() {
     return terms;
   }

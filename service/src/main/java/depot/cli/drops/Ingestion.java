@@ -108,6 +108,9 @@ final class Ingestion {
           .filter(LoadCheck::isComplete)
           .forEach(check -> refusePartRepeat(check, lacking));
     }
+    if (files.hasPartitionColumn() && files.terms().name().isPresent() && !repeats) {
+      MovedRows.among(checks, files.terms().name().get(), client).forEach(refusals::putIfAbsent);
+    }
     warn(checks.stream().filter(check -> !isRefused(check.part().file())).toList());
     return checks;
   }
