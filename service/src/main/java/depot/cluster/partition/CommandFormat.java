@@ -81,6 +81,7 @@ import java.util.stream.Stream;
 /// routed  = 'r' idHash:8 lineage:8 expiredBefore:4 loads (save | record)
 /// sealed  = 'z' split:8
 /// shares  = 'l' step:1 version:8 loads
+/// floor   = 'h' month:4
 /// walked  = 'f' month:4 erasure:16?
 /// limited = 'm' drops:8 'N' (erase | expire)                  also after 'Q' and 's'
 /// resumed = 'q' revision:8 ('N' retract | shares)             also after 's'
@@ -154,6 +155,7 @@ final class CommandFormat {
               readWrapped(shard, "SN", bytes));
       case 'l' -> WalkCommand.ApplyToLoads.read(shard, bytes);
       case 'f' -> WalkCommand.FinishWalks.read(shard, bytes);
+      case 'h' -> new WalkCommand.RefuseBefore(shard, bytes.getInt());
       case 'z' -> new Seal(shard, bytes.getLong());
       case 'g' -> new EndPurge(shard, bytes.getLong());
       case 'H' -> Exempt.read(shard, bytes);
