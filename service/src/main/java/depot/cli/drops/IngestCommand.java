@@ -60,9 +60,10 @@ public final class IngestCommand implements Callable<Integer> {
     try (Terminal terminal = Terminal.of(spec);
         ClusterConnection connection = cluster.connect();
         var spool = new PipeSpool()) {
+      var kept = new KeptPipes();
       FileLoads files =
           loads.scan(
-              given, new PartitionClient(connection).allowedArea(), connection, spool, terminal);
+              given, new PartitionClient(connection).allowedArea(), connection, spool, kept, terminal);
       var client = new LoadClient(connection);
       loads.requireFewRejects(files, client);
       var ingestion = new Ingestion(files, client, terminal, sameRows, repeats);
@@ -74,7 +75,14 @@ public final class IngestCommand implements Callable<Integer> {
               .forEach(load -> ingestion.refuseEmpty(file, load));
         }
       }
-      return report(ingestion.run(loads.batchesInFlight()), terminal);
+      kept.keep();
+      Ingestion.Result result = ingestion.run(loads.batchesInFlight());
+      if (result.refusals().isEmpty()) {
+        kept.forgetAll();
+      } else if (result.newRows() == 0) {
+        kept.forgetOwn();
+      }
+      return report(result, terminal);
     } catch (UncheckedIOException failure) {
       throw Objects.requireNonNull(failure.getCause());
     }

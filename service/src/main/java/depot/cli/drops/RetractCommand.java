@@ -63,7 +63,8 @@ public final class RetractCommand implements Callable<Integer> {
     try (Terminal terminal = Terminal.of(spec);
         ClusterConnection connection = cluster.connect();
         var spool = new PipeSpool()) {
-      FileLoads files = loads.scan(given, Optional.empty(), connection, spool, terminal);
+      var kept = new KeptPipes();
+      FileLoads files = loads.scan(given, Optional.empty(), connection, spool, kept, terminal);
       var client = new LoadClient(connection);
       checkEmptyFiles(files, client, terminal);
       Map<FilePart, Load> found = find(files, client);
@@ -78,6 +79,7 @@ public final class RetractCommand implements Callable<Integer> {
       long removed =
           found.isEmpty() ? 0 : retract(files, found, new RemovalClient(connection, dryRun));
       if (!dryRun && !partitions.isEmpty()) {
+        kept.forgetAll();
         new BackupJobClient(connection, terminal).storeRemovals(partitions);
       }
       if (found.isEmpty()) {
