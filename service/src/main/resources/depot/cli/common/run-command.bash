@@ -44,8 +44,39 @@ wait() {
   builtin wait "$@"
 }
 
+# Bash runs no ERR trap inside a list whose status is tested, as in ( A; B ) && x, nor for the A of
+# "A && x; B". In both, B begins a statement while $? is not 0. Bash's own layout of the text tells
+# where statements begin: after a line that ends with a semicolon.
+_depot_layout=$("$BASH" -c 'eval "f() { $1
+}" && declare -f f' bash "$_depot_command" 2>/dev/null </dev/null)
+_depot_last= _depot_loops=
+
+_depot_check() {
+  local line before= found=
+  # These ask a question, as in "[ -f x ] && cat x".
+  case $_depot_last in '[ '* | '[[ '* | '(('* | 'test '* | 'read '* | *'= read '*) return 0 ;; esac
+  if [[ $_depot_loops = *"<$2>"* ]]; then _depot_fail "$1"; fi
+  while IFS= read -r line; do
+    if [[ $line = *"$2"* ]]; then
+      while [[ $line = [\ \(]* && $line != "$2"* ]]; do line=${line:1}; done
+      [[ $before = *';' && $before != *';;' && ${line#if } = "$2"* ]] || return 0
+      found=yes
+    fi
+    before=$line
+  done <<<"$_depot_layout"
+  if [[ $found ]]; then _depot_fail "$1"; fi
+}
+
+_depot_step() {
+  if [[ $1 != 0 ]]; then _depot_check "$1" "$2"; fi
+  _depot_last=$2
+  # The head of a loop comes again after each round, with that round's status.
+  case $2 in 'for '* | 'read '* | *'= read '*) [[ $_depot_loops = *"<$2>"* ]] || _depot_loops+="<$2>" ;; esac
+  [[ $_depot_seen = "$BASH_SUBSHELL:${!:-}" ]] || _depot_note
+}
+
 set -o pipefail -o errtrace -o functrace
 trap '_depot_fail $?' ERR
-trap '[[ $_depot_seen = "$BASH_SUBSHELL:${!:-}" ]] || _depot_note "$_"' DEBUG
+trap '_depot_step $? "$BASH_COMMAND" "$_"' DEBUG
 eval "$_depot_command"
 _depot_await

@@ -28,7 +28,12 @@ class ProgramOutputTest {
         "FAIL & echo a & wait",
         "FAIL | cat & wait",
         "(echo a; FAIL & echo b &) | cat",
-        "trap true EXIT; FAIL &"
+        "trap true EXIT; FAIL &",
+        "(echo a; FAIL; echo b) && echo c",
+        "f() { FAIL | cat; (echo a); }; if f; then echo b; fi",
+        "FAIL && echo a; echo b",
+        "for code in 2 0; do sh -c \"exit $code\" && echo a; done",
+        "(echo 2; echo 0) | while read code; do sh -c \"exit $code\" && echo a; done"
       })
   void aFailureAnywhereIsRefused(String command) {
     assertThatIOException()
@@ -53,6 +58,11 @@ class ProgramOutputTest {
         "if x=$(FAIL); then echo no; else echo a; fi; echo b",
         "set -eu; echo a & wait; echo b & wait",
         "cat <(echo a) <(echo b)",
+        "(FAIL || true; echo a) && echo b",
+        "[ -f /none ] && echo no; echo a; echo b",
+        "FAIL && echo no || { echo a; echo b; }",
+        "for row in a b; do FAIL || echo $row; done",
+        "(echo a; echo b) | while read row; do echo $row; done; true",
         "exec > >(cat); echo a; echo b",
         "FAIL & wait $! || echo a; echo b",
         "echo a; (while kill -0 $$ 2>/dev/null; do sleep 0.01; done; sleep 0.2; echo b) & disown",
