@@ -158,7 +158,8 @@ public final class LoadClient {
   /// that is returned says how to cut the batches: the first to open a load chooses `batchRows`.
   ///
   /// @throws ClusterException with status 409 if the id belongs to other rows, if another load has
-  ///   these rows, if its period has drops or days of another load, or if it is [unnamed][LoadManifest#UNNAMED] and not the first
+  ///   these rows, if its period has drops or days of another load, or if it is
+  ///   [unnamed][LoadManifest#UNNAMED] and not the first
   public Load open(int partition, LoadManifest manifest) throws IOException {
     return openAt(path(partition, manifest.id()), LoadJson.write(manifest));
   }
@@ -178,8 +179,7 @@ public final class LoadClient {
   /// The same with the admin token, which cannot save the load's batches, but can retract them.
   public Load openToRetract(int partition, LoadManifest manifest) throws IOException {
     return openAt(
-        path(partition, manifest.id()).replaceFirst("/v1/", "/v1/admin/"),
-        opening(manifest, true));
+        path(partition, manifest.id()).replaceFirst("/v1/", "/v1/admin/"), opening(manifest, true));
   }
 
   /// Below format level 8 no partition refuses a repeat, and a node may not know the member.

@@ -13,7 +13,16 @@ import tools.jackson.databind.node.ObjectNode;
 /// A load as the API and a backup give it.
 public final class LoadJson {
   private static final List<String> MANIFEST_MEMBERS =
-      List.of("id", "rows", "batchRows", "sha256", "restore", "period", "late", "thousandths", "repeats");
+      List.of(
+          "id",
+          "rows",
+          "batchRows",
+          "sha256",
+          "restore",
+          "period",
+          "late",
+          "thousandths",
+          "repeats");
 
   /// A load as it was listed may be sent back as its own manifest, and clients of 0.3.0 send the
   /// last three.

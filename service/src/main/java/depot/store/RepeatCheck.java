@@ -1,7 +1,7 @@
 package depot.store;
 
-/// How an opening is kept from counting rows a second time. It applies only to a load that claims no
-/// rows yet. New ones go last: the order is the encoding.
+/// How an opening is kept from counting rows a second time. It applies only to a load that claims
+/// no rows yet. New ones go last: the order is the encoding.
 public enum RepeatCheck {
   /// Its sender has said that it repeats rows, or the cluster is below format level 8.
   NONE,

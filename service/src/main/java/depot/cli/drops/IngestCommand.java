@@ -63,7 +63,12 @@ public final class IngestCommand implements Callable<Integer> {
       var kept = new KeptPipes();
       FileLoads files =
           loads.scan(
-              given, new PartitionClient(connection).allowedArea(), connection, spool, kept, terminal);
+              given,
+              new PartitionClient(connection).allowedArea(),
+              connection,
+              spool,
+              kept,
+              terminal);
       var client = new LoadClient(connection);
       loads.requireFewRejects(files, client);
       var ingestion = new Ingestion(files, client, terminal, sameRows, repeats);

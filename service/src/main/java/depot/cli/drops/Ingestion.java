@@ -43,7 +43,8 @@ final class Ingestion {
 
   /// @param sameRows whether the user vouches for the loads that can no longer be compared
   /// @param repeats whether the user vouches that rows which look like saved ones are new
-  Ingestion(FileLoads files, LoadClient client, Terminal terminal, boolean sameRows, boolean repeats) {
+  Ingestion(
+      FileLoads files, LoadClient client, Terminal terminal, boolean sameRows, boolean repeats) {
     this.repeats = repeats;
     this.sameRows = sameRows;
     this.files = files;
@@ -89,7 +90,9 @@ final class Ingestion {
   private List<LoadCheck> check() throws IOException {
     var byPart = new ConcurrentHashMap<FilePart, LoadCheck>();
     ParallelTasks.forEach(
-        files.parts(), CALLS_AT_ONCE, part -> byPart.put(part, LoadCheck.of(part, files, repeats, client)));
+        files.parts(),
+        CALLS_AT_ONCE,
+        part -> byPart.put(part, LoadCheck.of(part, files, repeats, client)));
     List<LoadCheck> checks =
         files.parts().stream().map(part -> Objects.requireNonNull(byPart.get(part))).toList();
     for (LoadCheck check : checks) {
@@ -166,7 +169,9 @@ final class Ingestion {
           }
           try {
             opened.put(
-                part, client.open(part.partition(), manifest, files.shareOf(part).thousandths(), repeats));
+                part,
+                client.open(
+                    part.partition(), manifest, files.shareOf(part).thousandths(), repeats));
           } catch (ClusterException problem) {
             if (problem.status() != 409 && problem.status() != 410) {
               throw problem;

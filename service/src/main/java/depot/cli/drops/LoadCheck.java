@@ -23,7 +23,8 @@ record LoadCheck(
     Optional<String> objection,
     List<Load> otherOpen) {
 
-  static LoadCheck of(FilePart part, FileLoads files, boolean repeats, LoadClient client) throws IOException {
+  static LoadCheck of(FilePart part, FileLoads files, boolean repeats, LoadClient client)
+      throws IOException {
     LoadManifest manifest = files.manifestOf(part);
     Optional<Load> sameId = client.find(part.partition(), manifest);
     if (sameId.isPresent()) {
@@ -54,11 +55,7 @@ record LoadCheck(
               .findFirst();
     }
     return new LoadCheck(
-        part,
-        manifest,
-        sameId,
-        objection,
-        others.stream().filter(Load::isOpen).toList());
+        part, manifest, sameId, objection, others.stream().filter(Load::isOpen).toList());
   }
 
   /// Why the file must not be sent, and what to do about it.

@@ -134,7 +134,9 @@ final class LoadOptions {
     DropFiles files = spool.withoutPipes(new DropFiles(sources, given.columns(), true));
     kept.adoptEarlier(
         files.byPartition().values(),
-        Stream.of(connection.identity(), loadId, onlyPartition, command).map(String::valueOf).toList(),
+        Stream.of(connection.identity(), loadId, onlyPartition, command)
+            .map(String::valueOf)
+            .toList(),
         terminal::note);
     var strays = new ConcurrentHashMap<DropFile, BadInputException>();
     var client = new LoadClient(connection);

@@ -43,7 +43,9 @@ final class MovedRows {
           added.part().file(),
           "%s was sent under this id before. It now has rows for partition %s, where it had none, and none for %s. Rows that have moved would count twice: first retract the file as it was. If that load is another file's, give --repeats"
               .formatted(
-                  added.part().file(), added.part().partition(), LoadCheck.describe(left.getFirst())));
+                  added.part().file(),
+                  added.part().partition(),
+                  LoadCheck.describe(left.getFirst())));
     }
     return refusals;
   }

@@ -233,8 +233,8 @@ public final class PartitionLeaders {
     return openLoad(partition, manifest, true, expected, timeout);
   }
 
-  /// @param mayRepeat whether it is opened although another load has its rows, or there are drops on
-  ///   its days
+  /// @param mayRepeat whether it is opened although another load has its rows, or there are drops
+  ///   on its days
   public PartitionReply openLoad(
       int partition,
       LoadManifest manifest,

@@ -15,7 +15,8 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 
-/// A step of a walk down the shards of a partition that has split. Only [RefuseBefore] makes a version.
+/// A step of a walk down the shards of a partition that has split. Only [RefuseBefore] makes a
+/// version.
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
 sealed interface WalkCommand extends PartitionCommand {
   @Override
