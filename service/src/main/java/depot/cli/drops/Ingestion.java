@@ -15,8 +15,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 
 /// One run of `depot ingest`. It reads every file to make its manifests, checks them against the
 /// cluster, opens all the loads, and then reads again the files that have rows to send. So a bad
@@ -31,6 +33,9 @@ final class Ingestion {
   /// @param refusals one for each file that was at fault
   record Result(int files, long rows, long newRows, List<String> refusals) {}
 
+  /// A region with a few regular customers may have the same rows night after night.
+  private static final int MAX_ROWS_ALIKE_BY_CHANCE = 10;
+
   private final FileLoads files;
   private final LoadClient client;
   private final Terminal terminal;
@@ -40,6 +45,9 @@ final class Ingestion {
 
   /// Files with a load that was saved, and cannot be compared. Their other loads are still sent.
   private final Map<DropFile, String> forgotten = new ConcurrentHashMap<>();
+
+  /// Loads that have the very rows of another, in a file that is new.
+  private final Set<FilePart> alikeByChance = ConcurrentHashMap.newKeySet();
 
   /// @param sameRows whether the user vouches for the loads that can no longer be compared
   /// @param repeats whether the user vouches that rows which look like saved ones are new
@@ -90,13 +98,17 @@ final class Ingestion {
   private List<LoadCheck> check() throws IOException {
     var byPart = new ConcurrentHashMap<FilePart, LoadCheck>();
     ParallelTasks.forEach(
-        files.parts(),
-        CALLS_AT_ONCE,
-        part -> byPart.put(part, LoadCheck.of(part, files, repeats, client)));
+        files.parts(), CALLS_AT_ONCE, part -> byPart.put(part, LoadCheck.of(part, files, client)));
     List<LoadCheck> checks =
         files.parts().stream().map(part -> Objects.requireNonNull(byPart.get(part))).toList();
     for (LoadCheck check : checks) {
       check.refusal().ifPresent(reason -> refusals.putIfAbsent(check.part().file(), reason));
+    }
+    if (!repeats) {
+      checks.stream()
+          .collect(Collectors.groupingBy(check -> check.part().file()))
+          .values()
+          .forEach(this::refuseSavedRows);
     }
     // This is another command, or the same after a restore or a loss. Only the user knows which.
     List<Integer> lacking =
@@ -116,6 +128,27 @@ final class Ingestion {
     }
     warn(checks.stream().filter(check -> !isRefused(check.part().file())).toList());
     return checks;
+  }
+
+  /// A few undated rows may repeat in one partition, if at least half of their file is new.
+  private void refuseSavedRows(List<LoadCheck> ofFile) {
+    List<LoadCheck> alike = ofFile.stream().filter(check -> check.repeat().isPresent()).toList();
+    boolean isNew = 2 * rowsOf(alike) <= rowsOf(ofFile);
+    for (LoadCheck check : alike) {
+      FilePart part = check.part();
+      if (isNew
+          && check.manifest().rows() <= MAX_ROWS_ALIKE_BY_CHANCE
+          && check.manifest().period().isEmpty()
+          && files.shareOf(part).days().isEmpty()) {
+        alikeByChance.add(part);
+      } else {
+        refusals.putIfAbsent(part.file(), part.file() + ": " + check.repeat().orElseThrow());
+      }
+    }
+  }
+
+  private static long rowsOf(List<LoadCheck> checks) {
+    return checks.stream().mapToLong(check -> check.manifest().rows()).sum();
   }
 
   private void refuseRepeat(FilePart part, Load load) {
@@ -171,7 +204,10 @@ final class Ingestion {
             opened.put(
                 part,
                 client.open(
-                    part.partition(), manifest, files.shareOf(part).thousandths(), repeats));
+                    part.partition(),
+                    manifest,
+                    files.shareOf(part).thousandths(),
+                    repeats || alikeByChance.contains(part)));
           } catch (ClusterException problem) {
             if (problem.status() != 409 && problem.status() != 410) {
               throw problem;

@@ -15,20 +15,21 @@ import java.util.OptionalInt;
 ///
 /// @param sameId the partition's load with this id
 /// @param objection why the load may not be opened, if it is new
+/// @param repeat the same, if another load has these very rows
 /// @param otherOpen the partition's open loads, if this one is new
 record LoadCheck(
     FilePart part,
     LoadManifest manifest,
     Optional<Load> sameId,
     Optional<String> objection,
+    Optional<String> repeat,
     List<Load> otherOpen) {
 
-  static LoadCheck of(FilePart part, FileLoads files, boolean repeats, LoadClient client)
-      throws IOException {
+  static LoadCheck of(FilePart part, FileLoads files, LoadClient client) throws IOException {
     LoadManifest manifest = files.manifestOf(part);
     Optional<Load> sameId = client.find(part.partition(), manifest);
     if (sameId.isPresent()) {
-      return new LoadCheck(part, manifest, sameId, Optional.empty(), List.of());
+      return new LoadCheck(part, manifest, sameId, Optional.empty(), Optional.empty(), List.of());
     }
     OptionalInt partition = OptionalInt.of(part.partition());
     boolean unnamed = manifest.id().equals(LoadManifest.UNNAMED);
@@ -48,14 +49,15 @@ record LoadCheck(
     if (objection.isEmpty()) {
       objection = client.objectionToExpired(part.partition(), files.shareOf(part).days());
     }
-    if (objection.isEmpty() && !repeats) {
-      objection =
-          client.withHash(part.partition(), manifest.sha256()).stream()
-              .flatMap(load -> load.repeatBy(manifest).stream())
-              .findFirst();
-    }
     return new LoadCheck(
-        part, manifest, sameId, objection, others.stream().filter(Load::isOpen).toList());
+        part,
+        manifest,
+        sameId,
+        objection,
+        client.withHash(part.partition(), manifest.sha256()).stream()
+            .flatMap(load -> load.repeatBy(manifest).stream())
+            .findFirst(),
+        others.stream().filter(Load::isOpen).toList());
   }
 
   /// Why the file must not be sent, and what to do about it.
