@@ -12,6 +12,8 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -64,7 +66,11 @@ final class KeptPipes {
   /// Call it before any load is opened.
   void keep() throws IOException {
     for (Map.Entry<Path, Path> copy : own.entrySet()) {
-      Files.createLink(copy.getKey(), copy.getValue());
+      try {
+        Files.createLink(copy.getKey(), copy.getValue());
+      } catch (FileSystemException | UnsupportedOperationException _) {
+        // Where there are no hard links, the rows can be saved all the same.
+      }
     }
   }
 
@@ -95,6 +101,8 @@ final class KeptPipes {
           found.add(kept);
         }
       }
+    } catch (AccessDeniedException _) {
+      // Some temporary directories can be written and not listed.
     }
     return found;
   }
