@@ -4,7 +4,7 @@ import shutil
 
 import numpy as np
 
-from cases import open_bug
+from cases import mended, open_bug
 from cluster import WORK, Node, batch, depot, kill, places, spawn, square
 from sharding import answer, exit_code, lone_node, split, write_csv
 from two_faulty_disks import describe_plan
@@ -12,23 +12,25 @@ from two_faulty_disks import describe_plan
 KEPT_ROWS = [[40.1, -100.1], [40.2, -100.2]]
 
 
-@open_bug("LD13", "part of the load is saved; the same command exits with 1, and retract with 1")
+@mended("LD13", "the same command exits with 0, and all of the load is saved; retract exits with 0, and none is")
 def interrupted_command_whose_order_changes() -> str:
     node, rows = lone_node(), 1_500_000
     file = write_csv("table.csv", places(rows).round(6).tolist())
-    options = "--command", f"head -n 1 {file}; tail -n +2 {file} | shuf", "--partition", 0, "--load", "monday"
+    options = "--command", f"head -n 1 {file}; tail -n +2 {file} | shuf", "--partition", 0, "--load"
 
-    def saved() -> int:
-        return sum(load["savedRows"] for load in answer(node, "GET", "/v1/loads?id=monday")[1]["loads"])
-    first = spawn("ingest", *options, "--url", node.url)
-    while first.poll() is None and not saved():
-        pass  # The whole load may take less than a pause.
-    first.terminate()
-    first.wait()
-    assert 0 < saved() < rows
-    again, undone = exit_code(node, "ingest", *options), exit_code(node, "retract", *options)
-    part = {0: "none", rows: "all"}.get(saved(), "part")
-    return f"{part} of the load is saved; the same command exits with {again}, and retract with {undone}"
+    def saved(name: str) -> int:
+        return sum(load["savedRows"] for load in answer(node, "GET", f"/v1/loads?id={name}")[1]["loads"])
+
+    def after_an_interruption(command: str, load: str) -> tuple[int, str]:
+        first = spawn("ingest", *options, load, "--url", node.url)
+        while first.poll() is None and not saved(load):
+            pass  # The whole load may take less than a pause.
+        first.terminate()
+        first.wait()
+        assert 0 < saved(load) < rows
+        return exit_code(node, command, *options, load), {0: "none", rows: "all"}.get(saved(load), "part")
+    again, undone = after_an_interruption("ingest", "monday"), after_an_interruption("retract", "tuesday")
+    return "the same command exits with {}, and {} of the load is saved; retract exits with {}, and {} is".format(*again, *undone)
 
 
 @open_bug("LD11b", "the retracted batch gets 409, and 200 after a restore")

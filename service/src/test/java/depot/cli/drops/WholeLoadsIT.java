@@ -59,7 +59,7 @@ class WholeLoadsIT {
             "{\"type\":\"Polygon\",\"coordinates\":[[[0,0],[90,0],[90,80],[0,80],[0,0]]]}");
     cluster =
         TestCluster.up(
-            directory.resolve("cluster"), 1, 8, "--single-copy", "--", "--allowed-area=" + north);
+            directory.resolve("cluster"), 1, 12, "--single-copy", "--", "--allowed-area=" + north);
     connection = cluster.connect();
     loads = new LoadClient(connection);
   }
@@ -102,6 +102,21 @@ class WholeLoadsIT {
 
     assertThat(refused.exits(1).err()).contains("was not opened");
     assertThat(loads.listOpen(OptionalInt.of(first))).map(Load::id).containsExactly("night");
+  }
+
+  /// CN10.
+  @Test
+  void aRowThatHasMovedToAPartitionOfItsOwnIsRefusedUnderItsFilesId() throws IOException {
+    int third = NEXT_PARTITION.getAndIncrement();
+    String rows = "1,2,1,%s\n3,4,1,%s\n";
+    run("ingest", rows.formatted(first, second), "--load=moved").exits(0);
+
+    assertThat(run("ingest", rows.formatted(first, third), "--load=moved").exits(1).err())
+        .contains("rows for partition " + third, "load 'moved' of partition " + second);
+
+    assertThat(held(third)).isZero();
+    run("ingest", rows.formatted(first, third), "--load=moved", "--repeats").exits(0);
+    assertThat(List.of(held(first), held(second), held(third))).containsOnly(1L);
   }
 
   /// CN6.
