@@ -129,6 +129,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Reading Parquet, gzip and dirty files](decisions/reading-other-formats.md) | One reader interface, and our own checks for damage that libraries miss |
 | [Recording whole clusters with shards](decisions/recording-with-shards.md) | The recorder is kept in the repository, and infers the versions that no reply names |
 | [Declared reference systems are converted by Proj4J, where it is right](decisions/reference-systems.md) | A list of the EPSG codes on which Proj4J agrees with PROJ; all others are refused by name |
+| [A partition refuses a repeat, and a sender can overrule it](decisions/refusing-repeats.md) | The log compares hashes, a read finds drops on a load's days, and `--repeats` is the one way past both |
 | [Rehearsing the run on a thousand machines](decisions/rehearsing-the-full-run.md) | One script of steps, a record that survives its sender, and what small fleets settled first |
 | [Taking drops back](decisions/removals.md) | Record a removal at once, rewrite before any read, and let one test of ancestry guard every cache |
 | [What is repaired when](decisions/repair-policy.md) | A silent zone waits ten minutes; the catalog and a last copy do not wait |
@@ -267,6 +268,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A catalog that never had five members kept two of four in one zone](bugs/catalog-of-four-in-zones.md) | KL3, the cost of its fix |
 | [A catalog that had shrunk committed on two disks](bugs/catalog-of-four.md) | KL3 |
 | [The catalog stayed on one-core machines](bugs/catalog-on-a-small-machine.md) |  |
+| [A new row was taken for the last one that a sender of 0.4 had saved](bugs/chain-matched-across-a-gap.md) | The rest of CN2 |
 | [After a lost reply, a client made its change twice](bugs/change-made-twice.md) | UL2 |
 | [The checker blamed true plans for an unanswered batch](bugs/checker-blamed-true-plans.md) | K70 |
 | [A checkpoint kept versions that were given up](bugs/checkpoint-kept-dropped-versions.md) | SR2 |
@@ -297,6 +299,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Replicas that were cut off counted as ready and healthy](bugs/cut-off-replicas.md) | TR5, KL11 in part |
 | [A damaged AOT cache ran unchecked (OP8)](bugs/damaged-aot-cache.md) | OP8 |
 | [Part of a month, or small retractions, ended data nodes](bugs/data-nodes-out-of-heap.md) | K42, LE6, LE11 |
+| [An export could overlap dated rows that had come with no period](bugs/dated-rows-with-no-period.md) | LD10; LD10b is open |
 | [`assign` and `compare` overlooked dates that followed undated rows](bugs/dates-after-undated-rows.md) | WL12 |
 | [Row numbers were taken for dates, and some dates for codes](bugs/dates-and-codes-confused.md) | WH4, WH5, WJ6 |
 | [One wrong clock decided dates](bugs/dates-by-one-clock.md) | TB2, TB2b, TB5, TB6, TB7, TG7 |
@@ -354,6 +357,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A failed backup's drops were read as if they were all](bugs/failed-backup.md) |  |
 | [A failed handover that stopped all writes (RB5)](bugs/failed-handover.md) | RB5 |
 | [Acknowledgments after a failed truncation (RA5, RB4)](bugs/failed-truncation.md) | RA5, RB4 |
+| [`--command` did not see a failure inside a list that it tests](bugs/failure-inside-a-tested-list.md) | Left over from CN4 |
 | [The status reported faults that were none, and took nine seconds](bugs/false-and-slow-status.md) | ZR5, RW7 |
 | [`verify` passed false shares of tied weight, and a false base of a capacity](bugs/false-shares-of-tied-weight.md) | K23, in part; UH1, UH4, VH4 |
 | [The map showed and did false things](bugs/false-things-on-the-map.md) | Nine faults, found by using the page as a new user would |
@@ -420,6 +424,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Parts of a request were ignored](bugs/ignored-parts-of-requests.md) | CL12, CL15, LE9, LE10, TL10 |
 | [A restore exited with 0 in a cluster that held another backup](bugs/inherited-restore.md) | TB4 |
 | [Ctrl-C during a build broke `./depot` for good (OP5)](bugs/interrupted-build.md) | OP5 |
+| [An interrupted `--command` could be neither finished nor retracted](bugs/interrupted-command-in-another-order.md) | LD13 |
 | [An interrupted demo left its nodes running (OP12)](bugs/interrupted-demo.md) | OP12 |
 | [A call of the library could not be stopped](bugs/interrupting-the-library.md) | KL26 |
 | [`LoadClient.ingest` saved part of a bad load, and counted new rows twice](bugs/java-ingest-saved-part.md) | CN6, CN9 |
@@ -609,6 +614,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A late copy of a question that had got 400 was published](bugs/refusal-before-the-key.md) | UL14 |
 | [A refused `ingest` closed another command's unfinished loads](bugs/refusal-closed-anothers-load.md) | CN5 |
 | [A refusal kept an erased drop in the catalog (ST4)](bugs/refusal-names-drop.md) | ST4 |
+| [A batch was refused as expired, and its copy saved](bugs/refused-batch-saved-by-a-copy.md) | RC3 |
 | [A refused `admin lost` was carried out later](bugs/refused-command-carried-out.md) | UL7, UF3 |
 | [A question was answered `refused`, and had a plan](bugs/refused-in-doubt.md) | RE3, KL15 |
 | [A request that is refused twice is forgotten (IC1)](bugs/refused-twice.md) | IC1 |
@@ -665,11 +671,13 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [One flipped bit in the store's index cost every backup](bugs/rotten-index.md) | UB5, UG3 |
 | [One flipped bit spoiled every later backup](bugs/rotten-shared-file.md) | K10 |
 | [Rows that were rounded to ten decimals counted twice](bugs/rounded-rows-counted-twice.md) | TG3 |
+| [A corrected file counted a row twice under its own id](bugs/row-moved-to-another-partition.md) | CN10 |
 | [`assign` and `compare` read rows by other rules than the plan](bugs/rows-read-by-other-rules.md) | AN3, AN4, AN9, FI4, FI5, RV3, TH3 |
 | [`assign` and `compare` guessed whether rows had dates or weights](bugs/rows-were-guessed-at.md) | VH2, WH4, WJ6, VL3b, K23 |
 | [A rule that changed nothing gave a worse plan](bugs/rule-that-changes-nothing.md) | K58, K59 |
 | [Quick requests pushed out the note of one that was still running (KL19)](bugs/running-request-forgotten.md) | KL19 |
 | [A new batch with the rows of a lost one ended the alarm](bugs/same-rows-hide-a-loss.md) | WC1, WF5 |
+| [The same rows counted twice under a second id](bugs/same-rows-under-a-second-id.md) | LD9 |
 | [The same rows counted twice under another hash](bugs/same-rows-under-another-hash.md) | FI1, CL13, K16 |
 | [An opening's sample missed the rows that had changed](bugs/sample-missed-the-changed-rows.md) | WL6, WH7, WJ2, WJ5 |
 | [A saved batch with weights or dates lost its answer](bugs/saved-batch-outside-a-later-area.md) | CL8 |
