@@ -189,8 +189,11 @@ final class LoadTable {
   }
 
   private void requireNoRepeat(LoadManifest manifest, RepeatCheck check) {
-    for (Load other : all.withHash(manifest.sha256())) {
-      other.repeatBy(manifest).ifPresent(LoadTable::refuse);
+    // All the hashes that purges have forgotten are alike.
+    if (!manifest.lacksHashes()) {
+      for (Load other : all.withHash(manifest.sha256())) {
+        other.repeatBy(manifest).ifPresent(LoadTable::refuse);
+      }
     }
     if (check == RepeatCheck.DAYS_HAVE_DROPS && manifest.period().isPresent()) {
       refuse(
