@@ -1,7 +1,6 @@
 package depot.server.api;
 
 import static depot.client.RemovalClient.MAX_UNCONFIRMED_DROPS;
-import static depot.client.RemovalClient.MAX_UNCONFIRMED_PERCENT;
 import static depot.client.RemovalClient.unconfirmedLimit;
 
 import depot.cluster.catalog.FormatLevels;
@@ -95,7 +94,10 @@ record GuardedRemoval(
     if (!dryRun) {
       return body;
     }
-    if (outcome.replayed()) {
+    if (outcome.replayed() && !isConfirmed(outcome) && atMost.isEmpty()) {
+      // An expiry that has met its limit. `removed` is what a caller gives as its count.
+      body.put("removed", dropsToConfirm(outcome)).put("removedBefore", 0);
+    } else if (outcome.replayed()) {
       body.put("removedBefore", outcome.removedBefore());
     }
     if (!isConfirmed(outcome) && needsExpect(outcome, removal)) {
@@ -159,35 +161,27 @@ record GuardedRemoval(
         : unconfirmedLimit(dropsHeld() + count.removedBefore());
   }
 
-  /// Counts every partition, unless this one's drops are negligible: at most half of its share of
-  /// either limit. If that is so of all, their total is not large. An expiry also closes its months
-  /// for good, so a negligible one is judged by the partitions that answer at once.
-  private Total total(PartitionReply count, Removal removal) throws InterruptedException {
+  /// Counts every partition, however few drops this one has: they may be a part of a mistake.
+  private Total total(PartitionReply count, Removal removal) {
     int partitions = leaders.partitions();
-    long own = dropsToConfirm(count);
-    if (!judgesTotal || partitions == 1 || own == 0) {
+    if (!judgesTotal || partitions == 1 || dropsToConfirm(count) == 0) {
       return Total.SMALL;
     }
-    boolean negligible =
-        2 * own * partitions <= MAX_UNCONFIRMED_DROPS
-            || 2 * 100 * own <= MAX_UNCONFIRMED_PERCENT * dropsHeld();
-    if (negligible && type == Type.ERASURE) {
-      return Total.SMALL;
-    }
-    Duration timeout = negligible ? Timing.CLIENT_READ : Timing.CLIENT_COMMIT;
     List<PartitionReply> counts =
-        inEach(partitions, it -> it == partition ? count : removal.submit(it, true, 0, timeout));
+        inEach(
+            partitions,
+            it -> it == partition ? count : removal.submit(it, true, 0, Timing.CLIENT_COMMIT));
     long drops = sum(counts);
     long before = counts.stream().mapToLong(PartitionReply::removedBefore).sum();
-    if (drops + before <= MAX_UNCONFIRMED_DROPS) {
-      return new Total(drops + before, false, negligible || haveAnswered(counts));
+    if (drops + before <= MAX_UNCONFIRMED_DROPS || !haveAnswered(counts)) {
+      return new Total(drops + before, false, haveAnswered(counts));
     }
-    List<PartitionReply> held = inEach(partitions, it -> leaders.countDrops(it, timeout));
-    boolean complete = haveAnswered(counts) && haveAnswered(held);
+    List<PartitionReply> held =
+        inEach(partitions, it -> leaders.countDrops(it, Timing.CLIENT_COMMIT));
     return new Total(
         drops + before,
-        complete && drops + before > unconfirmedLimit(sum(held) + before),
-        complete || negligible);
+        haveAnswered(held) && drops + before > unconfirmedLimit(sum(held) + before),
+        haveAnswered(held));
   }
 
   /// A partition that rejects the request, or knows its id otherwise, will lose nothing.
