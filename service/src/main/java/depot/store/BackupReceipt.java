@@ -26,12 +26,18 @@ public record BackupReceipt(BatchKey batch, int drops) {
     return Expiry.monthOf(Digest.read(ByteBuffer.wrap(encoded)));
   }
 
-  /// False for the receipts that each shard of a partition makes for itself, under the same ids.
+  public boolean isTombstone() {
+    return drops == Tombstone.NOMINAL_DROPS;
+  }
+
+  /// False for the receipts that each shard of a partition makes for itself, under the same ids,
+  /// and for a [Tombstone].
   public boolean mayBeOfBatch() {
     Digest id = batch.id();
     return Expiry.monthOf(id) == Days.NONE
         && id.high() != Remover.EXEMPTION_ID_PREFIX
-        && !id.equals(ErasureHistory.MARK);
+        && !id.equals(ErasureHistory.MARK)
+        && !isTombstone();
   }
 
   public static byte[] encode(List<BackupReceipt> page) {
