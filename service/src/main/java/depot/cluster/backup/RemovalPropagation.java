@@ -6,6 +6,7 @@ import depot.shard.ShardTree;
 import depot.store.BatchKey;
 import depot.store.Digest;
 import depot.store.ImageManifest;
+import depot.store.RereadSpans;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
@@ -85,13 +86,14 @@ final class RemovalPropagation {
   }
 
   /// An erasure's receipt says whether it went on to the children. So receipts are appended only
-  /// under the same seals, and only once the erasure has reached every shard.
+  /// under the same seals, and only once the erasure has reached every shard. The same goes for an
+  /// expiry, whose limit they lack.
   private Outcome outcomeInSameHistory(StoredPartition stored, OnEmptyRemovals onEmpty)
       throws IOException {
     boolean appends =
         onEmpty == OnEmptyRemovals.APPEND
             && stored.tree().equals(image.tree())
-            && !root.hasUnfinishedErasure();
+            && !root.hasUnfinishedRemoval();
     SortedMap<Integer, StoredPartition> shards = stored.shards();
     boolean stays = true;
     for (Map.Entry<Integer, ShardRemovals> shard : present.entrySet()) {
@@ -164,11 +166,31 @@ final class RemovalPropagation {
           other.getValue().history().strikeOffChangesAfter(0, lacking);
         }
       }
-      if (!lacking.isEmpty()) {
+      if (!lacking.isEmpty() && !hasInOtherPortions(number, old, lacking.keySet())) {
         return false;
       }
     }
     return true;
+  }
+
+  /// Whether some batches of a stored shard are a stream's, and have been read again.
+  private boolean hasInOtherPortions(int number, StoredHistory old, Set<Digest> ids)
+      throws IOException {
+    var spans = new RereadSpans();
+    old.forEachChangeAfter(
+        0,
+        change -> {
+          if (ids.contains(change.key().id())) {
+            spans.addLacking(change);
+          }
+        });
+    for (Map.Entry<Integer, ShardRemovals> other : present.entrySet()) {
+      if (other.getKey() == number
+          || isAbove(Math.min(number, other.getKey()), Math.max(number, other.getKey()))) {
+        other.getValue().history().forEachChangeAfter(0, spans::addPresent);
+      }
+    }
+    return spans.haveEveryRow();
   }
 
   private static boolean isAbove(int ancestor, int shard) {
