@@ -279,9 +279,11 @@ class Cluster:
         """
         if id in ("", ".", ".."):
             raise ValueError(f"an erasure's id cannot be {id!r}")
-        path = "erasures/" + quote(id or _removals.new_erasure_id(self._connection), safe="")
         area = _polygons.to_geojson(within, lambda: self.space)
-        answers = _removals.Removal(self._connection, path, area).run(expect, dry_run)
+        if id is None:
+            answers = _removals.erase_anew(self._connection, area, expect, dry_run)
+        else:
+            answers = _removals.Removal(self._connection, "erasures/" + quote(id, safe=""), area).run(expect, dry_run)
         if not dry_run:
             _removals.store_in_backups(self._connection)
             if id is not None:
