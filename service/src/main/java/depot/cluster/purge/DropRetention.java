@@ -13,6 +13,7 @@ import java.time.LocalDate;
 import java.time.YearMonth;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +27,7 @@ public final class DropRetention {
   private static final Logger log = LoggerFactory.getLogger(DropRetention.class);
 
   /// A few mistyped years could agree with a wrong clock.
-  private static final double MIN_KEPT_SHARE = 0.01;
+  private static final long MAX_EXPIRED_PER_KEPT = 99;
 
   /// Each look pins every partition, so within a month they grow rarer, down to one in so many
   /// calls.
@@ -34,7 +35,8 @@ public final class DropRetention {
 
   /// See [PartitionLeaders#expire].
   public interface Expirer {
-    PartitionReply expire(int partition, YearMonth before, boolean dryRun, Duration timeout)
+    PartitionReply expire(
+        int partition, YearMonth before, boolean dryRun, long limit, Duration timeout)
         throws InterruptedException;
   }
 
@@ -79,14 +81,42 @@ public final class DropRetention {
     if (before == Days.NONE) {
       return;
     }
+    long kept = sum(held.subMap(before, current + 1));
+    expire(cut.coverage().partitions(), Days.yearMonth(before), kept);
+  }
+
+  /// Old drops may have arrived since the cut. So each partition counts its own, and its log lets
+  /// it take those, and its share of what the total may still grow by.
+  ///
+  /// @param kept the drops of the later months
+  private void expire(Iterable<Integer> all, YearMonth before, long kept)
+      throws InterruptedException {
+    var counts = new TreeMap<Integer, PartitionReply>();
+    for (int partition : all) {
+      PartitionReply count = partitions.expire(partition, before, true, 0, Timing.CLIENT_COMMIT);
+      if (count.kind() != PartitionReply.Kind.DONE) {
+        log.debug("No drop expires until all can be counted: {}", count.text());
+        callsInMonth--;
+        return;
+      }
+      counts.put(partition, count);
+    }
+    long due = counts.values().stream().mapToLong(PartitionReply::drops).sum();
+    long room = kept * MAX_EXPIRED_PER_KEPT - due;
+    if (room < 0) {
+      warnOfTooMany(before);
+      return;
+    }
     int confirmed = 0;
-    for (int partition : cut.coverage().partitions()) {
+    for (Map.Entry<Integer, PartitionReply> count : counts.entrySet()) {
+      long limit =
+          count.getValue().removedBefore() + count.getValue().drops() + room / counts.size();
       PartitionReply reply =
-          partitions.expire(partition, Days.yearMonth(before), false, Timing.CLIENT_COMMIT);
+          partitions.expire(count.getKey(), before, false, limit, Timing.CLIENT_COMMIT);
       confirmed += reply.kind() == PartitionReply.Kind.DONE ? 1 : 0;
     }
     if (topology.confirmPartitions() && confirmed == topology.map().plannedPartitions()) {
-      log.info("The drops before {} have expired", Days.yearMonth(before));
+      log.info("The drops before {} have expired", before);
     }
   }
 
@@ -97,13 +127,17 @@ public final class DropRetention {
       return Days.NONE;
     }
     int first = past.lastKey() - months;
-    if (sum(past.tailMap(first)) < MIN_KEPT_SHARE * sum(past)) {
-      log.warn(
-          "The drops before {} are over 99% of all, and so are kept. If the clocks and the dates are right, use 'depot expire'",
-          Days.yearMonth(first));
+    if (sum(past.headMap(first)) > MAX_EXPIRED_PER_KEPT * sum(past.tailMap(first))) {
+      warnOfTooMany(Days.yearMonth(first));
       return Days.NONE;
     }
     return first;
+  }
+
+  private static void warnOfTooMany(YearMonth before) {
+    log.warn(
+        "The drops before {} are over 99% of all, and so are kept. If the clocks and the dates are right, use 'depot expire'",
+        before);
   }
 
   private static long sum(Map<Integer, Long> dropsByMonth) {
