@@ -81,6 +81,7 @@ import java.util.stream.Stream;
 /// shares  = 'l' step:1 version:8 loads
 /// walked  = 'f' month:4 erasure:16?
 /// limited = 'm' drops:8 'N' (erase | expire)                  also after 'Q' and 's'
+/// fenced  = 'v' version:8 (limited | 'N' erase)               also after 's'
 /// resumed = 'q' revision:8 ('N' retract | shares)             also after 's'
 /// ```
 ///
@@ -136,6 +137,9 @@ final class CommandFormat {
       case 'Q' ->
           new AtRevision(new ExpectedRevision(bytes.getLong()), readWrapped(shard, "XYNm", bytes));
       case 'm' -> new ConditionalCommand.AtMost(bytes.getLong(), readWrapped(shard, "N", bytes));
+      case 'v' ->
+          new ConditionalCommand.UnlessErasedAfter(
+              bytes.getLong(), readWrapped(shard, "XYNm", bytes));
       case 'q' ->
           new ConditionalCommand.ResumeAt(
               new ExpectedRevision(bytes.getLong()), readWrapped(shard, "Nl", bytes));
@@ -144,7 +148,7 @@ final class CommandFormat {
       case 'X' -> new Strict(readWrapped(shard, "OCRTEU", bytes));
       case 'Y' -> new Recorded(readWrapped(shard, "TEAMU", bytes));
       case 'N' -> new Ordered(readWrapped(shard, "TEAM", bytes));
-      case 's' -> new Salted(Salt.read(bytes), readWrapped(shard, "STEARXYNrmq", bytes));
+      case 's' -> new Salted(Salt.read(bytes), readWrapped(shard, "STEARXYNrmqv", bytes));
       case 'r' ->
           new Routed(
               Routed.readLookup(shard, bytes),

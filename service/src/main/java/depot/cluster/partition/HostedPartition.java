@@ -75,7 +75,7 @@ record HostedPartition(
     }
     if (command instanceof LoadCommand.AtRevision change
         && command.unwrapped() instanceof RemovalCommand.Erase) {
-      return erasures.submit(change, this, timeout);
+      return erasures.submit(change, this, formatLevel.getAsInt(), timeout);
     }
     try {
       machine.validate(encoded);

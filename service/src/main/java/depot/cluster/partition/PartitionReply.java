@@ -106,9 +106,13 @@ public record PartitionReply(
     return new PartitionReply(Kind.CONFLICT, revision, 0, 0, STALE);
   }
 
+  boolean isStale() {
+    return kind == Kind.CONFLICT && text.equals(STALE);
+  }
+
   /// @throws ExpectedRevision.StaleException if it is [#stale]
   PartitionReply unlessStale() {
-    if (kind == Kind.CONFLICT && text.equals(STALE)) {
+    if (isStale()) {
       throw new ExpectedRevision.StaleException(version);
     }
     return this;
