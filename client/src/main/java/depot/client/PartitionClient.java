@@ -356,6 +356,7 @@ public final class PartitionClient {
     reply.headers().firstValue(UNCHECKED_HEADER).ifPresent(_ -> onUnchecked.run());
     JsonNode cut = ClusterConnection.json(reply, "shards");
     cut.optional("unfinishedErasure").map(JsonNode::asString).ifPresent(onUnfinishedErasure);
+    cut.path("partialErasures").valueStream().map(JsonNode::asString).forEach(onUnfinishedErasure);
     return cut.path("shards")
         .valueStream()
         .map(it ->

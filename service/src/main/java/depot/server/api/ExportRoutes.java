@@ -6,6 +6,7 @@ import depot.cluster.archive.PlannedCuts;
 import depot.cluster.archive.RecordCheck;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.DropExporter;
+import depot.cluster.partition.PartialErasures;
 import depot.cluster.partition.PartitionLeaders;
 import depot.cluster.partition.PartitionReply;
 import depot.cluster.partition.PartitionWalks.Overlap;
@@ -22,6 +23,7 @@ import depot.server.http.ProblemException;
 import depot.server.http.Router;
 import depot.store.Digest;
 import depot.store.LoadQuery;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
@@ -306,7 +308,8 @@ public final class ExportRoutes {
 
   /// A backup in files must have an erasure in all its shards or in none: a restored receipt in
   /// shard 0 passes no repeat on to the children. A rescue may find one that cannot be finished.
-  /// The reply then names that receipt, for the backup to leave out.
+  /// The reply then names that receipt, and those of any [PartialErasures], for the backup to leave
+  /// out.
   private HttpReply shardCut(HttpCall call) throws InterruptedException {
     call.requireOnlyParameters();
     int partition = partitions.partition(call);
@@ -337,13 +340,17 @@ public final class ExportRoutes {
               .filter(_ -> !whole)
               .flatMap(DropExporter.ErasureState::unfinished)
               .ifPresent(id -> body.put("unfinishedErasure", id.toString()));
+          if (!whole) {
+            var partial = new PartialErasures(leaders, exporter).in(cut);
+            body.put("partialErasures", partial.stream().map(Digest::toString).toList());
+          }
           HttpReply reply = HttpReply.json(200, body);
           return unchecked.get()
               ? reply.withHeader(PartitionClient.UNCHECKED_HEADER, "true")
               : reply;
         }
       }
-    } catch (ArchiveUnavailableException e) {
+    } catch (IOException e) {
       throw new ProblemException(503, String.valueOf(e.getMessage()));
     }
     throw new ProblemException(

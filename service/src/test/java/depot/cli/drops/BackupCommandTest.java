@@ -28,6 +28,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Backs up a stand-in for a node, which has one partition and refuses the second page of it.
 class BackupCommandTest {
@@ -85,11 +87,12 @@ class BackupCommandTest {
     Objects.requireNonNull(second.get()).complains("is not empty");
   }
 
-  @Test
-  void aRescueLeavesOutTheReceiptOfAnUnfinishedErasure() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"\"unfinishedErasure\": \"%s\"", "\"partialErasures\": [\"%s\"]"})
+  void aRescueLeavesOutTheReceiptOfAnUnfinishedErasure(String member) throws IOException {
     Path backup = directory.resolve("backup");
     var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    node.createContext("/", BackupCommandTest::answerWithHalfAnErasure);
+    node.createContext("/", exchange -> answerWithHalfAnErasure(exchange, member));
     node.start();
     try {
       String url = "http://127.0.0.1:" + node.getAddress().getPort();
@@ -104,7 +107,8 @@ class BackupCommandTest {
         .hasBinaryContent(BackupReceipt.encode(List.of(BATCH, ERASURE)));
   }
 
-  private static void answerWithHalfAnErasure(HttpExchange exchange) throws IOException {
+  private static void answerWithHalfAnErasure(HttpExchange exchange, String member)
+      throws IOException {
     exchange.getResponseHeaders().set("Depot-Identity", new UUID(1, 1).toString());
     exchange.getResponseHeaders().set(PartitionClient.UNCHECKED_HEADER, "true");
     exchange.getResponseHeaders().set(PartitionClient.SHARD_HEADER, "0");
@@ -119,8 +123,8 @@ class BackupCommandTest {
         reply(
             exchange,
             200,
-            "{\"unfinishedErasure\": \"%s\", \"shards\": [%s]}"
-                .formatted(ERASURE.batch().id(), shards));
+            "{%s, \"shards\": [%s]}"
+                .formatted(member.replace("%s", ERASURE.batch().id().toString()), shards));
       }
     } else if (path.endsWith("/receipts")) {
       boolean first = !exchange.getRequestURI().getQuery().matches(".*after=\\w.*");
