@@ -1,5 +1,6 @@
 package depot.cluster.partition;
 
+import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.cluster.partition.ShardWalk.StoppedException;
@@ -118,13 +119,19 @@ public final class PartitionWalks {
         || new ShardWalk(topology, forwarder, timeout).submitBelow(notes).kind() == Kind.DONE;
   }
 
-  /// See [LoadWalks#forgetHashes].
+  /// See [LoadWalks#forgetHashes], and [EmptyLoadHashes], which a partition of one shard needs too.
   public PartitionReply forgetHashes(int partition, Map<ShardId, Long> purged, Duration timeout)
       throws InterruptedException {
-    return ifSplit(
-        partition,
-        timeout,
-        (walk, _) -> new LoadWalks(walk, ShardId.root(partition)).forgetHashes(purged));
+    ShardId root = ShardId.root(partition);
+    PartitionReply reply =
+        ifSplit(partition, timeout, (walk, _) -> new LoadWalks(walk, root).forgetHashes(purged));
+    if (reply.kind() != Kind.DONE || topology.map().formatLevel() < FormatLevels.RELEASE_0_5) {
+      return reply;
+    }
+    return ShardWalk.orRefusal(() -> {
+      new EmptyLoadHashes(new ShardWalk(topology, forwarder, timeout), root).forget();
+      return DONE;
+    });
   }
 
   /// @param unfinished are fenced and counted
