@@ -52,7 +52,9 @@ def unconfirmed_count(event: dict[str, Any]) -> int:
     """What an erasure would have taken, if it was rightly refused for lack of that count. Otherwise 0."""
     told = event["status"] == 409 and re.search(r"would take ([\d,]+) drops", str(event["body"]))
     count, given = int(told[1].replace(",", "")) if told else 0, re.search(r"expect=(\d+)", event["path"])
-    return count if (abs(count - int(given[1])) > count // 100 if given else count > 1000) else 0
+    in_all = re.search(r"and ([\d,]+) of all partitions", str(event["body"]))
+    total = int(in_all[1].replace(",", "")) if in_all else count
+    return count if (abs(count - int(given[1])) > count // 100 if given else total > 1000) else 0
 
 
 def fingerprint(rows):

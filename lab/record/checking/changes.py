@@ -44,7 +44,9 @@ def check_order(era: Era, partition: Partition) -> None:
             era.must("nothing acknowledged is lost", change.version > least, name, "gave", change.version, "after", least)
         untold = [version for version in range(shard.base + 1, shard.top() + 1) if version not in shard.changes]
         removals = sum(event["kind"] in ("erase", "expire") for (p, _), event in era.first.items() if p == partition.p)
-        era.must("one change a version", len(untold) <= (1 + removals if number else MAX_UNTOLD_VERSIONS), name, "has versions of no change:", untold)
+        tombstones = len({event["id"] for event in era.of["retract"] if event["p"] == partition.p and event["code"] == 404 and "load" not in event})
+        allowed = tombstones + (1 + removals if number else MAX_UNTOLD_VERSIONS)
+        era.must("one change a version", len(untold) <= allowed, name, "has versions of no change:", untold)
         batches = [event for event in shard.changes.values() if event["kind"] == "batch"]
         children = [partition.shards[child] for child in (2 * number + 1, 2 * number + 2) if child in partition.shards]
         sealed = min([NEVER] + [change.end for child in children for change in child.times])
@@ -70,11 +72,20 @@ def check_refusals(era: Era, eras: list[Era], partitions: list[Partition]) -> No
         months = {event["id"][9:] for other in eras for event in other.of["expire"] + other.commands("expire") if event["t0"] < time}
         return oldest_day(era, batch) < max([0, *map(world.day, months)])
 
+    def raced(removal: Event) -> bool:
+        """Whether a batch may have come between its count and its entry. The repeat of an erasure gets the first refusal again."""
+        p, since = removal["p"], era.began(removal["p"], removal["id"]) if removal["kind"] == "erase" else removal["t0"]
+        return any(batch["p"] == p and batch["t0"] < removal["t1"] and era.acknowledged(p, batch["id"]) > since for batch in era.of["batch"])
+
     purged = min(other.purge_began() for other in eras)
     for event in (event for kind in CHANGES for event in era.of[kind] if event["code"] in (400, 404, 409, 410)):
         p, detail, load, end = event["p"], event["reply"]["detail"], f"loads/{event.get('load')}", event["t1"]
         saved = partitions[p].made(event["id"]) is not None
-        if event["kind"] in ("erase", "expire"):
+        if event["kind"] in ("erase", "expire") and "arrived" in detail:
+            reason: object = raced(event)
+        elif "retracted before it arrived" in detail:
+            reason = not saved and sent(p, event["id"] + "/retract", end)
+        elif event["kind"] in ("erase", "expire"):
             reason = ("expect" in detail or "Finish the upgrade" in detail) and era.acknowledged(p, event["id"]) > event["t0"]
         elif event["kind"] == "retract":
             reason = purged < end and "purge" in detail or event["code"] == 404 and era.number and not partitions[p].made(event["id"].removesuffix("/retract"))
