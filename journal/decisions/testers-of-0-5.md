@@ -12,7 +12,7 @@ The ids are these testers' own. Entries of earlier releases use some of them for
 | Id | What happened | Now |
 |---|---|---|
 | TO1, TO2 | The unreleased label of a stream's last offset stopped old streams, and forked replicas in mid-upgrade | Deleted, for [spans](stream-offsets.md) |
-| TO3, TO4 | An unreleased field of plans stopped the catalog in mid-upgrade | [Withdrawn](withdrawn-features.md) with its feature |
+| TO3, TO4 | An unreleased field of plans stopped the catalog in mid-upgrade | [Withdrawn](../bugs/plan-field-in-mid-upgrade.md) with its feature |
 | TO5 | The backup command of 0.4.0 was refused | [Mended](../bugs/old-backup-of-a-split-partition.md) |
 | TC1 | A saved batch was told that nothing was saved | [Mended](../bugs/saved-batch-that-only-new-rules-read.md) |
 | TL1 | After a loss, a live sender and a replay counted rows twice | Mended by spans |
@@ -21,10 +21,10 @@ The ids are these testers' own. Entries of earlier releases use some of them for
 | TL4, TL5 | A load that lacked rows and its hash could not be finished | [Mended; with saved rows it needs the sender's word](resuming-without-a-hash.md) |
 | TF1 | A backup with spans was restored below level 8 | [Mended for this release's command](../bugs/backup-restored-below-its-level.md) |
 | TF3 | A stream's saved batch was called absent | [Refused with its cause](../bugs/stream-batch-called-absent.md) |
-| TF5 | A damaged offset lost 20 confirmed rows | Mended: `Depot-Path` covers the offsets |
-| TF2 | A stream that is read again in other portions blocks a purge | Open. Covered offsets alone do not show that no row is lacking, since a compacted source covers them with fewer, and a mistake deletes an only copy |
-| TF4 | No backup keeps a tombstone | Open. It needs a count and a content that backups know |
-| TF6 | The command of 0.4.0 cannot finish an expiry that met its limit | Open, with an upgrade step |
+| TF5 | A damaged offset lost 20 confirmed rows | [Mended](../bugs/damaged-offset.md) |
+| TF2 | A stream that is read again in other portions blocks a purge | [Mended](../bugs/reread-stream-blocked-a-purge.md) |
+| TF4 | No backup keeps a tombstone | [Mended](../bugs/tombstone-in-no-backup.md) |
+| TF6 | The command of 0.4.0 cannot finish an expiry that met its limit | [Mended](../bugs/old-expire-after-a-limit.md) |
 
 **The wrong guess behind TO1 to TO4:** that level 7 was still unreleased, so that new formats could be added to it.
 
@@ -62,4 +62,4 @@ It ran beside other work, and was stopped in its last phase. Seven jobs failed.
 - No tester has tried to break the fixes of files, of `--command`, or of loads and erasures after a loss. The fourth tester ran no faults under load, no S3 and no Java sender.
 - No fix was timed. Each entry says what its fix is expected to cost. The largest are a backup that reads the whole store, and a split partition's opening of a load, which reads its shards' shares.
 - Of the tests over processes that only changed to [ask again](steady-tests.md), most did not get twenty runs on busy cores. `StoredSamplesIT` got seven, and `LateRequestsIT` four.
-- `lab/record/checking/changes.py` and the ledger's judge do not yet expect the new refusals of removals.
+- The recorder's checker cannot rebuild an erasure that a split partition stopped at its limit, and the ledger's judge does not expect a refusal for drops that arrived after a count.
