@@ -296,6 +296,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A planner that cannot reach the data blamed the partitions](bugs/cut-off-planner.md) | N5 |
 | [Replicas that were cut off counted as ready and healthy](bugs/cut-off-replicas.md) | TR5, KL11 in part |
 | [A damaged AOT cache ran unchecked (OP8)](bugs/damaged-aot-cache.md) | OP8 |
+| [One damaged digit in a stream's offsets lost confirmed rows](bugs/damaged-offset.md) | TF5 |
 | [Part of a month, or small retractions, ended data nodes](bugs/data-nodes-out-of-heap.md) | K42, LE6, LE11 |
 | [`assign` and `compare` overlooked dates that followed undated rows](bugs/dates-after-undated-rows.md) | WL12 |
 | [Row numbers were taken for dates, and some dates for codes](bugs/dates-and-codes-confused.md) | WH4, WH5, WJ6 |
@@ -342,6 +343,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [An erasure that was sent again took later drops from added partitions](bugs/erasure-after-added-partitions.md) | AD1, RE1, TF1, TF2 |
 | [An erasure was taken at any higher revision](bugs/erasure-at-a-higher-revision.md) | RM6 |
 | [An erasure that counted 5 drops took 50,005](bugs/erasure-beyond-its-count.md) | RM1, N5 |
+| [An erasure's revision was checked by its leader, and not in the log](bugs/erasure-overtaken-after-its-check.md) | RM6 |
 | [An erasure that was run again took later drops](bugs/erasure-run-again.md) | UL1 |
 | [An erasure missed an added partition, or took its later drops](bugs/erasure-scope-gaps.md) | VO2, VO4, VG1, VG4, VG4b |
 | [No restored load could be retracted after an erasure](bugs/erasures-in-backups.md) | ST7 |
@@ -428,7 +430,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A later plan kept a site on a removed drop](bugs/kept-sites.md) | ST3 |
 | [Kept summaries outlived their drops](bugs/kept-summaries.md) | A bitmap's page could keep removed drops, and a planner could keep lost ones past a purge |
 | [TLS key updates silenced a node](bugs/key-updates.md) | KL27 |
-| [A killed `depot erase` had not printed the id that its second run needs](bugs/killed-erasure-had-no-id.md) | RM9 |
+| [A killed `depot erase` could not be run again](bugs/killed-erasure-had-no-id.md) | RM9 |
 | [Large TLS hellos stayed in the heap](bugs/large-hellos.md) | KL27 |
 | [An erasure with no count emptied twelve small partitions, and both backups](bugs/large-total-of-small-parts.md) | LD8, RM7, N6, N7 |
 | [A question could end all three planners (SE3)](bugs/last-planner.md) | SE3 |
@@ -515,6 +517,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A backup of 0.2.0 that lost its road maps restores without them](bugs/old-backup-without-its-maps.md) | OR2 |
 | [A load that was listed as it ended had an old count](bugs/old-count-of-an-ending-load.md) | In a partition that has split |
 | [A replica of the catalog that differed long ago took its peers' state in silence](bugs/old-difference-in-the-catalog.md) | K24 |
+| [`depot expire` of 0.4.0 could not finish an expiry that had met its limit](bugs/old-expire-after-a-limit.md) | TF6 |
 | [Old files that were believed during a restart (no id)](bugs/old-files-at-a-restart.md) | no id |
 | [The old list of members had no majority left](bugs/old-list-without-a-majority.md) | A leaver stops once it sees its removal, so only a catalog that has switched still needs the old list |
 | [A file that 0.2.0 saved with counts counted again without them](bugs/old-load-with-counts.md) | TG4, TG4b, UB4, VG2, VG5, VG6 |
@@ -552,6 +555,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A purge left a plan that was given a place which 0.2.0 had expired](bugs/places-of-an-old-expiry.md) | RV2b, VG7 |
 | [`plan()` returned older drops after newer ones](bugs/plan-after-a-newer-one.md) | UL3 |
 | [A refused request got a plan (RQ5, KL15)](bugs/plan-after-refusal.md) | RQ5, KL15 |
+| [In mid-upgrade one plan stopped the catalog, or none could be published](bugs/plan-field-in-mid-upgrade.md) | TO3, TO4 |
 | [A new plan took the id of one that a restore had yet to bring back](bugs/plan-takes-a-restored-id.md) | VO3, VF2 |
 | [The plan token exported all drops](bugs/plan-token-exported.md) | K29 |
 | [A small question with a huge plan ended every planner (SE3, RQ2, RQ8, SE10)](bugs/plan-too-large.md) | SE3, RQ2, RQ8, SE10 |
@@ -631,12 +635,15 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Nothing limited the replies that a node awaited](bugs/replies-in-flight.md) |  |
 | [A fenced member's reply was counted after the fence (no id)](bugs/reply-after-a-fence.md) | no id |
 | [Twenty connections silenced a node](bugs/requests-on-platform-threads.md) | SE1 |
+| [A stream that was read again in other portions blocked purges and erasures](bugs/reread-stream-blocked-a-purge.md) | TF2 |
 | [A backup after a restart had only a checkpoint's drops](bugs/rescue-from-a-checkpoint.md) | GA1, WI2 |
 | [A backup without the catalog kept half an erasure, which its repeat did not finish](bugs/rescue-kept-half-an-erasure.md) | LD5 |
+| [A backup without the catalog could have half of an acknowledged erasure, and its id](bugs/rescue-with-half-an-erasure.md) | no id |
 | [Lost changes in another order passed for the lost history](bugs/resent-in-another-order.md) | VO1 |
 | [A restart beside a dead member stops a group of four](bugs/restart-among-four.md) | KL20, fixed on five machines or more |
 | [In zones of N, 1 and 1, a restart beside a dead node stopped everything](bugs/restart-in-uneven-zones.md) | CO1, UG1 |
 | [After a restart, an expiry replaced an older backup](bugs/restart-takes-expiry-for-removal.md) | A4 |
+| [A restore ended an expiry that had stopped at its limit](bugs/restore-ended-a-stopped-expiry.md) | RM1 |
 | [After a restore into more partitions, the others took expired drops](bugs/restore-into-more-partitions.md) | BA2, RE2 |
 | [A backup could not be restored onto the disks that had held it](bugs/restore-needed-twice-the-disk.md) | LM1 |
 | [`verify` rejected a restored plan from before an added partition](bugs/restored-plan-and-added-partition.md) | VO10, WO7, WO7b, WO7c, WD12 |
@@ -644,6 +651,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The retention counted a partition that had lost changes](bugs/retention-beside-a-loss.md) | UB6 |
 | [One wrong clock deleted named plans (RQ1)](bugs/retention-clock.md) | RQ1 |
 | [The retention's guard counted only the partitions that answered](bugs/retention-on-a-part.md) | RV1 |
+| [An automatic expiry took whatever had arrived since it was judged](bugs/retention-without-a-limit.md) | RM1 |
 | [Retention stopped while the first planner was dead](bugs/retention-without-first-planner.md) | TO1 |
 | [A file with no good row passed for its load (TC9)](bugs/retracting-an-empty-file.md) | TC9 |
 | [`retract` succeeded, and the file's rows were saved afterwards](bugs/retraction-beside-a-late-opening.md) | UL12 |
@@ -706,6 +714,8 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Small faults of `verify`, `assign` and `compare`](bugs/small-faults-of-assign-and-verify.md) | VL8, VH6 |
 | [A replica copied hundreds of small files one at a time](bugs/small-files-one-at-a-time.md) | K51 |
 | [Strangers filled the heap with small headers](bugs/small-headers.md) | KL27 |
+| [After a purge, a small load's hash still confirmed an erased address](bugs/small-load-hash-after-a-purge.md) | RM3 |
+| [Over HTTP, an erasure took its small parts before another partition refused it](bugs/small-parts-of-a-refused-erasure.md) | LD8b |
 | [A large question was lost with its node and its planner (KL19)](bugs/spare-question.md) | KL19 |
 | [A spiral held a planner's slot](bugs/spiral-polygons.md) | KL18 |
 | [A plan that split a drop could not be assigned](bugs/split-drops-taken-for-weighted.md) | VL3, VH5, VL3b |
@@ -752,6 +762,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Tight, unequal capacities had no bound](bugs/tight-unequal-capacities.md) | K53, in part |
 | [A tiny file counted twice as floats, or under another partitioning](bugs/tiny-file-counted-twice.md) | WL1, WL2 |
 | [A tiny file within a float's rounding of another was refused](bugs/tiny-file-within-a-float.md) | TG8, WH6 |
+| [No backup kept a retraction that had come before its batch](bugs/tombstone-in-no-backup.md) | LD11b, TF4 |
 | [Begun loads made every plan too large (RQ15)](bugs/too-many-begun-loads.md) | RQ15, mended |
 | [The fault suite waited for nodes that its own trap had frozen](bugs/trap-before-the-drains-reply.md) | K65 |
 | [Differences that were trimmed, and verdicts that were lost (no id)](bugs/trimmed-differences.md) | no id |
