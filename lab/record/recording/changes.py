@@ -77,8 +77,9 @@ def settle(session: Session, change: Event, timeout: float = 0) -> bool:
     if event["code"] == 409 and "--repeats" in event["reply"]["detail"]:
         change = dict(change, manifest=dict(change["manifest"], repeats=True))
         event = session.insist(lambda: attempt(session, change, timeout))
+    reasons = "expect", "Finish the upgrade", "Count it again", "send it again with that total"
     for _ in range(200):
-        if event["code"] != 409 or not any(reason in event["reply"]["detail"] for reason in ("expect", "Finish the upgrade")):
+        if event["code"] != 409 or not any(reason in event["reply"]["detail"] for reason in reasons):
             break
         time.sleep(0.5)
         dry_run = session.insist(lambda: attempt(session, change, 10, dry=True))["reply"]
