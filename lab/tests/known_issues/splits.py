@@ -2,7 +2,7 @@
 import os
 import time
 
-from cases import open_bug
+from cases import mended, open_bug
 from cluster import Node, alike, depot, formed, kill, members, places, spawn, until
 from sharding import answer, await_loss, healthy, lone_node, shards, snapshot, split
 from tight_disks import on_small_disks
@@ -13,9 +13,9 @@ def ask_for_split(node: Node, leaves: int) -> tuple:
     return answer(node, "POST", f"/v1/admin/partitions/0/split?leaves={leaves}")
 
 
-@open_bug("OT5", "the drain exited with 0 while the node still held shards")
+@mended("OT5", "the drain exited with 0 while the node held no shards")
 def drain_by_the_command_of_0_3() -> str:
-    """That command sees only shard 0."""
+    """That command reads only each partition's own list of replicas."""
     previous, nodes = os.environ["PREVIOUS"], formed(alike(4, 1))
     split(nodes[0], 16)
     assert healthy(nodes[0])

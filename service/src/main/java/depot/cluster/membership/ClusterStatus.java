@@ -101,7 +101,8 @@ public record ClusterStatus(
   /// @param missingCopies absent if none is
   /// @param shard present in the entries of `shards`
   /// @param shards present once a partition splits. Its own entry then has their worst state and
-  ///   their sums, and the leader and replicas of shard 0
+  ///   their sums, and the leader and replicas of shard 0. A draining node that holds another shard
+  ///   is among those too
   @JsonInclude(JsonInclude.Include.NON_ABSENT)
   public record Group(
       Optional<Integer> partition,
@@ -287,7 +288,7 @@ public record ClusterStatus(
             .map(record -> record.member().id())
             .toList(),
         groups.getFirst(),
-        ShardStatus.byPartition(groups.subList(1, groups.size())),
+        ShardStatus.byPartition(groups.subList(1, groups.size()), nodes),
         plans);
   }
 
