@@ -72,16 +72,26 @@ final class AttemptLoop {
   /// Returns a final state.
   RequestState run() throws InterruptedException {
     RequestState end = attemptUntilFinal();
-    if (end instanceof RequestState.Unavailable(String reason, List<Integer> missing, _)
-        && !missing.isEmpty()
-        && context.planners().hearsNobody()) {
-      end =
-          new RequestState.Unavailable(
-              "%s. Planner %s hears no other node: either they are all down, or it is cut off and those partitions may be healthy. Ask another node"
-                  .formatted(reason, node),
-              missing);
+    if (end instanceof RequestState.Unavailable refusal && !refusal.missing().isEmpty()) {
+      end = withoutBlameIfAlone(refusal);
     }
     return end.withDoubt(mayHavePlan);
+  }
+
+  /// See journal/bugs/planner-that-hears-nobody.md.
+  private RequestState withoutBlameIfAlone(RequestState.Unavailable refusal) {
+    if (context.planners().reachesNoMachine()) {
+      return new RequestState.Unavailable(
+          "planner %s cannot reach partitions %s, nor any other machine: it is cut off, or they are all off. Ask another node"
+              .formatted(node, refusal.missing()),
+          List.of());
+    } else if (context.planners().hearsNobody()) {
+      return new RequestState.Unavailable(
+          "%s. Planner %s hears no other node: either they are all down, or it is cut off and those partitions may be healthy. Ask another node"
+              .formatted(refusal.reason(), node),
+          refusal.missing());
+    }
+    return refusal;
   }
 
   private RequestState attemptUntilFinal() throws InterruptedException {

@@ -166,6 +166,11 @@ public final class Peers {
     return new ReplicaSelector(candidates, detector, refreshMap);
   }
 
+  /// See [RpcTransport#isMachineSilent].
+  public boolean isMachineSilent(String node, Duration timeout) {
+    return addresses.apply(node).filter(it -> transport.isMachineSilent(it, timeout)).isPresent();
+  }
+
   private boolean isSurrounded(String node) {
     Crowd crowd = transport.crowd();
     return crowd.isOneOfMany() && addresses.apply(node).filter(crowd::surrounds).isPresent();
