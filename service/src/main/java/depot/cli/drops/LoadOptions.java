@@ -262,13 +262,15 @@ final class LoadOptions {
   }
 
   private int partitionOf(DropFile file) {
-    return onlyPartition != null
-        ? onlyPartition
-        : file.partitionInName()
-            .orElseThrow(() ->
-                new BadInputException(
-                    file.toString(),
-                    "it is not named for a partition, as 17.csv is; give --partition or --partition-column"));
+    if (onlyPartition != null) {
+      return onlyPartition;
+    }
+    file.requireUnambiguousPartition();
+    return file.partitionInName()
+        .orElseThrow(() ->
+            new BadInputException(
+                file.toString(),
+                "it is not named for a partition, as 17.csv is; give --partition or --partition-column"));
   }
 
   private static void requireKnown(DropFile file, int partition, PartitionClient.Shape shape) {

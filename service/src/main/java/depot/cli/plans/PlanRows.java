@@ -139,6 +139,7 @@ final class PlanRows {
       return;
     }
     for (DropFile file : files.byPartition().values()) {
+      file.requireUnambiguousPartition();
       if (file.partitionInName().isEmpty()) {
         throw new BadInputException(
             file.toString(),
