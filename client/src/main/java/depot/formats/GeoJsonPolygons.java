@@ -8,7 +8,8 @@ import depot.geometry.Space;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -23,6 +24,17 @@ public final class GeoJsonPolygons {
     default void accept(Polygon polygon, String system) {
       accept(polygon);
     }
+
+    /// The polygon that is checked, and returned, for one that is written so.
+    default Polygon meantBy(Polygon written) {
+      return written;
+    }
+
+    private Polygon checked(Polygon written, String system) {
+      Polygon meant = meantBy(written);
+      accept(meant, system);
+      return meant;
+    }
   }
 
   private GeoJsonPolygons() {}
@@ -31,15 +43,25 @@ public final class GeoJsonPolygons {
   /// @param validator throws [IllegalArgumentException] for a polygon that it refuses
   /// @throws BadInputException naming the place in the document
   public static List<Polygon> read(String source, byte[] json, Validator validator) {
-    return readDeclared(source, json, validator::accept);
+    return parse(source, json, validator::checked);
   }
 
   /// @param validator also gets each polygon's reference system, as [SystemNames] spells it
   public static List<Polygon> readDeclared(
       String source, byte[] json, BiConsumer<Polygon, String> validator) {
-    try {
-      return readDeclared(JsonValue.parse(json), validator);
+    return parse(
+        source,
+        json,
+        (polygon, system) -> {
+          validator.accept(polygon, system);
+          return polygon;
+        });
+  }
 
+  private static List<Polygon> parse(
+      String source, byte[] json, BiFunction<Polygon, String, Polygon> check) {
+    try {
+      return readDeclared(JsonValue.parse(json), check);
     } catch (IllegalArgumentException e) {
       throw new BadInputException(source, String.valueOf(e.getMessage()));
     }
@@ -47,10 +69,11 @@ public final class GeoJsonPolygons {
 
   /// @param check throws [IllegalArgumentException] for a polygon that it refuses
   static List<Polygon> read(JsonValue json, Validator check) {
-    return readDeclared(json, check::accept);
+    return readDeclared(json, check::checked);
   }
 
-  private static List<Polygon> readDeclared(JsonValue json, BiConsumer<Polygon, String> check) {
+  private static List<Polygon> readDeclared(
+      JsonValue json, BiFunction<Polygon, String, Polygon> check) {
     var polygons = new ArrayList<Polygon>();
     collect(json, check, "", polygons);
     if (polygons.isEmpty()) {
@@ -76,11 +99,11 @@ public final class GeoJsonPolygons {
 
   private static void collect(
       JsonValue json,
-      BiConsumer<Polygon, String> validator,
+      BiFunction<Polygon, String, Polygon> validator,
       String inherited,
       List<Polygon> polygons) {
     String system = SystemNames.ofGeoJson(json.node(), inherited);
-    Consumer<Polygon> check = polygon -> validator.accept(polygon, system);
+    UnaryOperator<Polygon> check = polygon -> validator.apply(polygon, system);
 
     JsonValue type = json.get("type");
     switch (type.text()) {
@@ -104,12 +127,10 @@ public final class GeoJsonPolygons {
     }
   }
 
-  private static Polygon polygon(JsonValue coordinates, Consumer<Polygon> check) {
+  private static Polygon polygon(JsonValue coordinates, UnaryOperator<Polygon> check) {
     List<Points> rings = coordinates.list().stream().map(GeoJsonPolygons::ring).toList();
     try {
-      var polygon = new Polygon(rings);
-      check.accept(polygon);
-      return polygon;
+      return check.apply(new Polygon(rings));
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(coordinates.path() + ": " + e.getMessage(), e);
     }
