@@ -266,7 +266,7 @@ public final class ExportRoutes {
                     .formatted(partition, version)));
   }
 
-  /// An export that names no version promises every batch that was acknowledged before it. Two
+  /// An export that names no version promises every batch that was acknowledged before it. The
   /// replicas cannot prove that without the catalog, so a client that is rescuing drops may waive
   /// it.
   private Coverage pinWhole(HttpCall call, int partition, AtomicBoolean unchecked)
@@ -280,6 +280,11 @@ public final class ExportRoutes {
     Optional<String> reason = records.objectionTo(pinned, () -> unchecked.set(true));
     if (confirmed.isEmpty() && !unchecked.get()) {
       throw PartitionRoutes.unavailable(partition);
+    } else if (unchecked.get() && !rescues(call)) {
+      throw new ProblemException(
+          503,
+          "the catalog does not answer, so it is not known whether partition %s has lost changes. Ask again, or send 'Prefer: rescue' to take its drops as they stand"
+              .formatted(partition));
     }
     if (reason.isPresent()) {
       var refusal =
