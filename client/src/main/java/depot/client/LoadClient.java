@@ -294,26 +294,15 @@ public final class LoadClient {
     return list("&partition=" + partition, it -> it.withHeader("Prefer", PartitionClient.RESCUE));
   }
 
-  /// One page of the ids of a partition's batches up to a version, for a backup: 36 bytes for each,
+  /// One page of the ids of a shard's batches up to its version, for a backup: 36 bytes for each,
   /// of which the first 16 are the cursor. The last page is empty.
   ///
   /// @param after the last cursor of the page before, in hexadecimal; empty for the first page
-  public byte[] receipts(int partition, long version, String after) throws IOException {
-    return receipts(ShardId.root(partition), version, after);
-  }
-
-  /// The same for any shard, at its own version.
   public byte[] receipts(ShardId shard, long version, String after) throws IOException {
     return page(receiptsPath(shard, version), after);
   }
 
-  /// A page of what a backup keeps of a partition's erasures. It is read as a page of [#receipts]
-  /// is.
-  public byte[] erasures(int partition, long version, String after) throws IOException {
-    return erasures(ShardId.root(partition), version, after);
-  }
-
-  /// The same for any shard.
+  /// A page of what a backup keeps of a shard's erasures. It is read as a page of [#receipts] is.
   public byte[] erasures(ShardId shard, long version, String after) throws IOException {
     return page(receiptsPath(shard, version) + "&erasures=true", after);
   }

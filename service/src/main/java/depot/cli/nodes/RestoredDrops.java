@@ -7,6 +7,8 @@ import depot.client.ClusterConnection;
 import depot.client.LoadClient;
 import depot.client.PartitionClient;
 import depot.load.Load;
+import depot.plan.Coverage;
+import depot.plan.ShardId;
 import depot.store.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -39,9 +41,10 @@ final class RestoredDrops {
       Path file = directory.resolve(partition + ".csv");
       try (Writer rows = Files.newBufferedWriter(file, CREATE_NEW)) {
         rows.write(layout.header() + "\n");
-        client.export(
-            partition,
-            client.version(partition, 0).currentVersion(),
+        // A restore that is a load is from before shards, and no batch has followed it.
+        ShardId root = ShardId.root(partition);
+        client.exportPages(
+            new Coverage.Entry(root, client.version(root, 0).currentVersion(), 0, 0),
             page -> {
               try {
                 layout.write(page, rows);

@@ -185,7 +185,7 @@ class RecordedCutsTest {
     assertRefused(UNSEARCHED, "version 3 of partition 0 is gone", 0);
 
     acceptLosses(0);
-    assertThat(plan(UNSEARCHED).coverage().entryOf(0).orElseThrow())
+    assertThat(plan(UNSEARCHED).coverage().entryOf(ShardId.root(0)).orElseThrow())
         .returns(4L, Coverage.Entry::version)
         .returns(1L, Coverage.Entry::drops);
     assertThat(hosts.getFirst().receipts(ShardId.root(0), 4, Optional.empty()).orElseThrow())
@@ -309,7 +309,7 @@ class RecordedCutsTest {
     DropExporter exporter = exporters().getFirst();
     Path old = saveFirstBatches();
     save(0, 3);
-    Coverage.Entry lost = plan(UNSEARCHED).coverage().entryOf(0).orElseThrow();
+    Coverage.Entry lost = plan(UNSEARCHED).coverage().entryOf(ShardId.root(0)).orElseThrow();
     groups.getFirst().putBack(old);
     save(0, 5);
     Coverage.Entry present =
