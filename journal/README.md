@@ -25,6 +25,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [The calls of a small batch](decisions/calls-of-a-small-batch.md) | One call for each ancestor and one to the leader do not explain the peak; new connections may |
 | [Capacities: an assignment of boxes, and prices beside the rows](decisions/capacities.md) |  |
 | [Catching up before voting](decisions/catching-up.md) | Copy from a peer's files, with no leader |
+| [Defaults that a caveat stood in for](decisions/caveats-about-defaults.md) | Two were mended; the others are the very input of a sound request, or what the interface demands |
 | [The changed tests of 0.4.0, read by someone who wrote none](decisions/changed-tests-of-0-4.md) | An independent reader's verdict on each changed test, and which fixes were taken out to see a test fail |
 | [The changed tests of 0.5.0, read by someone who wrote none](decisions/changed-tests-of-0-5.md) | An independent reader's verdict on each changed test; three that asked again beside a fault now ask once |
 | [A backup reads only what is new, or is about to be relied on](decisions/checking-backups.md) | Senders read their files back; a slice is scrubbed in each run; a backup goes only once the files that it lacks have been read |
@@ -308,6 +309,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [After a restore, a date whose plan was deleted got another](bugs/deleted-night-after-a-restore.md) | SU4 |
 | [A deleted plan was made again (KL15)](bugs/deleted-plan-made-again.md) | KL15 |
 | [The density gave drops away, and left partitions out](bugs/density-gave-drops-away.md) | KN3, RQ13 |
+| [The map drew drops of a partition that it called missing](bugs/density-of-half-a-partition.md) |  |
 | [A depot on the rim of a cell lengthened the assignment](bugs/depot-on-the-rim-of-a-cell.md) | WL10 |
 | [Depots' ids, codes and capacities were misread](bugs/depots-columns-misread.md) | FI7, FI8, FI9 |
 | [Depots got their neighbours' ids](bugs/depots-ids-shifted.md) | VL5, VL6, VH1, VH3 |
@@ -322,6 +324,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A terminated command left its drafts (OP18)](bugs/drafts-left-behind.md) | OP18 |
 | [A small cluster of single copies could not drain its plans](bugs/drain-of-single-copies.md) | TO3 |
 | [A drain waited for ever once its node had been activated](bugs/drain-outlived-its-activation.md) | DR1 |
+| [A drain ended while its node still held shards](bugs/drain-saw-only-shard-0.md) | OT5 |
 | [Other questions that had an answer were refused](bugs/drops-a-last-bit-apart.md) | K53, in part |
 | [Tiny drops along a polygon's edge held up a plan](bugs/drops-along-an-edge.md) |  |
 | [The verifier kept every drop on the rim of one hole](bugs/drops-around-one-hole.md) | KL26 |
@@ -362,6 +365,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The fault suite's two clocks (KN10)](bugs/fault-suite-clocks.md) | KN10 |
 | [A GeoJSON feature with a member `features` was skipped](bugs/feature-with-features.md) |  |
 | [A ferry's time was put on another road](bugs/ferry-time-on-another-road.md) | UL5 |
+| [`--radius` took up to 44% too many sites on a grid](bugs/fewest-sites-on-a-grid.md) | FL5 |
 | [The fewest sites were refused, or assigned too far, under a capacity or a cover](bugs/fewest-sites-under-rules.md) | AN6, AN7, AN8 |
 | [Fields in a row were as slow as a spiral](bugs/fields-in-a-row.md) | KL18 |
 | [Numbered files were renumbered (IN5)](bugs/file-numbers.md) | IN5 |
@@ -763,6 +767,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Two plans that were written at once were mixed](bugs/two-plans-at-once.md) | XF6 |
 | [Two processes under one name both voted](bugs/two-processes-one-name.md) | KL1 |
 | [Two tests raced with their own set-up](bugs/two-races-in-tests.md) | FencingTest, BatchAllowanceTest |
+| [An export that nobody had checked came with 200](bugs/unchecked-export.md) |  |
 | [An undone expiry kept an erasure from a backup](bugs/undone-expiry-blocks-erasure.md) | RC1 |
 | [A peer that had not heard of a second process still accepted the first](bugs/unheard-of-starts.md) | KL1 |
 | [One lost disk stopped a partition after a move was called off](bugs/unhosted-member.md) | RA3 |
