@@ -6,7 +6,7 @@ from cluster import WORK, Node, formed, kill, places, spawn, until
 @mended("unchecked-export", "a plain export got 503, and a backup rescued 10 drops")
 def export_without_the_catalog() -> str:
     """All three replicas answer."""
-    nodes = [Node(number, "--partitions", 1, "--nodes", 6, "--roles", "catalog,planner" if number < 3 else "data") for number in range(6)]
+    nodes = [Node(number, "--partitions", 1, "--roles", "catalog,planner" if number < 3 else "data") for number in range(6)]
     data = formed(nodes)[-1]
     data.save(0, "first", places(10))
     assert until(lambda: data.call("GET", "/v1/partitions/0/drops")[0] == 200)

@@ -40,8 +40,8 @@ record PlannerClient(Topology topology, Peers peers) {
 
   private static final int MAX_MACHINES_PROBED = 16;
 
-  /// Half of the time that a refusal has to reach its client.
-  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(150);
+  /// Two round trips between zones. The node that was asked waits only 200 ms for the refusal.
+  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(80);
 
   /// One is no sign that a question ends planners: a process that was killed looks the same, and
   /// must be taken over.

@@ -231,7 +231,8 @@ class PlanRowsTest {
 
   @Test
   void partsOfOneRegionAreNotChosenAsPartitions() throws IOException {
-    Path table = Files.createDirectories(directory.resolve("table/region=2")).getParent();
+    Path table = directory.resolve("table");
+    Files.createDirectories(table.resolve("region=2"));
     Path samples = Path.of(System.getProperty("depot.root"), "service/src/test/resources/parquet");
     Files.copy(samples.resolve("dates.parquet"), table.resolve("region=2/0.parquet"));
     Files.copy(samples.resolve("dates-int96.parquet"), table.resolve("region=2/1.parquet"));
