@@ -7,7 +7,7 @@ from cluster import WORK, Node, formed, kill, places, spawn, until
 def export_without_the_catalog() -> str:
     """All three replicas answer."""
     nodes = [Node(number, "--partitions", 1, "--roles", "catalog,planner" if number < 3 else "data") for number in range(6)]
-    data = formed(nodes)[-1]
+    data = formed(nodes, catalog_size=5)[-1]
     data.save(0, "first", places(10))
     assert until(lambda: data.call("GET", "/v1/partitions/0/drops")[0] == 200)
     kill(nodes[:3])
