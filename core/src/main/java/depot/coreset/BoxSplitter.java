@@ -84,14 +84,9 @@ public final class BoxSplitter extends BoxTraversal {
 
   @Override
   protected void places(int box, SegmentLeaf leaf, int from, int to) {
-    for (int place = from; place < to; place++) {
-      cells.unite(
-          leaf.coordinates(),
-          2 * place,
-          2 * place,
-          leaf.weight(place),
-          box,
-          levels.applyAsInt(box));
+    int level = levels.applyAsInt(box);
+    for (int place = from; place < to; ) {
+      place = LeafCells.addFirstCell(leaf, place, to, box, level, cells);
     }
   }
 }
