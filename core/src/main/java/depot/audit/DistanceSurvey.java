@@ -43,15 +43,25 @@ final class DistanceSurvey {
   }
 
   /// The drops at one place, which a site serves.
-  ///
-  /// @param minChord the place is no nearer to the site
-  void add(int site, SegmentLeaf leaf, int index, double minChord) {
-    if (minChord <= nearestChords[site]) {
-      offer(site, leaf, index);
-    }
+  void add(int site, SegmentLeaf leaf, int index) {
+    offer(site, leaf, index);
     for (counted += leaf.count(index); nextSampled < counted; advance()) {
       sample.add(distance(site, leaf, index));
     }
+  }
+
+  /// The squared chord of a site's nearest drop so far.
+  double nearestSquare(int site) {
+    return nearestChords[site] * nearestChords[site];
+  }
+
+  long dropsBeforeSample() {
+    return nextSampled - counted;
+  }
+
+  /// Drops that are no site's nearest, and that all come before the next sample.
+  void skip(long drops) {
+    counted += drops;
   }
 
   /// The drops of a subtree, all of which one site serves.
@@ -94,7 +104,7 @@ final class DistanceSurvey {
       return;
     }
     if (subtree.node.isLeaf()) {
-      SegmentLeaf leaf = reader.places(subtree.node);
+      SegmentLeaf leaf = reader.placesInAnyOrder(subtree.node);
       for (int index = 0; index < leaf.size(); index++) {
         offer(subtree.site, leaf, index);
       }
@@ -135,7 +145,7 @@ final class DistanceSurvey {
       node = rank < left.drops() ? left : reader.right(node);
       rank -= rank < left.drops() ? 0 : left.drops();
     }
-    SegmentLeaf leaf = reader.places(node);
+    SegmentLeaf leaf = reader.placesInAnyOrder(node);
     int index = 0;
     for (; rank >= leaf.count(index); index++) {
       rank -= leaf.count(index);

@@ -59,7 +59,7 @@ public final class NearestDrops {
       return;
     }
     if (node.isLeaf()) {
-      scan(reader.places(node), near);
+      scan(reader.placesInAnyOrder(node), near);
     } else {
       visit(reader, reader.left(node), near);
       visit(reader, reader.right(node), near);

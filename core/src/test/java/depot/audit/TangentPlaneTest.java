@@ -3,11 +3,15 @@ package depot.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import depot.geometry.Points;
+import depot.geometry.Shapes;
 import depot.geometry.Space;
 import depot.index.Segment;
+import depot.index.SegmentLeaf;
 import depot.index.SegmentNode;
+import depot.index.SegmentReader;
 import depot.plan.ShardId;
 import depot.spatial.Vectors;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -21,14 +25,24 @@ class TangentPlaneTest {
   @ValueSource(doubles = {1e-6, 1e-3, 0.1, 3, 60, 400})
   void itsErrorHoldsForBoxesOfAnySize(double degrees) {
     for (double latitude : LATITUDES) {
-      Points drops = around(latitude, degrees, 500, 1);
-      SegmentNode root = Segment.of(drops).reader().root().orElseThrow();
-      var plane = new TangentPlane(root, BoundingBall.around(root, Space.GEO));
-      Vectors exact = Vectors.of(drops);
-      var vector = new double[3];
-      for (int drop = 0; drop < drops.size(); drop++) {
-        plane.embed(drops.coordinates(), drops.offset(drop), vector);
-        assertThat(Math.sqrt(exact.squaredChord(drop, vector, 0))).isLessThan(plane.error());
+      Points drops = around(latitude, degrees, SegmentLeaf.CAPACITY, 1);
+      Points sites = around(latitude, degrees, 3, 4);
+      Vectors vectors = Vectors.of(sites);
+      SegmentReader reader = Segment.of(drops).reader();
+      SegmentNode root = reader.root().orElseThrow();
+      SegmentLeaf leaf = reader.places(root);
+      var plane = new TangentPlane(vectors);
+      var candidates = new CandidateSites(Space.GEO, vectors);
+
+      plane.measure(leaf, root, BoundingBall.around(root, Space.GEO), candidates, 0, sites.size());
+
+      var places = new Points(Space.GEO, Arrays.copyOf(leaf.coordinates(), 2 * leaf.size()));
+      Vectors exact = Vectors.of(places);
+      for (int place = 0; place < leaf.size(); place++) {
+        int site = Shapes.nearest(places, place, sites);
+        double square = vectors.squaredChord(site, exact.values(), exact.offset(place));
+        assertThat(plane.nearest(place)).isIn(site, TangentPlane.UNCLEAR);
+        assertThat(plane.isNearer(place, square) || plane.isFarther(place, square)).isFalse();
       }
     }
   }
