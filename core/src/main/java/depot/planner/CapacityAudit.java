@@ -9,7 +9,6 @@ import depot.plan.Assignment;
 import depot.plan.Certificate;
 import depot.plan.PartialCover;
 import depot.plan.Plan;
-import depot.query.NearestDropsQuery;
 import depot.query.PackedQuery;
 import depot.query.TripQuery;
 import depot.search.cells.Openings;
@@ -19,8 +18,6 @@ import depot.spatial.CellBoxes;
 import depot.spatial.Rounding;
 import java.math.BigInteger;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,14 +26,20 @@ import java.util.Set;
 /// Turns an assignment of a cut's cells into the figures that a plan publishes, and checks on that
 /// cut that it has every drop and that no depot is over its capacity.
 record CapacityAudit(CapacityCells on, CellAssignment assigned) {
-  /// A query looks strictly within its distance, whose square must be positive.
-  private static final double MIN_WITHIN = 1e-150;
-
   /// With no certificate yet.
   SiteEvaluation run() {
+    return run(Optional.empty());
+  }
+
+  /// @param early is used if it is about the same sites and the same cut
+  SiteEvaluation run(Optional<DropsUnderSites> early) {
     Points sites = assigned.sites();
     double[] exact = sites.coordinates().clone();
-    Map<Integer, double[]> under = dropsUnderSites();
+    Map<Integer, double[]> under =
+        early
+            .filter(it -> it.isAbout(on.cut(), sites))
+            .orElseGet(() -> DropsUnderSites.ask(on, on.cut(), sites))
+            .await();
     under.forEach(
         (site, drop) -> System.arraycopy(drop, 0, exact, sites.offset(site), drop.length));
     CellAssignment joined = assigned.joined();
@@ -44,21 +47,6 @@ record CapacityAudit(CapacityCells on, CellAssignment assigned) {
         new CellAssignment(
             joined.cells(), new Points(sites.space(), exact), joined.chord(), joined.rows());
     return new CapacityAudit(on, moved).evaluation(under.keySet());
-  }
-
-  /// The drop on which the search has put a site, give or take rounding. Another depot may serve
-  /// it, but the site shows it, and the plan must say so for a purge and for later plans.
-  private Map<Integer, double[]> dropsUnderSites() {
-    var under = new HashMap<Integer, double[]>();
-    if (on.places().isAnywhere()) {
-      double rounding = Math.max(MIN_WITHIN, on.context().space().embeddingError());
-      on.cut().ask(new NearestDropsQuery(assigned.sites(), rounding)).findings().stream()
-          .filter(found -> found.site() >= on.context().fixed().size())
-          // The nearest drop has the greatest figure, and so comes last.
-          .sorted(Comparator.comparingDouble(AuditResult.Finding::distance))
-          .forEachOrdered(found -> under.put(found.site(), found.drop()));
-    }
-    return under;
   }
 
   private SiteEvaluation evaluation(Set<Integer> onDrops) {

@@ -17,6 +17,7 @@ import depot.solver.partial.PartialCoverSearch;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,12 @@ final class CapacityRadiusEngine implements Engine {
 
   /// Warm annealing mends no radius beyond this many times both the earlier and the greedy one.
   private static final double MAX_GROWTH_OF_WARM_START = 1.5;
+
+  /// On fine cells, the flow for earlier sites begins a little below their radius, so that this
+  /// does not grow from plan to plan. It grows less exact after a share of the time.
+  private static final double FIRST_SHARE_OF_KNOWN_RADIUS = 0.96;
+
+  private static final double FIRST_FLOW_SHARE = 0.15;
 
   /// Sites that ignore the capacities are assigned only within this factor of their own radius.
   private static final double MAX_CHANGE_OF_PLAIN_RADIUS = 1.25;
@@ -91,6 +98,7 @@ final class CapacityRadiusEngine implements Engine {
   /// Whether annealing has had time for all its rounds.
   private boolean hadFullRun;
 
+  private Optional<DropsUnderSites> underSites = Optional.empty();
   private boolean warm;
   private Scheduler overtime;
 
@@ -100,7 +108,7 @@ final class CapacityRadiusEngine implements Engine {
     this.overtime = context.untimedScheduler();
     this.k = context.question().k();
     this.bound = new CapacityRadiusBound(context);
-    this.finalSteps = new FinalSteps(context, "capacity");
+    this.finalSteps = new FinalSteps(context, FinalSteps.Kind.CAPACITY);
     this.firstSites = Points.of(context.space());
   }
 
@@ -116,9 +124,11 @@ final class CapacityRadiusEngine implements Engine {
         start.isFinal()
             ? SearchTerms.NO_SEARCH
             : SearchTerms.reserving(
-                finalSteps.expectedSeconds(
-                        drops, FINAL_SHARE_OF_SUMMARY * context.timer().charge("summarise"))
-                    + context.secondsToPublish(start, PUBLISHING_SHARE));
+                finalSteps.reserve(
+                    start,
+                    drops,
+                    FINAL_SHARE_OF_SUMMARY * context.timer().charge("summarise"),
+                    context.secondsToPublish(start, PUBLISHING_SHARE)));
     overtime =
         start.isFinal() ? CapacityOvertime.onFinalCut(context) : CapacityOvertime.forSites(context);
     firstSites = startOn(on, start);
@@ -138,7 +148,13 @@ final class CapacityRadiusEngine implements Engine {
   @Override
   public Fit absorb(Cut cut, boolean inHaste) {
     AssignedCut searched = Objects.requireNonNull(assignment);
-    finalSteps.begin();
+    // Late drops seldom change the sites, so the audit's first query can go beside the recount.
+    underSites =
+        searched
+            .on()
+            .drops()
+            .fine()
+            .map(_ -> DropsUnderSites.ask(searched.on(), cut, searched.assigned().sites()));
     AssignedCut moved = moved(searched, cut).orElse(null);
     if (moved == null || !moved.on().limits().equals(searched.on().limits())) {
       return Fit.NONE;
@@ -153,7 +169,7 @@ final class CapacityRadiusEngine implements Engine {
   public SiteEvaluation audit(Cut cut, boolean inHaste) {
     // A repair on this cut may have searched the fine cells of an earlier one.
     AssignedCut found = moved(Objects.requireNonNull(assignment), cut).orElseThrow();
-    SiteEvaluation evaluation = new CapacityAudit(found.on(), found.assigned()).run();
+    SiteEvaluation evaluation = new CapacityAudit(found.on(), found.assigned()).run(underSites);
     finalSteps.end();
     if (evaluation.radius() > 0) {
       requireBound(found.on());
@@ -212,10 +228,7 @@ final class CapacityRadiusEngine implements Engine {
             .filledUp(cover.sites(), k - k / CapacitySearch.SITES_PER_SPARE, loop.random());
     Optional<CellAssignment> assigned = withRadiusZero(on, loop);
     if (assigned.isEmpty() && (warm || guess == 0 || k <= MAX_SITES_FOR_SEVERAL_RUNS)) {
-      assigned =
-          Optional.of(
-              assign(on, on.cells(), warm ? cover.sites() : start, 0, overtime.share(0.5))
-                  .assigned());
+      assigned = Optional.of(assignFirst(on, warm ? cover.sites() : start, known).assigned());
       guess = assigned.orElseThrow().chord() * (warm ? 1 : GREEDY_SHARE);
     }
     AssignedCut own = assigned.map(it -> new AssignedCut(on, it)).orElse(null);
@@ -229,6 +242,20 @@ final class CapacityRadiusEngine implements Engine {
       restarts = true;
     }
     return fresh;
+  }
+
+  /// Among millions of fine cells, a flow that begins at a chord of 0 takes all of a question's
+  /// time.
+  private AssignedCut assignFirst(CapacityCells on, Points sites, double known) {
+    if (on.drops().fine().isEmpty() || k <= MAX_SITES_FOR_SEVERAL_RUNS) {
+      return assign(on, on.cells(), sites, 0, overtime.share(0.5));
+    }
+    return assign(
+        on,
+        on.cells(),
+        sites,
+        FIRST_SHARE_OF_KNOWN_RADIUS * context.space().toChord(known),
+        context.scheduler(FIRST_FLOW_SHARE * context.deadline().secondsLeft()));
   }
 
   /// A new town may have a site near, and still lack the depots that its weight takes.
@@ -266,7 +293,13 @@ final class CapacityRadiusEngine implements Engine {
     Points start = firstSites;
     Allowance later = on.laterAllowance();
     hadFullRun = false;
-    if (!scheduler.isOver()) {
+    // On a large cluster, a trial of the plain searches takes seconds of queries.
+    boolean triesPlain = on.drops().fine().isEmpty() || !on.areCrowdedWithin(guess);
+    Consumer<Scheduler> ownSites = sites -> shrinkRadius(on, start, sites);
+    Consumer<Scheduler> ownBound = proof -> bound.search(on, this::likelyRadius, proof);
+    if (!scheduler.isOver() && !triesPlain) {
+      scheduler.runSideBySide(BOUND_THREAD_SHARE, ownSites, ownBound);
+    } else if (!scheduler.isOver()) {
       PlainSearches.runBefore(
           context,
           on.cut(),
@@ -275,12 +308,12 @@ final class CapacityRadiusEngine implements Engine {
           (found, sites) -> offerPlain(found, on, sites),
           scheduler,
           BOUND_THREAD_SHARE,
-          sites -> shrinkRadius(on, start, sites),
-          proof -> bound.search(on, this::likelyRadius, proof));
+          ownSites,
+          ownBound);
     }
     boolean untimed = context.question().seconds() == 0;
     boolean unproved = !bound.holdsOn(on);
-    if (isFarFromBound()) {
+    if (isFarFromBound() && triesPlain) {
       PlainSearches.quickBound(context, on.cut(), later)
           .ifPresent(proved -> bound.offer(proved, on));
     }

@@ -30,7 +30,8 @@ record CoverCells(
   /// @param sites with the fixed depots
   /// @param fineness 1 for the usual number of cells
   CoverCells forSites(int sites, int fineness) {
-    long budget = (long) fineness * Math.max(MIN_CELLS, CELLS_PER_SITE * sites);
+    long budget =
+        fineness * Math.max(MIN_CELLS, (long) (CELLS_PER_SITE * drops.cellShare() * sites));
     CellBalls even =
         refiner().evenly(cells, allowance.stake(), sites, (int) Math.min(budget, maxCells()));
     // The more may stay uncovered, the more the sites keep to the densest places, with a small
@@ -84,19 +85,18 @@ record CoverCells(
 
   /// Some new sites, with their radius on this cut. Fine cells overstate it by about their reach,
   /// and take no audit.
-  Solution audited(Points sites, double guess) {
-    return new Solution(
-        sites,
-        onFineCells(sites)
-            .map(FineCells.Radius::atMost)
-            .orElseGet(() ->
-                DistanceQuantile.of(
-                    cut, context.fixed().concat(sites), allowance.uncovered(), guess)));
-  }
+  ///
+  /// @param likelyRadius the best guess at the exact one
+  record Measured(Solution solution, double likelyRadius) {}
 
-  /// The best guess at the exact radius of some sites that were [#audited].
-  double likelyRadius(Solution audited) {
-    return onFineCells(audited.sites()).map(FineCells.Radius::likely).orElse(audited.radius());
+  Measured measured(Points sites, double guess) {
+    return onFineCells(sites)
+        .map(radius -> new Measured(new Solution(sites, radius.atMost()), radius.likely()))
+        .orElseGet(() -> {
+          double exact =
+              DistanceQuantile.of(cut, context.fixed().concat(sites), allowance.uncovered(), guess);
+          return new Measured(new Solution(sites, exact), exact);
+        });
   }
 
   private Optional<FineCells.Radius> onFineCells(Points sites) {

@@ -1,36 +1,64 @@
 package depot.planner;
 
 import depot.search.Deadline;
+import org.jspecify.annotations.Nullable;
 
-/// Times an engine's work on a final cut, for later plans. A search on fine cells makes no queries
-/// from which it could tell.
+/// Times all that follows an engine's search on fine cells, for later plans: its overrun, the final
+/// pin and the work on that cut. Such a search makes no queries from which it could tell.
 final class FinalSteps {
+  /// With nothing to go by but the first pin, which takes about as long as a query's round trip.
   private static final double FIRST_SECONDS = 2;
-  private static final double MAX_SHARE = 0.35;
+
+  private static final int FIRST_ROUND_TRIPS = 3;
+  private static final double MAX_SHARE = 0.5;
+
+  /// The two engines' final steps read about as much, so each serves until the other is timed.
+  enum Kind {
+    COVER,
+    CAPACITY
+  }
 
   private final SearchContext context;
-  private final String engine;
-  private Deadline begun;
+  private final Kind kind;
 
-  FinalSteps(SearchContext context, String engine) {
+  /// It begins when the search's time ends.
+  private @Nullable Deadline due;
+
+  FinalSteps(SearchContext context, Kind kind) {
     this.context = context;
-    this.engine = engine;
-    this.begun = context.deadline();
+    this.kind = kind;
   }
 
+  /// The seconds that a search must leave.
+  ///
   /// @param byQueries what the search's own queries suggest
-  double expectedSeconds(CountedDrops drops, double byQueries) {
-    double each = context.planner().cache().finalSeconds(engine).orElse(FIRST_SECONDS);
-    return drops.fine().isEmpty()
-        ? byQueries
-        : Math.min(each, MAX_SHARE * context.question().seconds());
+  /// @param publishing for what follows these steps
+  double reserve(SearchStart start, CountedDrops drops, double byQueries, double publishing) {
+    due = null;
+    if (drops.fine().isEmpty()) {
+      return byQueries + publishing;
+    }
+    Kind other = kind == Kind.COVER ? Kind.CAPACITY : Kind.COVER;
+    double expected =
+        context
+            .planner()
+            .cache()
+            .finalSeconds(kind.name())
+            .or(() -> context.planner().cache().finalSeconds(other.name()))
+            .orElse(FIRST_SECONDS + FIRST_ROUND_TRIPS * start.pinSeconds());
+    double reserve = Math.min(expected, MAX_SHARE * context.question().seconds()) + publishing;
+    due = context.deadline().fromNow(Math.max(0, context.deadline().secondsLeft() - reserve));
+    return reserve;
   }
 
-  void begin() {
-    begun = context.deadline().fromNow(0);
-  }
-
+  /// Only the first final cut counts, and only after a search that used its time.
   void end() {
-    context.planner().cache().rememberFinalSeconds(engine, begun.secondsElapsed());
+    if (due != null) {
+      double seconds = (due.clock().getAsLong() - due.endNanos()) / 1e9;
+      if (seconds > 0) {
+        context.planner().cache().rememberFinalSeconds(kind.name(), seconds);
+      }
+      due = null;
+    }
   }
 }

@@ -12,7 +12,9 @@ import depot.index.Segment;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
+import depot.query.AuditQuery;
 import depot.query.BandQuery;
+import depot.query.NetQuery;
 import depot.query.PartitionQuery;
 import depot.query.ShrinkBoxesQuery;
 import depot.query.SplitBoxesQuery;
@@ -67,6 +69,36 @@ class FineCellPlansTest {
     assertVerifies(plan);
     assertThat(plan.radius()).isLessThan(13_500);
     assertThat(drops.queries).filteredOn(FineCellPlansTest::asksForCells).isEmpty();
+  }
+
+  /// ZR3.
+  @Test
+  void aCapacityThatClearlyBindsIsSearchedWithoutAQuery() {
+    prepare();
+
+    assertVerifies(plan(Question.of(120, 1).withCapacity("1.5x")));
+
+    assertThat(drops.queries).noneMatch(it -> it instanceof AuditQuery || it instanceof NetQuery);
+  }
+
+  /// ZR3.
+  @ParameterizedTest
+  @CsvSource({"0.99,", "1,2x"})
+  void aSearchLeavesTheTimeThatSlowPinsAndQueriesTook(double cover, String capacity) {
+    var slow = new GrowingDrops(first.places(), Segment.of(first), 0.2);
+    slow.pinSeconds = 0.8;
+    Question question = Question.of(20, 6).withThreads(1);
+    question = capacity == null ? question.withCover(cover) : question.withCapacity(capacity);
+    var planner =
+        new Planner(slow, PlanPublisher.ALONE, cache, 1L << 30, InstantSource.system(), 1);
+
+    for (int plan = 0; plan < 2; plan++) {
+      slow.saveDuringNextSearch(scattered(50, plan));
+      Deadline deadline = Deadline.after(question.seconds(), slow.clock);
+      var _ = Plans.issued(planner.answer(question, deadline, null, _ -> {}));
+
+      assertThat(deadline.secondsElapsed()).isBetween(plan * 5.0, question.seconds());
+    }
   }
 
   @Test

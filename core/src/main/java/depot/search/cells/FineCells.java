@@ -2,6 +2,7 @@ package depot.search.cells;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
+import depot.search.Auditor;
 import depot.search.BoxSource;
 import depot.search.schedule.ParallelLoop;
 import depot.spatial.CellBoxes;
@@ -19,6 +20,9 @@ public final class FineCells implements BoxSource {
   /// The cells resolve a radius if few of them reach farther than this share of it.
   private static final double MAX_REACH_RADII = 0.25;
 
+  /// The same where there was no time for finer ones, and so is none for a search by queries.
+  private static final double MAX_HURRIED_REACH_RADII = 0.6;
+
   private static final int REACHES_SAMPLED = 1_000;
 
   private final CellBalls cells;
@@ -27,7 +31,11 @@ public final class FineCells implements BoxSource {
   /// For each cell and for the end, the weight of all before it.
   private final long[] weightBefore;
 
-  public FineCells(CellBalls cells) {
+  private final double maxReachRadii;
+
+  /// @param wereHurried whether the time ended before they were as fine as was wanted
+  public FineCells(CellBalls cells, boolean wereHurried) {
+    this.maxReachRadii = wereHurried ? MAX_HURRIED_REACH_RADII : MAX_REACH_RADII;
     this.cells = cells;
     this.corners = cells.boxes().corners();
     this.weightBefore = new long[cells.size() + 1];
@@ -57,7 +65,7 @@ public final class FineCells implements BoxSource {
 
   /// Whether the cells that are large beside a radius weigh too little to decide a question.
   public boolean resolve(double radius, Allowance allowance) {
-    double limit = MAX_REACH_RADII * space().toChord(radius);
+    double limit = maxReachRadii * space().toChord(radius);
     return IntStream.range(0, cells.size())
             .filter(cell -> cells.reach(cell) > limit)
             .mapToLong(cells::weight)
@@ -76,6 +84,10 @@ public final class FineCells implements BoxSource {
     return new Radius(
         quantile(cell -> chords[cell], uncovered),
         quantile(cell -> chords[cell] + cells.reach(cell), uncovered));
+  }
+
+  public Auditor auditor() {
+    return new FineCellAuditor(cells);
   }
 
   private double quantile(IntToDoubleFunction chord, long uncovered) {
@@ -113,6 +125,13 @@ public final class FineCells implements BoxSource {
       split(from, middle, level, parent, parts);
       split(middle, to, level, parent, parts);
     }
+  }
+
+  @Override
+  public boolean isIndivisible(CellBoxes boxes, int box) {
+    int at = CellBoxes.STRIDE * box;
+    int first = CellBoxes.firstEndingAtOrAfter(corners, boxes.corners(), at, 0, size());
+    return first + 1 >= size() || order(first + 1, boxes.corners(), at + CellBoxes.HIGH) > 0;
   }
 
   @Override
