@@ -187,7 +187,8 @@ final class NearestRadiusEngine implements Engine {
     }
     DraftPlan start = drafts.on(cut);
     if (skipsAudit && !start.searched()) {
-      NetFetcher cached = hurried ? context.cachedNets(cut).noFinerThanCached() : netsForSearch(start, cut);
+      NetFetcher cached =
+          hurried ? context.cachedNets(cut).noFinerThanCached() : netsForSearch(start, cut);
       AuditFindings estimate = estimatedAudit(start, context.cachedNets(cut));
       var greedy = new Solution(start.sites(), estimate.radius());
       if (RadiusSearch.canStartAtOnce(
@@ -374,7 +375,10 @@ final class NearestRadiusEngine implements Engine {
     searches.startSitesFrom(lateDrops.unchangedSites());
     searches.focusOn(focus);
     helpers.ifPresent(others ->
-        searches.workingSet().order().leaveBoundWhile(() -> others.isAnyFocusedOn(SearchFocus.BOUND)));
+        searches
+            .workingSet()
+            .order()
+            .leaveBoundWhile(() -> others.isAnyFocusedOn(SearchFocus.BOUND)));
     siteCount = problem.k() - lateDrops.spareSites();
     try {
       searches.run(siteCount, scheduler);

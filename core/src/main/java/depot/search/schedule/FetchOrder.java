@@ -48,7 +48,8 @@ public final class FetchOrder {
     isBoundElsewhere = isElsewhere;
   }
 
-  /// No summary waits for another any more. A search for sites that has no hulls needs fine nets at once.
+  /// No summary waits for another any more. A search for sites that has no hulls needs fine nets at
+  /// once.
   public synchronized void lift() {
     lifted = true;
     notifyAll();

@@ -30,7 +30,8 @@ final class HedgePolicy {
     if (tasksDone > 0 || alone) {
       anyDoneSeconds = Math.min(anyDoneSeconds, seconds);
     }
-    if (tasks >= MIN_TASKS_FOR_TAIL && tasks - tasksDone <= Math.max(MIN_TAIL_TASKS, TAIL_SHARE * tasks)) {
+    if (tasks >= MIN_TASKS_FOR_TAIL
+        && tasks - tasksDone <= Math.max(MIN_TAIL_TASKS, TAIL_SHARE * tasks)) {
       tailSeconds = Math.min(tailSeconds, seconds);
     }
     if (2 * tasksDone >= tasks) {

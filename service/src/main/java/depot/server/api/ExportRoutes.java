@@ -288,11 +288,11 @@ public final class ExportRoutes {
         records.objectionTo(pinned, () -> unchecked.set(true), () -> storeUnread.set(true));
     if (confirmed.isEmpty() && !unchecked.get()) {
       throw PartitionRoutes.unavailable(partition);
-    } else if (unchecked.get() && !rescues(call)) {
+    } else if ((unchecked.get() || storeUnread.get()) && !rescues(call)) {
       throw new ProblemException(
           503,
-          "the catalog does not answer, so it is not known whether partition %s has lost changes. Ask again, or send 'Prefer: rescue' to take its drops as they stand"
-              .formatted(partition));
+          "%s does not answer, so it is not known whether partition %s has lost changes. Ask again, or send 'Prefer: rescue' to take its drops as they stand"
+              .formatted(unchecked.get() ? "the catalog" : "the backup store", partition));
     }
     unchecked.compareAndSet(false, storeUnread.get());
     if (reason.isPresent()) {
