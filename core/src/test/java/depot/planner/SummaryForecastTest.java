@@ -32,6 +32,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.DoubleSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -48,8 +49,8 @@ class SummaryForecastTest {
 
   private final Set<Kind> asked = ConcurrentHashMap.newKeySet();
   private final Set<Integer> silent = new HashSet<>();
-  private final Queue<QueryType> queries = new ConcurrentLinkedQueue<>();
-  private volatile Runnable onAudit = () -> {};
+  private final Queue<QueryType> heavyBesideHelper = new ConcurrentLinkedQueue<>();
+  private final AtomicReference<Runnable> endHelper = new AtomicReference<>();
 
   /// The sides are half a level of the bitmap apart.
   @ParameterizedTest
@@ -112,15 +113,15 @@ class SummaryForecastTest {
   }
 
   @Test
-  void aColdPlannerLeavesTheBitmapToAHelperAndAuditsNoGreedySites() {
+  void aColdPlannerLeavesTheBitmapToAHelperAndTalliesNoGreedySites() {
     var _ = answer(plannerOn(square(1)), new BoundHelper());
 
-    assertThat(queries.stream().takeWhile(type -> type != QueryType.AUDIT))
+    assertThat(heavyBesideHelper)
         .contains(QueryType.HULLS)
-        .doesNotContain(QueryType.OCCUPANCY);
+        .doesNotContain(QueryType.OCCUPANCY, QueryType.AUDIT);
   }
 
-  /// It is at work until the first audit, and finds nothing.
+  /// It is at work until the first audit that follows the hulls, and finds nothing.
   private final class BoundHelper implements DraftHandover, HelpingPlanners {
     @Override
     public Optional<SearchDraft> inherited() {
@@ -143,7 +144,7 @@ class SummaryForecastTest {
     @Override
     public void ask(SearchTask task, Times times, DoubleSupplier known, Listener listener) {
       listener.asked("n2", SearchFocus.BOUND);
-      onAudit = () -> listener.ended("n2", Ending.GIVEN_UP);
+      endHelper.set(() -> listener.ended("n2", Ending.GIVEN_UP));
     }
   }
 
@@ -208,9 +209,10 @@ class SummaryForecastTest {
       @Override
       public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline deadline) {
         Kind.askedBy(query, ShardId.root(1)).ifPresent(asked::add);
-        queries.add(query.type());
-        if (query.type() == QueryType.AUDIT) {
-          onAudit.run();
+        if (query.type() == QueryType.AUDIT && heavyBesideHelper.contains(QueryType.HULLS)) {
+          Optional.ofNullable(endHelper.getAndSet(null)).ifPresent(Runnable::run);
+        } else if (query.isHeavy() && endHelper.get() != null) {
+          heavyBesideHelper.add(query.type());
         }
         SortedSet<Integer> answering = cut.partitions();
         answering.removeAll(silent);
