@@ -88,7 +88,7 @@ public final class SummaryForecast {
     return List.copyOf(queries.keySet());
   }
 
-  /// Fetches the same summaries into a planner's cache, in the order of their worth, however long
+  /// Fetches the same summaries into a planner's cache, the costliest first, however long
   /// that takes. A search gives up those that come after its end, so while the data nodes are busy
   /// no rehearsal would ever get them.
   ///
@@ -103,14 +103,14 @@ public final class SummaryForecast {
     if (diagonal.isEmpty()) {
       return;
     }
+    var _ =
+        new HoleFetcher(cut, planner.cache(), planner.heapBytes())
+            .fetch(net, diagonal.getAsDouble(), cut::isCancelled);
     int depots = problem.k() + problem.fixed().size();
     for (double radius :
         RadiusSearch.expectedRadiusOnHulls(problem, 2 * bound).stream().toArray()) {
       var _ = nets.hulls().fetch(radius, depots, RadiusSearch.MIN_FULL_SHARE, false);
     }
-    var _ =
-        new HoleFetcher(cut, planner.cache(), planner.heapBytes())
-            .fetch(net, diagonal.getAsDouble(), cut::isCancelled);
     var _ = nets.outermost(nets.fetch(0, NetSizes.forRim(problem.k())));
   }
 

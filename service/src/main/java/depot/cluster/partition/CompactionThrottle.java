@@ -5,7 +5,7 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /// Gives plans priority over compaction. A throttled merge still works a tenth of the time, so a
-/// steady stream of plans only slows it. For the first seconds of a question it all but stops: the
+/// steady stream of plans only slows it. For the first half minute of questions it all but stops: the
 /// nodes of a small machine have up to nine such threads, whose tenths would fill its core.
 final class CompactionThrottle {
   /// How long a pin or query throttles merges. It spans the gaps between one plan's queries.
@@ -14,7 +14,12 @@ final class CompactionThrottle {
   private static final int SLEEP_TO_WORK_RATIO = 9;
   private static final long MAX_SLEEP_NANOS = Duration.ofMillis(100).toNanos();
 
-  private static final long PAUSE_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long PAUSE_NANOS = Duration.ofSeconds(30).toNanos();
+
+  /// How long a question's query pauses merges. A node shares its core with others, whose
+  /// queries it does not see.
+  private static final long QUESTION_NANOS = Duration.ofSeconds(4).toNanos();
+
   private static final int PAUSED_SLEEP_TO_WORK_RATIO = 99;
   private static final long MAX_PAUSED_SLEEP_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -36,13 +41,13 @@ final class CompactionThrottle {
     throttleEndNanos = nanoClock.getAsLong() + THROTTLE_NANOS;
   }
 
-  /// For a pin or query that a user waits for.
+  /// For a heavy query that a user waits for.
   void noteQuestion() {
     long now = nanoClock.getAsLong();
     if (now - questionEndNanos >= 0) {
       pauseEndNanos = now + PAUSE_NANOS;
     }
-    questionEndNanos = now + THROTTLE_NANOS;
+    questionEndNanos = now + QUESTION_NANOS;
     noteQuery();
   }
 

@@ -305,9 +305,13 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   public void notePlan(boolean asked) {
     mergeThrottle.noteQuery();
     if (asked) {
-      mergeThrottle.noteQuestion();
       throttle.noteQuery();
     }
+  }
+
+  @Override
+  public void noteHeavyQuestion() {
+    mergeThrottle.noteQuestion();
   }
 
   @Override

@@ -511,15 +511,7 @@ public final class AggregationTree {
           });
       var operation = new TreeOperation.Query<>(query, query.encode());
       List<PartitionTask> tasks = tasksFor(cut.entries(), true);
-      return run(operation, spreads(query) ? spread(tasks) : tasks, retryUntil, deadline);
-    }
-
-    /// Background work fetches its summaries in its own zone, whose replicas then keep them. A root
-    /// that needs relays would gain less than they cost.
-    private boolean spreads(PartitionQuery<?> query) {
-      return query.isHeavy()
-          && !(query.isBulk() && owner.priority() == Priority.BACKGROUND)
-          && caller.relays(fanIn).size() <= caller.maxDirectNodes().get();
+      return run(operation, caller.spreads(query, owner.priority(), fanIn) ? spread(tasks) : tasks, retryUntil, deadline);
     }
 
     private List<PartitionTask> spread(List<PartitionTask> tasks) {

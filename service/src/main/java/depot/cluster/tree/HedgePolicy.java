@@ -12,15 +12,17 @@ final class HedgePolicy {
 
   /// Among so many tasks some are always on slow machines. The last of them are hedged soon after
   /// the rest are done, as MapReduce does.
-  private static final int MIN_TASKS_FOR_TAIL = 32;
+  private static final int MIN_TASKS_FOR_TAIL = 100;
 
   private static final double TAIL_SHARE = 0.06;
 
-  /// About as many as one machine has of a spread query.
-  private static final int MIN_TAIL_TASKS = 6;
+  /// A spread query gives each machine the same work, so a few slow ones show even among few tasks.
+  private static final int MIN_SPREAD_TASKS_FOR_TAIL = 24;
 
+  private static final int MAX_SPREAD_TAIL_TASKS = 12;
   private static final double TAIL_TIME_FACTOR = 1.2;
 
+  private boolean spread;
   private double tailSeconds = Double.POSITIVE_INFINITY;
   private double anyDoneSeconds = Double.POSITIVE_INFINITY;
   private double halfDoneSeconds = Double.POSITIVE_INFINITY;
@@ -30,13 +32,24 @@ final class HedgePolicy {
     if (tasksDone > 0 || alone) {
       anyDoneSeconds = Math.min(anyDoneSeconds, seconds);
     }
-    if (tasks >= MIN_TASKS_FOR_TAIL
-        && tasks - tasksDone <= Math.max(MIN_TAIL_TASKS, TAIL_SHARE * tasks)) {
+    if (isTail(tasks - tasksDone, tasks)) {
       tailSeconds = Math.min(tailSeconds, seconds);
     }
     if (2 * tasksDone >= tasks) {
       halfDoneSeconds = Math.min(halfDoneSeconds, seconds);
     }
+  }
+
+  private boolean isTail(int left, int tasks) {
+    return (tasks >= MIN_TASKS_FOR_TAIL && left <= TAIL_SHARE * tasks)
+        || (spread
+            && tasks >= MIN_SPREAD_TASKS_FOR_TAIL
+            && left <= Math.min(MAX_SPREAD_TAIL_TASKS, tasks / 4));
+  }
+
+  /// The tasks have been dealt by a [ReplicaSpread].
+  void expectEqualWork() {
+    spread = true;
   }
 
   /// A hedge gets more slack, since a partition that is slow on two replicas is probably large. An

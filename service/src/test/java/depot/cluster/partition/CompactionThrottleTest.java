@@ -19,9 +19,9 @@ class CompactionThrottleTest {
   }
 
   @Test
-  void itAllButStopsForTheFirstTenSecondsOfAQuestionAndThenKeepsATenthOfItsPace() {
-    // Ten seconds at a hundredth of the pace leave 1.9 s of work.
-    assertThat(millisToMerge(plans::noteQuestion)).isBetween(28_800L, 29_200L);
+  void itAllButStopsForHalfAMinuteOfQuestionsAndThenKeepsATenthOfItsPace() {
+    // Thirty seconds at a hundredth of the pace leave 1.7 s of work.
+    assertThat(millisToMerge(plans::noteQuestion)).isBetween(46_800L, 47_200L);
   }
 
   private long millisToMerge(Runnable meanwhile) {

@@ -234,6 +234,19 @@ class AggregationTreeTest {
   }
 
   @Test
+  void soIsTheLastQuarterOfAFewDozenTasksIfTheyWereSpread() {
+    var policy = new HedgePolicy();
+    TreeBranch leaf = TreeBranch.leaf("n1", List.of());
+    policy.note(0.5, 36, 45, false);
+    assertThat(policy.hedgeAfterSeconds(leaf, true)).isGreaterThan(1.5);
+
+    policy.expectEqualWork();
+    policy.note(0.5, 36, 45, false);
+
+    assertThat(policy.hedgeAfterSeconds(leaf, true)).isBetween(0.5, 0.7);
+  }
+
+  @Test
   void aPinForALaterReplicaMakesItDoubtTheFirst() {
     network.clock = () -> 0;
     trees.getFirst().allowDirectCalls(8);
