@@ -132,6 +132,8 @@ class AggregationTreeTest {
     slow.members().stream().skip(1).forEach(member -> slow.paused.add(member.id()));
     var answer = new FutureTask<>(() -> root.ask(CUT, QUERY, Deadline.after(600, slow.clock)));
     Thread.startVirtualThread(answer);
+    // Each call has a thread of its own, which the clock must not outrun.
+    await().until(() -> calledIn(slow).size() >= 15 + 16);
 
     await()
         .until(() -> {
@@ -139,15 +141,18 @@ class AggregationTreeTest {
           return nanos.get() > 4_000_000_000L
               && requireNonNull(peers.get("n0")).detector().isSuspected("n1");
         });
-    Set<String> called =
-        slow.sent.stream()
-            .filter(it -> it.method().equals(BranchCaller.GATHER.name()))
-            .map(FakeNetwork.Sent::to)
-            .collect(Collectors.toSet());
+    Set<String> called = calledIn(slow);
     slow.paused.clear();
 
     assertWhole(answer.get());
     assertThat(called).as("the other top relays, and its own children").hasSize(15 + 16);
+  }
+
+  private static Set<String> calledIn(FakeNetwork network) {
+    return network.sent.stream()
+        .filter(it -> it.method().equals(BranchCaller.GATHER.name()))
+        .map(FakeNetwork.Sent::to)
+        .collect(Collectors.toSet());
   }
 
   private Set<FakeNetwork.Sent> gathers() {
