@@ -20,13 +20,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /// Sends a command to whichever node leads its shard, from any node. Commands are idempotent, so
@@ -41,6 +41,8 @@ final class LeaderForwarder {
   private static final Duration BUSY_PAUSE = Duration.ofMillis(10);
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
 
+  private record Forward(ShardId shard, String node, CompletableFuture<Void> replaced) {}
+
   final OverdueSeals overdueSeals = new OverdueSeals();
 
   private final Topology topology;
@@ -48,6 +50,8 @@ final class LeaderForwarder {
   private final Function<ShardId, Optional<HostedPartition>> local;
   private final LeaderHints hints;
   private final Map<ShardId, String> lastLeader = new ConcurrentHashMap<>();
+
+  private final Set<Forward> slowForwards = ConcurrentHashMap.newKeySet();
 
   /// Shards in which a round of attempts found no leader, and none has answered since.
   private final Set<ShardId> leaderless = ConcurrentHashMap.newKeySet();
@@ -93,6 +97,7 @@ final class LeaderForwarder {
         } else if (reply.kind() == Kind.UNKNOWN || (reply.kind() == Kind.BUSY && mayHaveApplied)) {
           mayHaveApplied = true;
           reason = reply.text();
+          Optional.ofNullable(lastLeader.get(shard)).ifPresent(selector::tryNext);
         } else {
           lastLeader.put(shard, node);
           leaderless.remove(shard);
@@ -239,29 +244,46 @@ final class LeaderForwarder {
   /// so this waits for as long as the other replicas have elected nobody else.
   private PartitionReply forward(ShardId shard, String node, byte[] command, Deadline deadline)
       throws InterruptedException {
-    BooleanSupplier replaced =
+    var own = new Forward(shard, node, new CompletableFuture<>());
+    Runnable search =
         () -> {
-          Optional<String> successor = successorOf(node, shard, deadline);
-          successor.ifPresent(leader -> lastLeader.put(shard, leader));
-          return successor.isPresent();
+          slowForwards.add(own);
+          seekSuccessor(node, shard);
         };
     try {
-      return peers.callUnless(node, SUBMIT, command, deadline.timeLeft(), replaced);
+      return peers.callUntil(node, SUBMIT, command, deadline.timeLeft(), search, own.replaced());
     } catch (RpcException failure) {
       if (Thread.interrupted()) {
         throw new InterruptedException();
       }
       Kind kind = failure.kind() == RpcException.Kind.OVERLOADED ? Kind.BUSY : Kind.UNKNOWN;
       return PartitionReply.of(kind, "node %s: %s".formatted(node, failure.getMessage()));
+    } finally {
+      slowForwards.remove(own);
     }
   }
 
-  /// Another replica that says that it leads.
-  private Optional<String> successorOf(String node, ShardId shard, Deadline deadline) {
-    return topology.map().replicasOf(shard).stream()
-        .map(Member::id)
-        .filter(other -> !other.equals(node) && !deadline.passed())
-        .filter(other -> hints.from(other, shard).filter(it -> it.names(other)).isPresent())
-        .findFirst();
+  /// Asks the other replicas, and does not wait: with a zone away, one of them never answers. If
+  /// one says that it leads, all the slow calls to the node are given up together.
+  private void seekSuccessor(String node, ShardId shard) {
+    for (Member other : topology.map().replicasOf(shard)) {
+      if (!other.id().equals(node)) {
+        var _ =
+            hints
+                .request(other.id(), shard)
+                .thenAccept(hint -> {
+                  if (hint.filter(it -> it.names(other.id())).isPresent()) {
+                    noteSuccessor(node, shard, other.id());
+                  }
+                });
+      }
+    }
+  }
+
+  private void noteSuccessor(String node, ShardId shard, String successor) {
+    lastLeader.put(shard, successor);
+    slowForwards.stream()
+        .filter(it -> it.shard().equals(shard) && it.node().equals(node))
+        .forEach(it -> it.replaced().complete(null));
   }
 }

@@ -5,6 +5,8 @@ import depot.search.Deadline;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -97,8 +99,31 @@ public final class Peers {
   public <Q, R> R callUnless(
       String node, RpcMethod<Q, R> method, Q request, Duration timeout, BooleanSupplier abandon)
       throws RpcException {
+    var replaced = new CompletableFuture<Void>();
+    Runnable search =
+        () -> {
+          if (abandon.getAsBoolean()) {
+            replaced.complete(null);
+          }
+        };
+    return callUntil(node, method, request, timeout, search, replaced);
+  }
+
+  /// The same for a search that goes on in the background, and so delays no reply.
+  ///
+  /// @param search is run repeatedly once the call is slow
+  /// @param replaced gives the call up as it completes
+  public <Q, R> R callUntil(
+      String node,
+      RpcMethod<Q, R> method,
+      Q request,
+      Duration timeout,
+      Runnable search,
+      CompletableFuture<?> replaced)
+      throws RpcException {
     var call = new FutureTask<>(() -> call(node, method, request, timeout));
     Thread.startVirtualThread(call);
+    var _ = replaced.thenRun(() -> call.cancel(true));
     try {
       Backoff backoff = detector.backoff();
       Deadline leftAlone = Timeouts.after(backoff.pause().multipliedBy(PAUSES_WHILE_UNSUSPECTED));
@@ -114,10 +139,10 @@ public final class Peers {
             continue;
           }
           leftAlone = Timeouts.after(backoff.pause().multipliedBy(PAUSES_WHILE_UNSUSPECTED));
-          if (abandon.getAsBoolean() && !call.isDone()) {
-            throw new RpcException(
-                RpcException.Kind.NO_REPLY, node + " is silent, and another node has taken over");
-          }
+          search.run();
+        } catch (CancellationException _) {
+          throw new RpcException(
+              RpcException.Kind.NO_REPLY, node + " is silent, and another node has taken over");
         }
       }
     } catch (ExecutionException failure) {
