@@ -54,8 +54,9 @@ public final class Timing {
     public static final Duration HEARTBEAT_PERIOD = MIN_ELECTION_TIMEOUT.dividedBy(2);
 
     /// The period between two nodes while one sends the other entries, of any group. Traffic and
-    /// plans then wait less for a takeover, and an idle node does not pay for it.
-    public static final Duration BUSY_HEARTBEAT_PERIOD = Duration.ofMillis(100);
+    /// plans then wait less for a takeover, and an idle node does not pay for it. Every third is
+    /// the ordinary one: in a large cluster, heartbeats outnumber all other messages.
+    public static final Duration BUSY_HEARTBEAT_PERIOD = HEARTBEAT_PERIOD.dividedBy(3);
 
     /// How long that lasts after the latest entry. A follower counts on half of it, which spans a
     /// ten-second plan from its first pin to its last.
