@@ -180,7 +180,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [An independent tester aimed at shards and streams](decisions/testing-shards-and-streams.md) | Reading found four bugs at the seams; random runs against an exact model found none |
 | [Twenty-eight billion drops on five hundred machines](decisions/the-full-run.md) | The run at half the target's size, twice: 1.052 in ten seconds, where the time went, and what still fails |
 | [Shortening the manual, and making it true](decisions/the-manual.md) | From 298 kB to 245, where the aim was 200; the false statements that late features had left |
-| [Small batches at the peak](decisions/the-peak.md) | Detours through a few nodes, hedges kept for a zone's loss, and fewer heartbeats |
+| [Small batches at the peak](decisions/the-peak.md) | Detours through a few nodes, hedges kept for a zone's loss, and fewer heartbeats; the p99 of 1 s is not shown |
 | [Thirty machines, on the code that is released](decisions/thirty-machines-on-the-final-code.md) | The first plans after a backfill, before and after their mend, and the questions that no fleet had been asked |
 | [An acknowledgment rests on three disks](decisions/three-disks.md) | Three replicas, or two and the catalog as their witness. So a start may miss a member, and one survivor can go on |
 | [The main job on 99 machines in three zones](decisions/three-zones-run.md) | What the rehearsals, the shorter last step and the workers give on separate machines |
