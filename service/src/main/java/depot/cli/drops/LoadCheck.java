@@ -15,14 +15,14 @@ import java.util.OptionalInt;
 ///
 /// @param sameId the partition's load with this id
 /// @param objection why the load may not be opened, if it is new
-/// @param sameRows a load that has these very rows under another id, if this one is new
+/// @param repeat the same, if another load has these very rows
 /// @param otherOpen the partition's open loads, if this one is new
 record LoadCheck(
     FilePart part,
     LoadManifest manifest,
     Optional<Load> sameId,
     Optional<String> objection,
-    Optional<Load> sameRows,
+    Optional<String> repeat,
     List<Load> otherOpen) {
 
   static LoadCheck of(FilePart part, FileLoads files, LoadClient client) throws IOException {
@@ -46,15 +46,16 @@ record LoadCheck(
     if (unnamed && objection.isEmpty()) {
       objection = client.objectionToNewUnnamed();
     }
+    if (objection.isEmpty()) {
+      objection = client.objectionToExpired(part.partition(), files.shareOf(part).days());
+    }
     return new LoadCheck(
         part,
         manifest,
         sameId,
-        objection.isPresent()
-            ? objection
-            : client.objectionToExpired(part.partition(), files.shareOf(part).days()),
+        objection,
         client.withHash(part.partition(), manifest.sha256()).stream()
-            .filter(load -> !load.id().equals(manifest.id()) && !load.isRetracted())
+            .flatMap(load -> load.repeatBy(manifest).stream())
             .findFirst(),
         others.stream().filter(Load::isOpen).toList());
   }
