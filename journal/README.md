@@ -31,6 +31,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Backups by the cluster](decisions/cluster-backups.md) |  |
 | [The factors that plans reach on a cluster](decisions/cluster-factors.md) | Every target for the factor, met or missed |
 | [Which disk is foreign](decisions/cluster-identity.md) | Decide before touching the disk; a running cluster prevails, or else the later one with a quorum |
+| [Searches in a cold JVM](decisions/cold-searches.md) | A first search waited for the compiler; it now gives the compiler less to do, and starts it sooner |
 | [Comparing plans, and assigning rows](decisions/comparing-plans.md) | Both plans meet each drop in one pass; `assign` writes while it reads |
 | [Comparing replicas by their versions](decisions/comparing-versions.md) | A partition's replicas are compared by the digests of their versions, however long ago they parted |
 | [A removal's condition is in its log entry](decisions/conditions-in-the-entry.md) | RM1, RM2, RM5, LD8: a limit that the shards use up in turn, a revision for resuming a retraction, and a guard on the total |
