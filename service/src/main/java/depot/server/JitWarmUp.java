@@ -143,19 +143,14 @@ final class JitWarmUp implements AutoCloseable {
     return partitions.dropsHeld() >= MIN_DROPS;
   }
 
-  /// Searches on drops that fill an area, and says whether it got through them all. They share a
-  /// cache: each would otherwise spend its time on fetching hulls, and never anneal.
+  /// Searches on drops that fill an area, and says whether it got to the end.
   private boolean rehearseSolid(BooleanSupplier stop) throws IOException, InterruptedException {
-    if (stop.getAsBoolean()) {
-      return false;
-    }
-    var solid = WarmUpDropSource.solid(topology.map().space());
-    var cache = new NetCache();
-    for (int search = 0; search < SEARCHES && !stop.getAsBoolean(); search++) {
-      whileIdle(
-          asked -> rehearse(solid, WarmUpDropSource.SOLID_SITES, cache, SEARCH_SECONDS, asked));
-    }
-    return !stop.getAsBoolean();
+    return !stop.getAsBoolean()
+        && whileIdle(asked -> {
+          BooleanSupplier cancelled = () -> asked.getAsBoolean() || stop.getAsBoolean();
+          var _ = SolidRehearsal.run(topology.map().space(), cancelled);
+          return !cancelled.getAsBoolean();
+        });
   }
 
   /// Returns once a backfill has been over for long enough to have had its first plans.
