@@ -10,18 +10,22 @@ import depot.plan.Certificate;
 import depot.plan.PartialCover;
 import depot.plan.Plan;
 import depot.query.PackedQuery;
+import depot.query.PivotCellsQuery;
 import depot.query.TripQuery;
 import depot.search.cells.Openings;
 import depot.search.cells.SiteCapacities;
 import depot.solver.capacity.CellAssignment;
 import depot.spatial.CellBoxes;
+import depot.spatial.KdTree;
 import depot.spatial.Rounding;
+import depot.spatial.Vectors;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /// Turns an assignment of a cut's cells into the figures that a plan publishes, and checks on that
 /// cut that it has every drop and that no depot is over its capacity.
@@ -47,6 +51,21 @@ record CapacityAudit(CapacityCells on, CellAssignment assigned) {
         new CellAssignment(
             joined.cells(), new Points(sites.space(), exact), joined.chord(), joined.rows());
     return new CapacityAudit(on, moved).evaluation(under.keySet());
+  }
+
+  /// Asks the queries of a final cut about any sites, and ignores the answers. The data nodes are
+  /// idle during a search on fine cells, and each would otherwise spend a second of the final cut's
+  /// time on compiling them.
+  static void warmUp(CapacityCells on, Points sites) {
+    CellBoxes boxes = on.cells().boxes().roundedOutwards();
+    var tree = new KdTree(Vectors.of(sites));
+    int[] starts = IntStream.rangeClosed(0, boxes.size()).toArray();
+    int[] nearest =
+        IntStream.range(0, boxes.size()).map(it -> tree.nearest(on.cells().centre(it), 0)).toArray();
+    var trips = new TripAudit(sites, new Points(boxes.space(), boxes.corners()), starts, nearest);
+    Cut cut = on.cut();
+    var _ = cut.ask(PackedQuery.of(new PivotCellsQuery(boxes.lows()), cut.drops()));
+    var _ = cut.ask(PackedQuery.of(new TripQuery(trips), cut.drops()));
   }
 
   private SiteEvaluation evaluation(Set<Integer> onDrops) {

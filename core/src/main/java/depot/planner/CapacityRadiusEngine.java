@@ -17,6 +17,7 @@ import depot.solver.partial.PartialCoverSearch;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +72,9 @@ final class CapacityRadiusEngine implements Engine {
   /// The final cut's queries take about this share of the time of the first cells.
   private static final double FINAL_SHARE_OF_SUMMARY = 0.7;
 
+  /// After a shorter search, the final cut's queries would wait behind those of the warm-up.
+  private static final double MIN_SECONDS_TO_WARM_UP = 1.5;
+
   private static final double PUBLISHING_SHARE = 0.03;
 
   private final SearchContext context;
@@ -79,6 +83,10 @@ final class CapacityRadiusEngine implements Engine {
 
   /// That of the best sites.
   private volatile @Nullable AssignedCut assignment;
+
+  /// The last search's, if that was on fine cells. A further try at a final cut begins from it too,
+  /// and so repeats a query whose results the nodes have kept.
+  private @Nullable AssignedCut beforeFinalCuts;
 
   private final CapacityRadiusBound bound;
   private final FinalSteps finalSteps;
@@ -118,6 +126,7 @@ final class CapacityRadiusEngine implements Engine {
   }
 
   private SearchTerms start(SearchStart start, CountedDrops drops) {
+    beforeFinalCuts = null;
     CapacityLimits earlier = provedOn == null ? null : provedOn.limits();
     CapacityCells on = CapacityCells.coarsest(context, start.cut(), drops, earlier).forSites(k);
     SearchTerms terms =
@@ -147,7 +156,8 @@ final class CapacityRadiusEngine implements Engine {
   /// Keeps as much of the best assignment as still fits.
   @Override
   public Fit absorb(Cut cut, boolean inHaste) {
-    AssignedCut searched = Objects.requireNonNull(assignment);
+    AssignedCut searched = Objects.requireNonNullElse(beforeFinalCuts, assignment);
+    beforeFinalCuts = searched.on().drops().fine().isPresent() ? searched : null;
     // Late drops seldom change the sites, so the audit's first query can go beside the recount.
     underSites =
         searched
@@ -293,6 +303,11 @@ final class CapacityRadiusEngine implements Engine {
     Points start = firstSites;
     Allowance later = on.laterAllowance();
     hadFullRun = false;
+    if (finalSteps.areUntried() && scheduler.shareOfTimeLeft(MIN_SECONDS_TO_WARM_UP) < 1) {
+      Points sites = context.fixed().concat(start);
+      // A failure shows again on the final cut, if it matters.
+      var _ = scheduler.start(Executors.callable(() -> CapacityAudit.warmUp(on, sites)));
+    }
     // On a large cluster, a trial of the plain searches takes seconds of queries.
     boolean triesPlain = on.drops().fine().isEmpty() || !on.areCrowdedWithin(guess);
     Consumer<Scheduler> ownSites = sites -> shrinkRadius(on, start, sites);

@@ -51,6 +51,11 @@ final class FinalSteps {
     return reserve;
   }
 
+  /// Whether a search on fine cells is under way, and is this planner's first of its kind.
+  boolean areUntried() {
+    return due != null && context.planner().cache().finalSeconds(kind.name()).isEmpty();
+  }
+
   /// Only the first final cut counts, and only after a search that used its time.
   void end() {
     if (due != null) {

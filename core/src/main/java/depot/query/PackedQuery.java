@@ -59,6 +59,11 @@ public record PackedQuery<R>(Space space, PartitionQuery<R> inner) implements Pa
   }
 
   @Override
+  public boolean mayRepeat() {
+    return inner.mayRepeat();
+  }
+
+  @Override
   public QueryType type() {
     return QueryType.PACKED;
   }

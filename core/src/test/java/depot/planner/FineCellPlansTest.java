@@ -16,10 +16,12 @@ import depot.query.AuditQuery;
 import depot.query.BandQuery;
 import depot.query.NetQuery;
 import depot.query.PartitionQuery;
+import depot.query.QueryType;
 import depot.query.ShrinkBoxesQuery;
 import depot.query.SplitBoxesQuery;
 import depot.search.Deadline;
 import depot.verify.Verifier;
+import java.nio.ByteBuffer;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
@@ -99,6 +101,36 @@ class FineCellPlansTest {
 
       assertThat(deadline.secondsElapsed()).isBetween(plan * 5.0, question.seconds());
     }
+  }
+
+  /// ZR3. The nodes keep the results of such queries for the runs that have not changed.
+  @ParameterizedTest
+  @CsvSource({"0.99,,BAND", "1,2x,PACKED"})
+  void aFinalAuditThatOutlastsItsCutRepeatsItsFirstQuery(
+      double cover, String capacity, QueryType type) {
+    prepare();
+    Question question = Question.of(20, 1).withThreads(1);
+    question = capacity == null ? question.withCover(cover) : question.withCapacity(capacity);
+    drops.saveDuringNextSearch(scattered(50, 3));
+    PlanAttempts attempts =
+        new Planner(drops, PlanPublisher.ALONE, cache, 1L << 30, InstantSource.system(), 1)
+            .begin(
+                question,
+                Deadline.after(question.seconds(), drops.clock),
+                null,
+                _ -> drops.slowDownAfterFirstCut(1.3),
+                DraftHandover.NONE);
+    assertThat(attempts.next()).isEmpty();
+    drops.slowDownAfterFirstCut(0);
+    drops.save(scattered(50, 4));
+
+    assertVerifies(Plans.issued(attempts.next().orElseThrow()));
+
+    assertThat(drops.queries)
+        .filteredOn(query -> query.type() == type && query.mayRepeat())
+        .map(query -> ByteBuffer.wrap(query.encode()))
+        .hasSizeGreaterThan(1)
+        .satisfies(asked -> assertThat(Set.copyOf(asked)).hasSizeLessThan(asked.size()));
   }
 
   @Test
