@@ -1,6 +1,7 @@
 package depot.cluster.tree;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import depot.cluster.catalog.ClusterMap;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.Marks;
@@ -102,6 +103,7 @@ public final class AggregationTree {
   private final Topology topology;
   private final BranchCaller caller;
   private final PartitionOutages outages = new PartitionOutages();
+  private final Set<Integer> stuck = ConcurrentHashMap.newKeySet();
   private final CutOffDetector cutOffDetector;
   private final Withdrawals withdrawals;
   private final int fanIn;
@@ -197,6 +199,11 @@ public final class AggregationTree {
       Set<Integer> partitions, PinOrder order, Deadline deadline) {
     return new Root(Priority.NORMAL, cutOffDetector::noteStall)
         .pinAndNote(partitions, order, deadline);
+  }
+
+  /// The partitions whose shards answered a pin, but did not fit together, and have not since.
+  public Set<Integer> stuckPartitions() {
+    return Set.copyOf(stuck);
   }
 
   /// Finds the marks that the partitions of a pinned cut lack, on replicas that have that cut. The
@@ -463,13 +470,18 @@ public final class AggregationTree {
           }
           due = cut.advance(topology.map());
           if (cut.isStuck()) {
+            stuck.addAll(cut.stuck());
             Thread.sleep(Timeouts.within(deadline, PAUSE_WHILE_STUCK));
           }
         } while (!cut.isFinal() && !deadline.passed() && !Thread.currentThread().isInterrupted());
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
       }
-      return cut.result();
+      CoveredResult<ShardStates> result = cut.result();
+      if (order != PinOrder.ROOT_FIRST_DESPITE_LOSSES && !stuck.isEmpty()) {
+        stuck.removeAll(result.coverage().partitions());
+      }
+      return result;
     }
 
     @Override
@@ -498,7 +510,26 @@ public final class AggregationTree {
                 "a query of type %s was not sent: %s".formatted(query.type(), reason));
           });
       var operation = new TreeOperation.Query<>(query, query.encode());
-      return run(operation, tasksFor(cut.entries(), true), retryUntil, deadline);
+      List<PartitionTask> tasks = tasksFor(cut.entries(), true);
+      return run(operation, spreads(query) ? spread(tasks) : tasks, retryUntil, deadline);
+    }
+
+    /// Background work fetches its summaries in its own zone, whose replicas then keep them. A root
+    /// that needs relays would gain less than they cost.
+    private boolean spreads(PartitionQuery<?> query) {
+      return query.isHeavy()
+          && !(query.isBulk() && owner.priority() == Priority.BACKGROUND)
+          && caller.relays(fanIn).size() <= caller.maxDirectNodes().get();
+    }
+
+    private List<PartitionTask> spread(List<PartitionTask> tasks) {
+      ClusterMap map = topology.map();
+      return ReplicaSpread.of(
+          tasks,
+          node -> map.member(node).map(Member::machine).orElse(node),
+          (shard, node) ->
+              passedOver.getOrDefault(shard, Set.of()).contains(node)
+                  || caller.peers().detector().isSuspected(node));
     }
 
     @Override
