@@ -27,11 +27,11 @@ So the list stays, and the refusal says that the partitions may be healthy, and 
 
 We have since taken the option that was weighed above. The two answers are not equally wrong: a list of healthy partitions is false, while an empty list with a true `detail` only says less.
 
-Before it refuses, a planner that suspects every other machine opens a plain connection to up to 16 of them. A process that was killed or paused leaves a kernel that refuses or accepts, and the list then stands.
-If there are three other machines or more, and none answers in 80 ms, `missing` is empty, and `detail` names the partitions that this planner cannot reach. That needs no call from outside, so it also covers the first 20 s.
+Shortly before it refuses, a planner that suspects every other machine opens a plain connection to up to 16 of them. A process that was killed or paused leaves a kernel that refuses or accepts, and the list then stands.
+If there are three other machines or more, and none answers in half a second, `missing` is empty, and `detail` names the partitions that this planner cannot reach. That needs no call from outside, so it also covers the first 20 s.
 
-**Cost.** Such a refusal takes 80 ms longer. If all the machines but one are really off, the partitions are only in `detail`.
-At first the wait was 150 ms, and on a busy machine the node that was asked then gave its own, vaguer refusal.
+**Cost.** If all the machines but one are really off, the partitions are only in `detail`.
+At first the probe began with the refusal. Even at 80 ms, on a busy machine the node that was asked then gave its own, vaguer one.
 
 **What is left.** On three machines, two that are off are the ordinary way to lose a partition, and the interface requires the list then. The survivor gets the same packets, none, as a machine that is cut off, so no rule is right in both.
 A firewall that refuses connections likewise looks like dead processes.

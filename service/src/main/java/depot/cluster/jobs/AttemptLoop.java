@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,6 +26,10 @@ import org.slf4j.LoggerFactory;
 ///   standby. The [PlanJobClient] moves the request, or else the job waits for the data.
 final class AttemptLoop {
   private static final Logger log = LoggerFactory.getLogger(AttemptLoop.class);
+
+  /// Past the question's seconds, and shortly before it is refused.
+  private static final double PROBE_AFTER_SECONDS = RefusalDeadline.PROMISED_GRACE_SECONDS - 1.5;
+
   private static final double QUEUEING_SECONDS_PAST_DEADLINE = 5;
   private static final Duration CUT_OFF_POLL_PAUSE = Duration.ofMillis(50);
 
@@ -61,6 +66,8 @@ final class AttemptLoop {
 
   private boolean mayHavePlan;
 
+  private @Nullable CompletableFuture<Boolean> reachesNoMachine;
+
   AttemptLoop(Context context, PlanJobServer.Job job, Question question, Standby.Key key) {
     this.context = context;
     this.node = context.planners().topology().self().id();
@@ -80,7 +87,7 @@ final class AttemptLoop {
 
   /// See journal/bugs/planner-that-hears-nobody.md.
   private RequestState withoutBlameIfAlone(RequestState.Unavailable refusal) {
-    if (context.planners().reachesNoMachine()) {
+    if (probe().join()) {
       return new RequestState.Unavailable(
           "planner %s cannot reach partitions %s, nor any other machine: it is cut off, or they are all off. Ask another node"
               .formatted(node, refusal.missing()),
@@ -133,7 +140,20 @@ final class AttemptLoop {
     }
   }
 
+  private synchronized CompletableFuture<Boolean> probe() {
+    if (reachesNoMachine == null) {
+      reachesNoMachine =
+          CompletableFuture.supplyAsync(
+              context.planners()::reachesNoMachine, Thread::startVirtualThread);
+    }
+    return reachesNoMachine;
+  }
+
   private Reach reach() {
+    // The node that was asked would not wait for a probe that began with the refusal.
+    if (job.deadline.secondsElapsed() > question.seconds() + PROBE_AFTER_SECONDS) {
+      var _ = probe();
+    }
     Reach all = context.work().reach();
     // A search asks this often.
     return all.isCutOff() ? all.within(question.scope()::includes) : all;

@@ -39,9 +39,7 @@ record PlannerClient(Topology topology, Peers peers) {
   private static final int MIN_SILENT_MACHINES = 3;
 
   private static final int MAX_MACHINES_PROBED = 16;
-
-  /// Two round trips between zones. The node that was asked waits only 200 ms for the refusal.
-  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(80);
+  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
 
   /// One is no sign that a question ends planners: a process that was killed looks the same, and
   /// must be taken over.
