@@ -58,6 +58,12 @@ sealed interface WalkCommand extends PartitionCommand {
   /// Comes ahead of an expiry's walk to a leaf that has refused a batch for it. Otherwise a copy of
   /// that batch could be saved, which has asked a replica of the ancestor that is behind.
   record RefuseBefore(ShardId shard, int month) implements WalkCommand {
+    public RefuseBefore {
+      if (month <= Days.NONE || month > Days.monthOf(Days.LAST)) {
+        throw new IllegalArgumentException("a refusal before the unknown month " + month);
+      }
+    }
+
     @Override
     public int formatLevel() {
       return FormatLevels.RELEASE_0_5;
