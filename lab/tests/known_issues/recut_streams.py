@@ -3,9 +3,9 @@ import os
 import shutil
 
 from cases import mended, open_bug
-from cluster import WORK, Node, batch, depot, formed, kill, places, spawn
+from cluster import WORK, Node, batch, depot, kill, places, spawn
 from restores import alone, destroy
-from sharding import lone_node
+from sharding import healthy, lone_node
 
 ROWS = places(200)
 
@@ -36,7 +36,8 @@ def backup_by_the_command_of_0_4() -> str:
     kill([node])
     shutil.rmtree(node.dir)
     node.launcher = released
-    formed([node])
+    node.start()
+    assert healthy(node)
     depot("restore", WORK / "backup", "--url", node.url, launcher=released)
     node.save(0, "scans", ROWS[:100])  # Below format level 8 a sender names no offsets.
     return f"the cluster of 0.4.0 has {node.status()['drops']} drops of 100 rows"
