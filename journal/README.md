@@ -25,6 +25,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [The calls of a small batch](decisions/calls-of-a-small-batch.md) | One call for each ancestor and one to the leader do not explain the peak; new connections may |
 | [Capacities: an assignment of boxes, and prices beside the rows](decisions/capacities.md) |  |
 | [Catching up before voting](decisions/catching-up.md) | Copy from a peer's files, with no leader |
+| [Defaults that a caveat stood in for](decisions/caveats-about-defaults.md) | Two were mended; the others are the very input of a sound request, or what the interface demands |
 | [The changed tests of 0.4.0, read by someone who wrote none](decisions/changed-tests-of-0-4.md) | An independent reader's verdict on each changed test, and which fixes were taken out to see a test fail |
 | [The changed tests of 0.5.0, read by someone who wrote none](decisions/changed-tests-of-0-5.md) | An independent reader's verdict on each changed test; three that asked again beside a fault now ask once |
 | [A backup reads only what is new, or is about to be relied on](decisions/checking-backups.md) | Senders read their files back; a slice is scrubbed in each run; a backup goes only once the files that it lacks have been read |
@@ -130,6 +131,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Reading Parquet, gzip and dirty files](decisions/reading-other-formats.md) | One reader interface, and our own checks for damage that libraries miss |
 | [Recording whole clusters with shards](decisions/recording-with-shards.md) | The recorder is kept in the repository, and infers the versions that no reply names |
 | [Declared reference systems are converted by Proj4J, where it is right](decisions/reference-systems.md) | A list of the EPSG codes on which Proj4J agrees with PROJ; all others are refused by name |
+| [A partition refuses a repeat, and a sender can overrule it](decisions/refusing-repeats.md) | The log compares hashes, a read finds drops on a load's days, and `--repeats` is the one way past both |
 | [Rehearsing the run on a thousand machines](decisions/rehearsing-the-full-run.md) | One script of steps, a record that survives its sender, and what small fleets settled first |
 | [Taking drops back](decisions/removals.md) | Record a removal at once, rewrite before any read, and let one test of ancestry guard every cache |
 | [What is repaired when](decisions/repair-policy.md) | A silent zone waits ten minutes; the catalog and a last copy do not wait |
@@ -194,6 +196,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Verifying in blocks](decisions/verifying-in-blocks.md) | Each chunk is ordered in space once for all plans: 20 plans against 57 million drops take one core two minutes, where one plan took 42 s |
 | [Verifying in shares](decisions/verifying-in-shares.md) | Each share passes on the regions that it fills, and the drops along their border |
 | [Old versions must not hold compaction back](decisions/versions-under-compaction.md) | Merges mostly ignore pins, and one file serves many versions |
+| [Where a running node has reason to doubt, it waits](decisions/waiting-for-evidence.md) | An emptied disk waits for the third replica, and plans for the store; what no node can doubt stays silent |
 | [Warm plans on a cluster](decisions/warm-plans.md) | Cached nets are used without a refresh, moving sites is penalised, and dense drops are annealed with a price on moves |
 | [The promises and tests that release 0.2.0 weakened](decisions/weakened-promises.md) | Each is restored, listed as an open bug, or kept because users gain by it |
 | [Weights and counts of drops](decisions/weights.md) |  |
@@ -268,6 +271,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A catalog that never had five members kept two of four in one zone](bugs/catalog-of-four-in-zones.md) | KL3, the cost of its fix |
 | [A catalog that had shrunk committed on two disks](bugs/catalog-of-four.md) | KL3 |
 | [The catalog stayed on one-core machines](bugs/catalog-on-a-small-machine.md) |  |
+| [A new row was taken for the last one that a sender of 0.4 had saved](bugs/chain-matched-across-a-gap.md) | The rest of CN2 |
 | [After a lost reply, a client made its change twice](bugs/change-made-twice.md) | UL2 |
 | [The checker blamed true plans for an unanswered batch](bugs/checker-blamed-true-plans.md) | K70 |
 | [A checkpoint kept versions that were given up](bugs/checkpoint-kept-dropped-versions.md) | SR2 |
@@ -299,6 +303,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A damaged AOT cache ran unchecked (OP8)](bugs/damaged-aot-cache.md) | OP8 |
 | [One damaged digit in a stream's offsets lost confirmed rows](bugs/damaged-offset.md) | TF5 |
 | [Part of a month, or small retractions, ended data nodes](bugs/data-nodes-out-of-heap.md) | K42, LE6, LE11 |
+| [An export could overlap dated rows that had come with no period](bugs/dated-rows-with-no-period.md) | LD10; LD10b is open |
 | [`assign` and `compare` overlooked dates that followed undated rows](bugs/dates-after-undated-rows.md) | WL12 |
 | [Row numbers were taken for dates, and some dates for codes](bugs/dates-and-codes-confused.md) | WH4, WH5, WJ6 |
 | [One wrong clock decided dates](bugs/dates-by-one-clock.md) | TB2, TB2b, TB5, TB6, TB7, TG7 |
@@ -310,6 +315,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [After a restore, a date whose plan was deleted got another](bugs/deleted-night-after-a-restore.md) | SU4 |
 | [A deleted plan was made again (KL15)](bugs/deleted-plan-made-again.md) | KL15 |
 | [The density gave drops away, and left partitions out](bugs/density-gave-drops-away.md) | KN3, RQ13 |
+| [The map drew drops of a partition that it called missing](bugs/density-of-half-a-partition.md) |  |
 | [A depot on the rim of a cell lengthened the assignment](bugs/depot-on-the-rim-of-a-cell.md) | WL10 |
 | [Depots' ids, codes and capacities were misread](bugs/depots-columns-misread.md) | FI7, FI8, FI9 |
 | [Depots got their neighbours' ids](bugs/depots-ids-shifted.md) | VL5, VL6, VH1, VH3 |
@@ -324,6 +330,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A terminated command left its drafts (OP18)](bugs/drafts-left-behind.md) | OP18 |
 | [A small cluster of single copies could not drain its plans](bugs/drain-of-single-copies.md) | TO3 |
 | [A drain waited for ever once its node had been activated](bugs/drain-outlived-its-activation.md) | DR1 |
+| [A drain ended while its node still held shards](bugs/drain-saw-only-shard-0.md) | OT5 |
 | [Other questions that had an answer were refused](bugs/drops-a-last-bit-apart.md) | K53, in part |
 | [Tiny drops along a polygon's edge held up a plan](bugs/drops-along-an-edge.md) |  |
 | [The verifier kept every drop on the rim of one hole](bugs/drops-around-one-hole.md) | KL26 |
@@ -331,6 +338,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The library trusted an earlier plan of other drops](bugs/earlier-plan-of-other-drops.md) | PL1 |
 | [Directories of early development builds were opened, and then failed](bugs/early-builds.md) | KL29 |
 | [An edge at longitude 180 missed the drops at -180](bugs/edge-at-longitude-180.md) | K28 |
+| [An emptied disk caught up from an old one while the third replica was down](bugs/emptied-beside-an-old-disk.md) | KL1a |
 | [An emptied file went unnoticed among the parts of one load](bugs/emptied-part-of-a-load.md) | A3 |
 | [After a restore, an erasure that had taken nothing took later drops](bugs/empty-erasures-in-backups.md) | K3 |
 | [An empty key replayed an old plan](bugs/empty-key.md) | Empty key |
@@ -349,6 +357,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [An erasure missed an added partition, or took its later drops](bugs/erasure-scope-gaps.md) | VO2, VO4, VG1, VG4, VG4b |
 | [No restored load could be retracted after an erasure](bugs/erasures-in-backups.md) | ST7 |
 | [Parquet moved evening deliveries to the next day](bugs/evenings-moved-to-the-next-day.md) | RW2 |
+| [A node that was killed as it took the catalog's map forgot a lost partition](bugs/evidence-lost-with-the-map.md) | N11 |
 | [Nodes that came back with each other's addresses never recovered](bugs/exchanged-addresses.md) | TO7 |
 | [A purge left an expired drop's place in a plan](bugs/expired-place-in-a-plan.md) | RV2 |
 | [An export at a lost plan's version gave other drops](bugs/export-of-a-lost-version.md) | LE7, LE7b |
@@ -357,6 +366,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A failed backup's drops were read as if they were all](bugs/failed-backup.md) |  |
 | [A failed handover that stopped all writes (RB5)](bugs/failed-handover.md) | RB5 |
 | [Acknowledgments after a failed truncation (RA5, RB4)](bugs/failed-truncation.md) | RA5, RB4 |
+| [`--command` did not see a failure inside a list that it tests](bugs/failure-inside-a-tested-list.md) | Left over from CN4 |
 | [The status reported faults that were none, and took nine seconds](bugs/false-and-slow-status.md) | ZR5, RW7 |
 | [`verify` passed false shares of tied weight, and a false base of a capacity](bugs/false-shares-of-tied-weight.md) | K23, in part; UH1, UH4, VH4 |
 | [The map showed and did false things](bugs/false-things-on-the-map.md) | Nine faults, found by using the page as a new user would |
@@ -365,6 +375,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The fault suite's two clocks (KN10)](bugs/fault-suite-clocks.md) | KN10 |
 | [A GeoJSON feature with a member `features` was skipped](bugs/feature-with-features.md) |  |
 | [A ferry's time was put on another road](bugs/ferry-time-on-another-road.md) | UL5 |
+| [`--radius` took up to 44% too many sites on a grid](bugs/fewest-sites-on-a-grid.md) | FL5 |
 | [The fewest sites were refused, or assigned too far, under a capacity or a cover](bugs/fewest-sites-under-rules.md) | AN6, AN7, AN8 |
 | [Fields in a row were as slow as a spiral](bugs/fields-in-a-row.md) | KL18 |
 | [Numbered files were renumbered (IN5)](bugs/file-numbers.md) | IN5 |
@@ -423,6 +434,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Parts of a request were ignored](bugs/ignored-parts-of-requests.md) | CL12, CL15, LE9, LE10, TL10 |
 | [A restore exited with 0 in a cluster that held another backup](bugs/inherited-restore.md) | TB4 |
 | [Ctrl-C during a build broke `./depot` for good (OP5)](bugs/interrupted-build.md) | OP5 |
+| [An interrupted `--command` could be neither finished nor retracted](bugs/interrupted-command-in-another-order.md) | LD13 |
 | [An interrupted demo left its nodes running (OP12)](bugs/interrupted-demo.md) | OP12 |
 | [A call of the library could not be stopped](bugs/interrupting-the-library.md) | KL26 |
 | [`LoadClient.ingest` saved part of a bad load, and counted new rows twice](bugs/java-ingest-saved-part.md) | CN6, CN9 |
@@ -472,9 +484,11 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A loss stayed silent though the disk with the batches had returned](bugs/loss-stayed-silent-after-a-return.md) | KL1, KL1b |
 | [Losses beyond the fault model went unnoticed](bugs/losses-beyond-the-model.md) | KL1d |
 | [`admin lost` did not reach nodes at new addresses](bugs/lost-after-new-addresses.md) | TC2 |
+| [A sealed shard 0 lost a load's closing, and nothing said so](bugs/lost-closing.md) | LD4, the rest |
 | [Retention did not make a lost expiry again](bugs/lost-expiry-not-made-again.md) | WO3 |
 | [A node that was declared lost ran again and voted](bugs/lost-node-votes.md) | KL4 |
 | [A lost ping made a healthy partition missing (KL17)](bugs/lost-ping.md) | KL17 |
+| [After a lost seal, plans and exports called a running partition unavailable](bugs/lost-seal-called-an-outage.md) | CS5, N36 |
 | [A lost version that no listed plan covered was exported with other drops](bugs/lost-version-without-a-plan.md) | TH6 |
 | [A test of warm plans had one seed](bugs/lucky-seed.md) | K75 |
 | [Thousands of strangers, each within its slice, delayed everybody](bugs/many-small-requests.md) | KL27 |
@@ -565,6 +579,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Plans show drops, and other disclosures that stay](bugs/plans-show-drops.md) | SE7, KL27, KL28 |
 | [Three kinds of plan could not be read back](bugs/plans-that-could-not-be-read.md) | Found by an independent tester, and the third by writing and reading random plans |
 | [Plans could fill a disk to its last byte](bugs/plans-took-the-reserve.md) | JB2, WG1 |
+| [Plans were complete over a loss while the backup store was away](bugs/plans-without-the-store.md) | VB1 |
 | [A schedule no longer reached the guard that it tests (no id)](bugs/planted-bug-behind-the-catalog.md) | no id |
 | [The Java client saved points of another space (TC4)](bugs/points-of-another-space.md) | TC4 |
 | [A polygon's reference system was ignored](bugs/polygons-in-another-system.md) | TC5 |
@@ -614,6 +629,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A late copy of a question that had got 400 was published](bugs/refusal-before-the-key.md) | UL14 |
 | [A refused `ingest` closed another command's unfinished loads](bugs/refusal-closed-anothers-load.md) | CN5 |
 | [A refusal kept an erased drop in the catalog (ST4)](bugs/refusal-names-drop.md) | ST4 |
+| [A batch was refused as expired, and its copy saved](bugs/refused-batch-saved-by-a-copy.md) | RC3 |
 | [A refused `admin lost` was carried out later](bugs/refused-command-carried-out.md) | UL7, UF3 |
 | [A question was answered `refused`, and had a plan](bugs/refused-in-doubt.md) | RE3, KL15 |
 | [A request that is refused twice is forgotten (IC1)](bugs/refused-twice.md) | IC1 |
@@ -647,6 +663,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A restore ended an expiry that had stopped at its limit](bugs/restore-ended-a-stopped-expiry.md) | RM1 |
 | [After a restore into more partitions, the others took expired drops](bugs/restore-into-more-partitions.md) | BA2, RE2 |
 | [A backup could not be restored onto the disks that had held it](bugs/restore-needed-twice-the-disk.md) | LM1 |
+| [A restored partition was behind the restored plans, and no loss was recorded](bugs/restored-behind-its-plans.md) | OT4, elsewhere |
 | [`verify` rejected a restored plan from before an added partition](bugs/restored-plan-and-added-partition.md) | VO10, WO7, WO7b, WO7c, WD12 |
 | [`restore --resume` began a restore beside other drops (TL3)](bugs/resume-beside-other-drops.md) | TL3 |
 | [The retention counted a partition that had lost changes](bugs/retention-beside-a-loss.md) | UB6 |
@@ -674,11 +691,13 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [One flipped bit in the store's index cost every backup](bugs/rotten-index.md) | UB5, UG3 |
 | [One flipped bit spoiled every later backup](bugs/rotten-shared-file.md) | K10 |
 | [Rows that were rounded to ten decimals counted twice](bugs/rounded-rows-counted-twice.md) | TG3 |
+| [A corrected file counted a row twice under its own id](bugs/row-moved-to-another-partition.md) | CN10 |
 | [`assign` and `compare` read rows by other rules than the plan](bugs/rows-read-by-other-rules.md) | AN3, AN4, AN9, FI4, FI5, RV3, TH3 |
 | [`assign` and `compare` guessed whether rows had dates or weights](bugs/rows-were-guessed-at.md) | VH2, WH4, WJ6, VL3b, K23 |
 | [A rule that changed nothing gave a worse plan](bugs/rule-that-changes-nothing.md) | K58, K59 |
 | [Quick requests pushed out the note of one that was still running (KL19)](bugs/running-request-forgotten.md) | KL19 |
 | [A new batch with the rows of a lost one ended the alarm](bugs/same-rows-hide-a-loss.md) | WC1, WF5 |
+| [The same rows counted twice under a second id](bugs/same-rows-under-a-second-id.md) | LD9 |
 | [The same rows counted twice under another hash](bugs/same-rows-under-another-hash.md) | FI1, CL13, K16 |
 | [An opening's sample missed the rows that had changed](bugs/sample-missed-the-changed-rows.md) | WL6, WH7, WJ2, WJ5 |
 | [A saved batch with weights or dates lost its answer](bugs/saved-batch-outside-a-later-area.md) | CL8 |
@@ -775,6 +794,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Two plans that were written at once were mixed](bugs/two-plans-at-once.md) | XF6 |
 | [Two processes under one name both voted](bugs/two-processes-one-name.md) | KL1 |
 | [Two tests raced with their own set-up](bugs/two-races-in-tests.md) | FencingTest, BatchAllowanceTest |
+| [An export that nobody had checked came with 200](bugs/unchecked-export.md) |  |
 | [An undone expiry kept an erasure from a backup](bugs/undone-expiry-blocks-erasure.md) | RC1 |
 | [A peer that had not heard of a second process still accepted the first](bugs/unheard-of-starts.md) | KL1 |
 | [One lost disk stopped a partition after a move was called off](bugs/unhosted-member.md) | RA3 |

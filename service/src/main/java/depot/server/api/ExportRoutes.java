@@ -29,6 +29,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -268,29 +269,58 @@ public final class ExportRoutes {
                     .formatted(partition, version)));
   }
 
-  /// An export that names no version promises every batch that was acknowledged before it. Two
+  /// An export that names no version promises every batch that was acknowledged before it. The
   /// replicas cannot prove that without the catalog, so a client that is rescuing drops may waive
   /// it.
   private Coverage pinWhole(HttpCall call, int partition, AtomicBoolean unchecked)
       throws ArchiveUnavailableException {
     Optional<Coverage> confirmed =
         records.pinPartition(partition, Timing.CLIENT_READ).map(ExportRoutes::withChildrenOfSeals);
+    if (confirmed.isEmpty()) {
+      refuseIfBroken(partition);
+    }
     Coverage pinned =
         confirmed
             .or(() -> rescues(call) ? unconfirmedCut(partition) : Optional.empty())
             .orElseThrow(() -> PartitionRoutes.unavailable(partition));
-    Optional<String> reason = records.objectionTo(pinned, () -> unchecked.set(true));
+    var storeUnread = new AtomicBoolean();
+    Optional<String> reason =
+        records.objectionTo(pinned, () -> unchecked.set(true), () -> storeUnread.set(true));
     if (confirmed.isEmpty() && !unchecked.get()) {
       throw PartitionRoutes.unavailable(partition);
+    } else if ((unchecked.get() || storeUnread.get()) && !rescues(call)) {
+      throw new ProblemException(
+          503,
+          "%s does not answer, so it is not known whether partition %s has lost changes. Ask again, or send 'Prefer: rescue' to take its drops as they stand"
+              .formatted(unchecked.get() ? "the catalog" : "the backup store", partition));
     }
+    unchecked.compareAndSet(false, storeUnread.get());
     if (reason.isPresent()) {
-      var refusal =
-          new ProblemException(409, reason.get()).with("version", pinned.versionOf(partition));
-      throw pinned.entries().size() == 1
-          ? refusal
-          : refusal.with("shards", pinned.entries().stream().map(ShardVersion::new).toList());
+      throw refusal(reason.get(), pinned, partition);
     }
     return pinned;
+  }
+
+  /// The shards of a partition that has lost a seal all answer, but make no cut.
+  private void refuseIfBroken(int partition) {
+    Optional<String> reason =
+        records
+            .lossesOfStuck(Set.of(partition))
+            .map(found -> found.causesAmong(Set.of(partition)).getLast().detail());
+    Optional<Coverage> shards =
+        reason
+            .flatMap(_ -> records.pinDespiteLosses(partition, Timing.CLIENT_READ))
+            .map(ExportRoutes::withChildrenOfSeals);
+    if (shards.isPresent()) {
+      throw refusal(reason.orElseThrow(), shards.get(), partition);
+    }
+  }
+
+  private static ProblemException refusal(String reason, Coverage pinned, int partition) {
+    var refusal = new ProblemException(409, reason).with("version", pinned.versionOf(partition));
+    return pinned.entries().size() == 1
+        ? refusal
+        : refusal.with("shards", pinned.entries().stream().map(ShardVersion::new).toList());
   }
 
   /// A shard that has split since the cut began is listed with its children, which it covers at
