@@ -187,6 +187,10 @@ public final class Timing {
     /// missed heartbeats, and a mistake costs only a few small commits.
     public static final Duration FENCE_AFTER = Duration.ofSeconds(1);
 
+    /// For this long after a node's start, work that can wait does, while one of its replicas has
+    /// no leader. The limit is for a replica whose peers stay down.
+    public static final Duration MAX_YIELDING_TO_START = Duration.ofMinutes(3);
+
     /// How long a peer's request for data waits for other copies. The other half of the call is
     /// left for reading and sending.
     public static final Duration COPY_PERMIT_TIMEOUT = Raft.BULK_CALL.dividedBy(2);

@@ -7,6 +7,7 @@ import depot.cluster.catalog.Topology;
 import depot.cluster.jobs.IdlePlanners;
 import depot.cluster.jobs.PlanJobServer;
 import depot.cluster.partition.PartitionHost;
+import depot.cluster.rpc.Timeouts;
 import depot.cut.NetCache;
 import depot.files.PolygonValidator;
 import depot.formats.QuestionJson;
@@ -17,6 +18,7 @@ import depot.planner.PlanPublisher;
 import depot.planner.Planner;
 import depot.query.WarmUpDropSource;
 import depot.runtime.Threads;
+import depot.runtime.Timing;
 import depot.search.Deadline;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -89,6 +91,7 @@ final class JitWarmUp implements AutoCloseable {
               && Runtime.getRuntime().availableProcessors() >= MIN_CORES_TO_START_AT_ONCE;
       if (!hasCoresToSpare) {
         awaitDrops();
+        awaitLeaders();
       }
       WarmUpDropSource drops = whileIdle(_ -> new WarmUpDropSource(topology.map().space()));
       PlanOutcome sample =
@@ -169,6 +172,14 @@ final class JitWarmUp implements AutoCloseable {
 
   private void awaitDrops() throws InterruptedException {
     while (topology.self().has(NodeRole.DATA) && !holdsDrops()) {
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /// After a power cut, the replicas need the cores first.
+  private void awaitLeaders() throws InterruptedException {
+    Deadline limit = Timeouts.after(Timing.Replicas.MAX_YIELDING_TO_START);
+    while (partitions.awaitsLeaders() && !limit.passed()) {
       Thread.sleep(POLL_INTERVAL);
     }
   }

@@ -306,7 +306,8 @@ final class PlacementDriver {
       long since = silentSinceNanos.computeIfAbsent(node, _ -> askedNanos);
       silences.put(node, Duration.ofNanos(nanoClock.getAsLong() - since));
     }
-    for (MapChange.MarkAway report : replacementTimer.review(map, silences)) {
+    Map<String, Duration> counted = reports.slowStarts().withoutSpared(map, silences, repairDelay);
+    for (MapChange.MarkAway report : replacementTimer.review(map, counted)) {
       log.warn("{} stays silent: placing replicas without it", report.node());
       catalog.change(report, Timing.Membership.BACKGROUND_COMMIT);
     }

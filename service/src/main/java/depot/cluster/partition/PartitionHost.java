@@ -182,6 +182,11 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     return throttle.yieldPoint();
   }
 
+  /// Whether some replica here is starting, or knows of no leader.
+  public boolean awaitsLeaders() {
+    return hosted.values().stream().anyMatch(here -> here.replica().status().awaitsLeader());
+  }
+
   /// Whether a question has just pinned or queried through this node.
   public boolean servesQuestion() {
     return throttle.isThrottling();

@@ -105,6 +105,7 @@ public final class AggregationTree {
   private final PartitionOutages outages = new PartitionOutages();
   private final Set<Integer> stuck = ConcurrentHashMap.newKeySet();
   private final CutOffDetector cutOffDetector;
+  private volatile Deadline nextOutageProbe = Timeouts.after(Duration.ZERO);
   private final Withdrawals withdrawals;
   private final int fanIn;
   private final LongSupplier nanoClock;
@@ -261,9 +262,10 @@ public final class AggregationTree {
     var mayBeBack = new TreeSet<>(outages.lasting(0, nanoClock.getAsLong()));
     mayBeBack.removeIf(partition -> !cutOffDetector.hasMajorities(partition));
     cutOffDetector.thinOut(mayBeBack);
-    if (!mayBeBack.isEmpty() && !isRecovering()) {
+    if (!mayBeBack.isEmpty() && !isRecovering() && nextOutageProbe.passed()) {
       Deadline deadline = Timeouts.after(Timing.Planning.OUTAGE_PROBE_TIMEOUT);
       outages.end(probe(mayBeBack, deadline));
+      nextOutageProbe = Timeouts.after(cutOffDetector.pauseIfBusy());
     }
   }
 

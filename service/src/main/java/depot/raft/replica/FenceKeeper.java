@@ -244,9 +244,8 @@ final class FenceKeeper {
   boolean runsOrRecovers(String peer) {
     try {
       var poll = new ReplicationMethod.TakeoverPoll(group, self);
-      var _ =
-          ratisServer.peerClient.call(
-              peer, ReplicationMethod.TAKEOVER_POLL, poll, Timing.Raft.SMALL_CALL);
+      Duration timeout = ratisServer.peerClient.adaptiveTimeout().stretch(Timing.Raft.SMALL_CALL);
+      var _ = ratisServer.peerClient.call(peer, ReplicationMethod.TAKEOVER_POLL, poll, timeout);
       return true;
     } catch (IOException e) {
       return e instanceof PeerRefusedException;
