@@ -7,6 +7,7 @@ import depot.raft.TestGroup.Node;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.server.DivisionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -23,9 +24,8 @@ class ApplyBacklogTest {
   void aFollowerThatIsBehindInApplyingRefusesAHandover() throws Exception {
     try (var group = new TestGroup(root, 3, 3)) {
       Node behind = group.node("c");
-      group.makeLeader(group.node("a"));
       try {
-        stall(group, behind);
+        stall(group, group.node("a"), behind);
         for (int offer = 0; offer < 3; offer++) {
           var _ = group.leader().replica().transferLeadership("c", Duration.ofSeconds(2)).join();
           assertThat(Stalls.division(behind).getInfo().isLeader()).isFalse();
@@ -44,9 +44,8 @@ class ApplyBacklogTest {
   void theFollowerThatKeepsUpSucceedsADeadLeader() throws Exception {
     try (var group = new TestGroup(root, 3, 3)) {
       Node behind = group.node("a"), sound = group.node("b"), dead = group.node("c");
-      group.makeLeader(dead);
       try {
-        stall(group, behind);
+        stall(group, dead, behind);
         eventually(() -> nextIndex(sound) == nextIndex(dead));
         dead.stop();
         eventually(() -> sound.phase() == ReplicaStatus.Phase.LEADING);
@@ -60,10 +59,9 @@ class ApplyBacklogTest {
   void aGroupWhoseSurvivorsAreBothBehindElectsOneWhenItHasCaughtUp() throws Exception {
     try (var group = new TestGroup(root, 3, 3)) {
       Node dead = group.node("c");
-      group.makeLeader(dead);
       try {
-        stall(group, group.node("a"));
-        stall(group, group.node("b"));
+        stall(group, dead, group.node("a"));
+        stall(group, dead, group.node("b"));
         dead.stop();
         eventually(() -> Stalls.division(group.node("a")).getInfo().getLeaderId() == null);
       } finally {
@@ -77,14 +75,21 @@ class ApplyBacklogTest {
     return Stalls.division(node).getRaftLog().getNextIndex();
   }
 
-  private void stall(TestGroup group, Node node) {
+  /// On busy cores the node may have taken over meanwhile, so it stalls only as a follower.
+  private void stall(TestGroup group, Node leader, Node node) throws Exception {
     var behind = new CompletableFuture<Void>();
+    DivisionInfo role = Stalls.division(node).getInfo();
     node.machine.beforeApply =
         () -> {
-          behind.complete(null);
-          released.join();
+          if (role.isFollower()) {
+            behind.complete(null);
+            released.join();
+          }
         };
-    group.write(1);
-    eventually(behind::isDone);
+    eventually(() -> {
+      group.makeLeader(leader);
+      group.write(1);
+      return behind.isDone();
+    });
   }
 }
