@@ -61,7 +61,9 @@ record CapacityAudit(CapacityCells on, CellAssignment assigned) {
     var tree = new KdTree(Vectors.of(sites));
     int[] starts = IntStream.rangeClosed(0, boxes.size()).toArray();
     int[] nearest =
-        IntStream.range(0, boxes.size()).map(it -> tree.nearest(on.cells().centre(it), 0)).toArray();
+        IntStream.range(0, boxes.size())
+            .map(it -> tree.nearest(on.cells().centre(it), 0))
+            .toArray();
     var trips = new TripAudit(sites, new Points(boxes.space(), boxes.corners()), starts, nearest);
     Cut cut = on.cut();
     var _ = cut.ask(PackedQuery.of(new PivotCellsQuery(boxes.lows()), cut.drops()));

@@ -30,8 +30,9 @@ record CoverCells(
   /// @param sites with the fixed depots
   /// @param fineness 1 for the usual number of cells
   CoverCells forSites(int sites, int fineness) {
-    long budget =
-        fineness * Math.max(MIN_CELLS, (long) (CELLS_PER_SITE * drops.cellShare() * sites));
+    // The bound would gain from fewer still, but the radius would lose.
+    double cellsPerSite = CELLS_PER_SITE * Math.sqrt(drops.cellShare());
+    long budget = fineness * Math.max(MIN_CELLS, (long) (cellsPerSite * sites));
     CellBalls even =
         refiner().evenly(cells, allowance.stake(), sites, (int) Math.min(budget, maxCells()));
     // The more may stay uncovered, the more the sites keep to the densest places, with a small
