@@ -170,7 +170,8 @@ public final class HullCache {
     @Override
     public boolean hasOnlyThickened(HullSummary summary) {
       return grid(summary.exponent())
-              .filter(known -> cut.coverage().drops() > MIN_COSTLY_GROWTH * known.coverage().drops())
+              .filter(
+                  known -> cut.coverage().drops() > MIN_COSTLY_GROWTH * known.coverage().drops())
               .isPresent()
           && lacking(summary).map(Points::size).orElse(0)
               <= MAX_NEW_PLACE_SHARE * summary.hulls().size();

@@ -158,6 +158,7 @@ final class CapacityRadiusEngine implements Engine {
   public Fit absorb(Cut cut, boolean inHaste) {
     AssignedCut searched = Objects.requireNonNullElse(beforeFinalCuts, assignment);
     beforeFinalCuts = searched.on().drops().fine().isPresent() ? searched : null;
+    finalSteps.begin();
     // Late drops seldom change the sites, so the audit's first query can go beside the recount.
     underSites =
         searched

@@ -142,6 +142,7 @@ final class CoverRadiusEngine implements Engine {
   /// The sites stay as they are, and leave out other drops.
   @Override
   public Fit absorb(Cut cut, boolean inHaste) {
+    finalSteps.begin();
     audited = measure(cut);
     finalSteps.end();
     return audited.evaluation().radius() > GROWTH_TO_REPAIR * best.radius() ? Fit.POOR : Fit.GOOD;

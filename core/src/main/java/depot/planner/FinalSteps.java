@@ -1,6 +1,7 @@
 package depot.planner;
 
 import depot.search.Deadline;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /// Times all that follows an engine's search on fine cells, for later plans: its overrun, the final
@@ -15,13 +16,17 @@ final class FinalSteps {
   /// The two engines' final steps read about as much, so each serves until the other is timed.
   enum Kind {
     COVER,
-    CAPACITY
+    CAPACITY;
+
+    String key() {
+      return name().toLowerCase(Locale.ROOT);
+    }
   }
 
   private final SearchContext context;
   private final Kind kind;
 
-  /// It begins when the search's time ends.
+  /// It ends when the search's time ends.
   private @Nullable Deadline due;
 
   FinalSteps(SearchContext context, Kind kind) {
@@ -43,8 +48,8 @@ final class FinalSteps {
         context
             .planner()
             .cache()
-            .finalSeconds(kind.name())
-            .or(() -> context.planner().cache().finalSeconds(other.name()))
+            .finalSeconds(kind.key())
+            .or(() -> context.planner().cache().finalSeconds(other.key()))
             .orElse(FIRST_SECONDS + FIRST_ROUND_TRIPS * start.pinSeconds());
     double reserve = Math.min(expected, MAX_SHARE * context.question().seconds()) + publishing;
     due = context.deadline().fromNow(Math.max(0, context.deadline().secondsLeft() - reserve));
@@ -53,16 +58,21 @@ final class FinalSteps {
 
   /// Whether a search on fine cells is under way, and is this planner's first of its kind.
   boolean areUntried() {
-    return due != null && context.planner().cache().finalSeconds(kind.name()).isEmpty();
+    return due != null && context.planner().cache().finalSeconds(kind.key()).isEmpty();
   }
 
-  /// Only the first final cut counts, and only after a search that used its time.
+  /// At the first work on a final cut. A search may have ended before its time.
+  void begin() {
+    if (due != null && due.secondsLeft() > 0) {
+      due = due.fromNow(0);
+    }
+  }
+
+  /// Only the first final cut counts.
   void end() {
     if (due != null) {
-      double seconds = (due.clock().getAsLong() - due.endNanos()) / 1e9;
-      if (seconds > 0) {
-        context.planner().cache().rememberFinalSeconds(kind.name(), seconds);
-      }
+      double seconds = Math.max(0, due.clock().getAsLong() - due.endNanos()) / 1e9;
+      context.planner().cache().rememberFinalSeconds(kind.key(), seconds);
       due = null;
     }
   }

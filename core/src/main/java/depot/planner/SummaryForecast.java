@@ -88,9 +88,9 @@ public final class SummaryForecast {
     return List.copyOf(queries.keySet());
   }
 
-  /// Fetches the same summaries into a planner's cache, the costliest first, however long
-  /// that takes. A search gives up those that come after its end, so while the data nodes are busy
-  /// no rehearsal would ever get them.
+  /// Fetches the same summaries into a planner's cache, the costliest first, however long that
+  /// takes. A search gives up those that come after its end, so while the data nodes are busy no
+  /// rehearsal would ever get them.
   ///
   /// @throws Cut.UnreachableException if a shard does not answer, or the cut is cancelled
   static void fetch(Question question, Cut cut, Planner planner) {

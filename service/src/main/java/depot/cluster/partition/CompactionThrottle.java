@@ -5,8 +5,8 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /// Gives plans priority over compaction. A throttled merge still works a tenth of the time, so a
-/// steady stream of plans only slows it. For the first half minute of questions it all but stops: the
-/// nodes of a small machine have up to nine such threads, whose tenths would fill its core.
+/// steady stream of plans only slows it. For the first half minute of questions it all but stops:
+/// the nodes of a small machine have up to nine such threads, whose tenths would fill its core.
 final class CompactionThrottle {
   /// How long a pin or query throttles merges. It spans the gaps between one plan's queries.
   private static final long THROTTLE_NANOS = Duration.ofSeconds(1).toNanos();
@@ -16,8 +16,8 @@ final class CompactionThrottle {
 
   private static final long PAUSE_NANOS = Duration.ofSeconds(30).toNanos();
 
-  /// How long a question's query pauses merges. A node shares its core with others, whose
-  /// queries it does not see.
+  /// How long a question's query pauses merges. A node shares its core with others, whose queries
+  /// it does not see.
   private static final long QUESTION_NANOS = Duration.ofSeconds(4).toNanos();
 
   private static final int PAUSED_SLEEP_TO_WORK_RATIO = 99;

@@ -511,7 +511,11 @@ public final class AggregationTree {
           });
       var operation = new TreeOperation.Query<>(query, query.encode());
       List<PartitionTask> tasks = tasksFor(cut.entries(), true);
-      return run(operation, caller.spreads(query, owner.priority(), fanIn) ? spread(tasks) : tasks, retryUntil, deadline);
+      return run(
+          operation,
+          caller.spreads(query, owner.priority(), fanIn) ? spread(tasks) : tasks,
+          retryUntil,
+          deadline);
     }
 
     private List<PartitionTask> spread(List<PartitionTask> tasks) {
