@@ -1,6 +1,6 @@
 # A new row was taken for the last one that a sender of 0.4 had saved
 
-> The rest of CN2
+> The rest of CN2, which is open
 
 **Found by** an independent tester.
 
@@ -8,10 +8,10 @@
 
 **Cause.** Equal hashes show equal rows, and not equal offsets.
 
-**Fix.** The sender works out whether the same batches could have been made without the last row, by rows in the gaps of its offsets. If so, and no later batch follows, it stops with 409.
+**A fix that was undone** (998fc9769). The sender worked out whether the same batches could have been made without the last row, by rows in the gaps of its offsets. If so, and no later batch followed, it stopped with 409.
+But a sound stream then stops too whenever the last row of such a range follows a gap, as after every transaction of one row. The stored sample of 0.4.0 has such a stream, and `StoredSamplesIT` could no longer go on with it.
 
-A stop at every gap would stop each topic that has transactions. Below format level 8 a sender cannot ask for the next batch without saving one, and matches as 0.4 did.
+**Why it stays open.** A receipt of 0.4 has a hash and no offsets, and the row that has left is gone from the source. So nothing tells the two cases apart. To stop would block ordinary topics at their upgrade, with no way on but to skip rows.
+To go on loses one row, and only if compaction took the last saved row of an unfinished range, and the next is alike in every column. Ranges that a sender of 0.5 saved are not affected.
 
-**Cost.** A sound stream stops too if the last row of such a range follows a gap, as after a transaction of one row.
-
-**Test.** `StreamSenderTest.itStopsAtARowThatMayOnlyLookLikeTheLastOfAChain` and `aLaterLinkShowsThatTheRowAfterAGapWasSaved`, and Python's `test_stream.py`.
+**Test.** `StreamSenderTest.aNewRowThatLooksLikeTheLastOfAChainIsTakenForIt` expects the wrong count.

@@ -31,7 +31,7 @@ The offsets go in the query, which `Depot-Path` did not guard, as a tester point
 | **Spans go under the chain's first free id** | Chosen. That id has either one batch without offsets or only spans, and the log decides which. The first span starts where the range does, and so says where the chain ended |
 
 A chain is matched by hash, or by count alone where no offset is missing. Otherwise the sender looks for the span that ended it (`onlyIfSaved`), and stops if there is none.
-One guess is left: equal hashes across a gap, where a compacted row and its successor are alike in every column. No receipt of 0.4 can tell, and a stop at every gap would stop each topic that has transactions. A sender now [stops just where that is possible](../bugs/chain-matched-across-a-gap.md).
+One guess is left: equal hashes across a gap, where a compacted row and its successor are alike in every column. No receipt of 0.4 can tell, and a stop at every gap would stop each topic that has transactions.
 
 **Costs.**
 - An id keeps 109 bits of its hash, not 128. Among a billion batches in one shard, two then collide by accident with a chance of 1e-15.

@@ -109,16 +109,6 @@ class StreamTest(unittest.TestCase):
         self.assertEqual(self.read("chain", 0, range(19, 41)).resume_offset, 41)
         self.assertEqual(self.drops() - before, 21)
 
-    def test_it_stops_at_a_row_that_may_only_look_like_the_last_of_a_chain(self) -> None:
-        self.save_link("twin", 0, [0, 1, 2])
-        sender = self.cluster.stream(1, "twin")
-        sender.add([0, 1, 3], [[0, 2], [0.001, 2], [0.002, 2]])
-        with self.assertRaisesRegex(depot.DepotError, "only below offset 0.*offset 3 follows a gap"):
-            sender.flush()
-        self.save_link("later-link", 0, [0, 1, 3])
-        self.save_link("later-link", 1, [4, 5])
-        self.assertEqual(self.read("later-link", 0, [0, 1, 3, 4, 5, 6]).resume_offset, 7)
-
     def test_the_ids_are_those_of_java(self):
         self.assertEqual(_stream_range.batch_id("orders", 500, 1), "stream:orders:500:1:2609")
 

@@ -89,32 +89,6 @@ class StreamBatches:
         return True
 
 
-class _MatchedChain:
-    """The rows that have been matched with a range's links by their hashes, as in Java's MatchedChain."""
-
-    def __init__(self, next_offset: int) -> None:
-        self._rows: list[tuple[object, ...]] = []
-        self._gaps: list[int] = []
-        self._next_offset = next_offset
-
-    def add(self, columns: list[np.ndarray], count: int) -> None:
-        for offset, *row in zip(*(column[:count].tolist() for column in columns)):
-            self._rows.append(tuple(row))
-            self._gaps.append(offset - self._next_offset)
-            self._next_offset = offset + 1
-
-    def may_lack_last_row(self) -> bool:
-        """Whether the same links could have been made without the last row, and with rows in the gaps."""
-        # Each number of rows that may have left the source so far.
-        shifts = {0}
-        for at, (row, gap) in enumerate(zip(self._rows, self._gaps)):
-            if at + max(shifts) + gap >= len(self._rows):
-                return True
-            widened = {shift + more for shift in shifts for more in range(gap + 1)}
-            shifts = {shift for shift in widened if self._rows[at + shift] == row}
-        return False
-
-
 class RangeSender:
     """For one thread at a time, apart from `has_spans`."""
 
@@ -127,7 +101,6 @@ class RangeSender:
         self._starts_late = starts_late
         self._links = 0
         self._linked_rows = 0
-        self._matched = _MatchedChain(first_offset)
         self._id = batch_id(batches.name, first_offset, 0)
         # The rows of the link that has the present id; 0 if none is known.
         self._rows_of_link = 0
@@ -192,10 +165,7 @@ class RangeSender:
         if self._starts_late:
             raise self._cannot_match("below format level 8 a stream resumes only at a multiple of 500")
         answer = self._batches.send(self._id, columns, len(columns[0]))
-        if answer is not True:
-            return self._note(answer)
-        self._matched = _MatchedChain(int(columns[0][-1]) + 1)
-        return self._past_link(len(columns[0]))
+        return self._past_link(len(columns[0])) if answer is True else self._note(answer)
 
     def _match_link(self, columns: list[np.ndarray]) -> int:
         """Where no offset is missing so far, the link's count gives its offsets."""
@@ -206,12 +176,6 @@ class RangeSender:
         answer = self._batches.send(self._id, columns, self._rows_of_link)
         forgotten, has_gap = answer == _Link(self._rows_of_link, True), self._has_gap(columns[0])
         if answer is True or (forgotten and not has_gap):
-            self._matched.add(columns, self._rows_of_link)
-            if self._matched.may_lack_last_row() and self._ends_chain(columns):
-                raise self._cannot_match(
-                    f"offset {columns[0][self._rows_of_link - 1]} follows a gap, and its row is either the last that"
-                    " was saved, or just like one that has left the source"
-                )
             return self._past_link(self._rows_of_link)
         if not has_gap:
             raise self._other_rows()
@@ -220,14 +184,6 @@ class RangeSender:
             if forgotten
             else "some of those rows have changed or left the source"
         )
-
-    def _ends_chain(self, columns: list[np.ndarray]) -> bool:
-        """Whether no later link can show where the present one ended. Below format level 8 nobody can ask."""
-        if not self._batches.takes_offsets():
-            return False
-        batch = batch_id(self._batches.name, self._first_offset, self._links + 1)
-        query = _span_query(self._first_offset, self._first_offset) + "&onlyIfSaved=true"
-        return not isinstance(self._batches.send(batch, columns, 1, query), _Link)
 
     def _past_link(self, rows: int) -> int:
         self._links += 1

@@ -28,7 +28,6 @@ final class RangeSender {
   private int links;
   private int linkedRows;
   private String id;
-  private MatchedChain matched;
 
   /// The rows of the link that has the present id; 0 if none is known.
   private int rowsOfLink;
@@ -45,7 +44,6 @@ final class RangeSender {
     this.firstOffset = firstOffset;
     this.startsLate = startsLate;
     this.id = batches.idOf(firstOffset, 0);
-    this.matched = new MatchedChain(firstOffset);
   }
 
   /// Whether a later sender is known to need none of the rows that have been confirmed.
@@ -75,7 +73,7 @@ final class RangeSender {
     } else if (overlap != null && offsets[0] >= overlap.first()) {
       return passOver(overlap, offsets, rows);
     } else if (!batches.takesOffsets()) {
-      return saveLink(offsets, rows);
+      return saveLink(rows);
     }
     int count = overlap == null ? offsets.length : rowsUpTo(overlap.first() - 1, offsets);
     long first = links > 0 && !hasSpans ? firstOffset : offsets[0];
@@ -118,16 +116,12 @@ final class RangeSender {
     return count;
   }
 
-  private int saveLink(long[] offsets, Drops rows) throws IOException {
+  private int saveLink(Drops rows) throws IOException {
     if (startsLate) {
       throw cannotMatch("below format level 8 a stream resumes only at a multiple of 500");
     }
     Answer answer = batches.saveLink(id, rows);
-    if (!(answer instanceof Answer.Saved)) {
-      return note(answer);
-    }
-    matched = new MatchedChain(offsets[rows.size() - 1] + 1);
-    return pastLink(rows.size());
+    return answer instanceof Answer.Saved ? pastLink(rows.size()) : note(answer);
   }
 
   /// Where no offset is missing so far, the link's count gives its offsets.
@@ -140,12 +134,6 @@ final class RangeSender {
     Answer answer = batches.saveLink(id, rows.slice(0, rowsOfLink));
     boolean forgotten = answer.equals(new Answer.Link(rowsOfLink, true));
     if (answer instanceof Answer.Saved || (forgotten && !hasGap(offsets))) {
-      matched.add(offsets, rows.slice(0, rowsOfLink));
-      if (matched.mayLackLastRow() && endsChain(rows)) {
-        throw cannotMatch(
-            "offset %s follows a gap, and its row is either the last that was saved, or just like one that has left the source"
-                .formatted(offsets[rowsOfLink - 1]));
-      }
       return pastLink(rowsOfLink);
     } else if (!hasGap(offsets)) {
       throw otherRows();
@@ -154,14 +142,6 @@ final class RangeSender {
         forgotten
             ? "a purge has forgotten those rows, of which some may have left the source"
             : "some of those rows have changed or left the source");
-  }
-
-  /// Whether no later link can show where the present one ended. Below format level 8 nobody can
-  /// ask without saving.
-  private boolean endsChain(Drops rows) throws IOException {
-    return batches.takesOffsets()
-        && !(batches.lookUp(batches.idOf(firstOffset, links + 1), firstOffset, rows.slice(0, 1))
-            instanceof Answer.Link);
   }
 
   private int pastLink(int rows) {
