@@ -133,7 +133,7 @@ public record Planner(
     Planner scoped = within(question.scope());
     var cut =
         new Cut(scoped.drops, scoped.drops.pin(pinLimit), limit, HELPERS_QUERY_TIMEOUT_SECONDS);
-    if (!cut.missing().isEmpty()) {
+    if (!cut.missing().isEmpty() || limit.passed()) {
       return Optional.empty();
     }
     try {
