@@ -304,7 +304,9 @@ final class CapacityRadiusEngine implements Engine {
     Points start = firstSites;
     Allowance later = on.laterAllowance();
     hadFullRun = false;
-    if (finalSteps.areUntried() && scheduler.shareOfTimeLeft(MIN_SECONDS_TO_WARM_UP) < 1) {
+    if (on.drops().fine().isPresent()
+        && finalSteps.areUntried()
+        && scheduler.shareOfTimeLeft(MIN_SECONDS_TO_WARM_UP) < 1) {
       Points sites = context.fixed().concat(start);
       // A failure shows again on the final cut, if it matters.
       var _ = scheduler.start(Executors.callable(() -> CapacityAudit.warmUp(on, sites)));

@@ -2,10 +2,11 @@ package depot.planner;
 
 import depot.search.Deadline;
 import java.util.Locale;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/// Times all that follows an engine's search on fine cells, for later plans: its overrun, the final
-/// pin and the work on that cut. Such a search makes no queries from which it could tell.
+/// Times all that follows an engine's search, for later plans: its overrun, the final pin and the
+/// work on that cut. A search on fine cells makes no queries from which it could tell.
 final class FinalSteps {
   /// With nothing to go by but the first pin, which takes about as long as a query's round trip.
   private static final double FIRST_SECONDS = 2;
@@ -39,26 +40,26 @@ final class FinalSteps {
   /// @param byQueries what the search's own queries suggest
   /// @param publishing for what follows these steps
   double reserve(SearchStart start, CountedDrops drops, double byQueries, double publishing) {
-    due = null;
-    if (drops.fine().isEmpty()) {
-      return byQueries + publishing;
-    }
-    Kind other = kind == Kind.COVER ? Kind.CAPACITY : Kind.COVER;
-    double expected =
-        context
-            .planner()
-            .cache()
-            .finalSeconds(kind.key())
-            .or(() -> context.planner().cache().finalSeconds(other.key()))
-            .orElse(FIRST_SECONDS + FIRST_ROUND_TRIPS * start.pinSeconds());
-    double reserve = Math.min(expected, MAX_SHARE * context.question().seconds()) + publishing;
+    double reserve = (drops.fine().isEmpty() ? byQueries : expectedSeconds(start)) + publishing;
     due = context.deadline().fromNow(Math.max(0, context.deadline().secondsLeft() - reserve));
     return reserve;
   }
 
-  /// Whether a search on fine cells is under way, and is this planner's first of its kind.
+  private double expectedSeconds(SearchStart start) {
+    double seconds =
+        timed(kind)
+            .or(() -> timed(kind == Kind.COVER ? Kind.CAPACITY : Kind.COVER))
+            .orElse(FIRST_SECONDS + FIRST_ROUND_TRIPS * start.pinSeconds());
+    return Math.min(seconds, MAX_SHARE * context.question().seconds());
+  }
+
+  private Optional<Double> timed(Kind steps) {
+    return context.planner().cache().finalSeconds(steps.key());
+  }
+
+  /// Whether the search that is under way is this planner's first of its kind.
   boolean areUntried() {
-    return due != null && context.planner().cache().finalSeconds(kind.key()).isEmpty();
+    return due != null && timed(kind).isEmpty();
   }
 
   /// At the first work on a final cut. A search may have ended before its time.
