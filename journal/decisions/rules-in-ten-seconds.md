@@ -6,7 +6,7 @@
 
 **The model.** One process on four cores held 570 million weighted `courier-dense` drops, in 36 shards of 16 million and 12 runs each: four runs of 16%, four of 7% and four of 2%. So a core had nine shards, where a machine had eleven.
 Queries and results went through their codecs, each round cost 0.25 s more, and drops arrived between pins. The planner had the same four cores, where the fleet's had eight. The machine was crowded, so the clock left out the time that others took from those cores.
-It has no catalog and no cache of results. The old code was refused there as on the fleet. No change was timed on real machines.
+It has no catalog and no cache of results. The old code was refused there, or very late, as on the fleet. No change was timed on real machines.
 
 ## The queries
 
@@ -54,7 +54,20 @@ Factors of the third plan of a process, on four threads:
 |---|--:|--:|--:|--:|
 | A capacity, and its seconds | 1.515 (11.5), the second plan | 1.448 (9.4) | 1.406 (9.3) | 1.390 (9.3) |
 
-@@AB@@
+A cover's radius stayed at 31.4 to 31.6 km down to 25 cells, and so that was chosen. On the data below it was then 2% longer than with 100, so a cover takes the square root of the share: 50 cells on four threads.
+
+## Whole plans
+
+Ten seconds, with prepared cells. Seconds, and in brackets the factor.
+
+| | Before | After |
+|---|---|---|
+| The model above: a cover | Refused, twice of twice | 8.3 to 10.7 (1.27 to 1.41), while it was tuned |
+| A capacity | 24.6 (5.2), once | The first of a process 10.7 to 11.3 (1.46 to 1.64); later ones 8.5 to 9.2 (1.41 to 1.44) |
+| 120 million `courier` drops of another seed, in 24 shards of 4 runs: a cover | 11.7, 9.4, 11.4, 9.7 (1.25, 1.32, 1.31, 1.24) | 9.1, 9.1 (1.26, 1.21); with 25 cells 9.1, 8.9 (1.29, 1.24) |
+| A capacity | 15.4, 14.4, 15.8, 14.3 (1.54, 1.45, 1.55, 1.42) | 9.5, 9.5, 9.9, 9.6 (1.33, 1.32, 1.33, 1.31) |
+
+The last two rows ran in turn, old and new. The old runs of the first two had a plain clock, and so lost more to the crowd. Four plans for the second data were verified from all their drops, two of them on cells that the question had fetched. Those for the first were not.
 
 **Wrong guesses.** That annealing itself was a capacity's cost: its audits, and the plain searches before it, were more. That reading a node waits for memory: it takes as long from the cache.
 And that the next fetch of cells takes three times the last: it took five, and left a cover no time to search.
