@@ -143,6 +143,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [What more planners can buy](decisions/rim-drops.md) | Three times the work raises the bound by 0.05 km; 39,000 drops from the rim, and a whole machine, raise it by 0.06 |
 | [Road maps on a cluster](decisions/road-maps-on-a-cluster.md) |  |
 | [One round or several](decisions/rounds.md) | A coarse net and audits; one round cannot keep ε = 0.1 even on a square |
+| [Covers and capacities in ten seconds](decisions/rules-in-ten-seconds.md) | ZR3. Fewer and cheaper rounds on the final cut, no queries during a search, and work that is sized to the time |
 | [The example alerts and the unit, run for real](decisions/running-the-examples.md) | One alert was false, and one was missing |
 | [No repairs while silence proves nothing](decisions/safe-mode.md) | Once many nodes that were reported silent have rejoined, nothing is replaced, rebalanced or deleted; every node tells that from the map |
 | [A version's digest is a sum of random numbers](decisions/salted-receipts.md) |  |
