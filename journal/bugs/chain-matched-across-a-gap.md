@@ -12,6 +12,6 @@
 But a sound stream then stops too whenever the last row of such a range follows a gap, as after every transaction of one row. The stored sample of 0.4.0 has such a stream, and `StoredSamplesIT` could no longer go on with it.
 
 **Why it stays open.** A receipt of 0.4 has a hash and no offsets, and the row that has left is gone from the source. So nothing tells the two cases apart. To stop would block ordinary topics at their upgrade, with no way on but to skip rows.
-To go on loses one row, and only if compaction took the last saved row of an unfinished range, and the next is alike in every column. Ranges that a sender of 0.5 saved are not affected.
+To go on loses rows only if compaction took saved rows of an unfinished range, and the next ones are alike in every column. An independent tester lost eight of nineteen equal rows so, and did with that fix too, which took any later batch for proof. Ranges that a sender of 0.5 saved are not affected.
 
 **Test.** `StreamSenderTest.aNewRowThatLooksLikeTheLastOfAChainIsTakenForIt` expects the wrong count.
