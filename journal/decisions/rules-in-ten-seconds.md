@@ -14,7 +14,7 @@ Processor milliseconds for one shard, on one thread with a data node's options. 
 
 | Query, k = 2,000 | Nodes read | Before | After | By what | After, in one run |
 |---|--:|--:|--:|---|--:|
-| Counting audit | 83,000 | 125 to 135 | 75 to 90 | Each leaf is measured in columns in its tangent plane, and counted by runs. Its order is not checked | 25 |
+| Counting audit | 83,000 | 125 to 135 | 75 to 90 | Each leaf is measured in columns in its tangent plane, and counted by runs. These times are without the check of its order, which is back: a forged segment must still be refused | 25 |
 | Band of ±1% | 46,000 | 185 to 200 | 52 to 57 | The same loop and the same filter, in place of a k-d tree for each node and most places | 19 |
 | Narrow band | 44,000 | 125 | 39 | The same | |
 | Recount by pivots | 35,000 | 44 | 34 | A cell's end is found by galloping, and the order is checked on shifted bits | 3 |

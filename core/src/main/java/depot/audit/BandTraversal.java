@@ -76,11 +76,11 @@ final class BandTraversal {
       visit(reader, reader.left(node), from, to);
       visit(reader, reader.right(node), from, to);
     } else if (space == Space.GEO && to - from <= CandidateSites.MAX_TO_SCAN) {
-      SegmentLeaf leaf = reader.placesInAnyOrder(node);
+      SegmentLeaf leaf = reader.places(node);
       plane.measure(leaf, node, ball, candidates, from, to);
       scanMeasured(leaf, site);
     } else {
-      SegmentLeaf leaf = reader.placesInAnyOrder(node);
+      SegmentLeaf leaf = reader.places(node);
       for (int place = 0; place < leaf.size(); place++) {
         site = search(leaf, place, site);
       }

@@ -104,7 +104,7 @@ final class DistanceSurvey {
       return;
     }
     if (subtree.node.isLeaf()) {
-      SegmentLeaf leaf = reader.placesInAnyOrder(subtree.node);
+      SegmentLeaf leaf = reader.places(subtree.node);
       for (int index = 0; index < leaf.size(); index++) {
         offer(subtree.site, leaf, index);
       }
@@ -145,7 +145,7 @@ final class DistanceSurvey {
       node = rank < left.drops() ? left : reader.right(node);
       rank -= rank < left.drops() ? 0 : left.drops();
     }
-    SegmentLeaf leaf = reader.placesInAnyOrder(node);
+    SegmentLeaf leaf = reader.places(node);
     int index = 0;
     for (; rank >= leaf.count(index); index++) {
       rank -= leaf.count(index);

@@ -59,7 +59,7 @@ public final class NearestDrops {
       return;
     }
     if (node.isLeaf()) {
-      scan(reader.placesInAnyOrder(node), near);
+      scan(reader.places(node), near);
     } else {
       visit(reader, reader.left(node), near);
       visit(reader, reader.right(node), near);

@@ -276,7 +276,7 @@ public final class TripAudit {
         return;
       }
       if (node.isLeaf()) {
-        SegmentLeaf leaf = reader.placesInAnyOrder(node);
+        SegmentLeaf leaf = reader.places(node);
         extremes.scan(leaf, 0, leaf.size());
         return;
       }
