@@ -43,9 +43,6 @@ public final class HullCache {
   /// Nor may the drops have grown by more than this since, as at the end of a backfill.
   private static final double MAX_USABLE_GROWTH = 1.25;
 
-  private static final double MIN_COSTLY_GROWTH = 1.005;
-  private static final double MAX_NEW_PLACE_SHARE = 0.005;
-
   /// With fewer drops for each depot, few cells can be full.
   private static final int MIN_DROPS_PER_DEPOT = 1_000;
 
@@ -165,16 +162,6 @@ public final class HullCache {
                           .hulls()
                           .hasCell(index.applyAsInt(drop, 1), index.applyAsInt(drop, 0)))
                   .toArray()));
-    }
-
-    @Override
-    public boolean hasOnlyThickened(HullSummary summary) {
-      return grid(summary.exponent())
-              .filter(
-                  known -> cut.coverage().drops() > MIN_COSTLY_GROWTH * known.coverage().drops())
-              .isPresent()
-          && lacking(summary).map(Points::size).orElse(0)
-              <= MAX_NEW_PLACE_SHARE * summary.hulls().size();
     }
 
     @Override

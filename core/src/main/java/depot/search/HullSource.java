@@ -30,12 +30,6 @@ public interface HullSource {
     return Optional.empty();
   }
 
-  /// Whether many drops have come since some [#remembered] hulls, but nearly all in their cells. To
-  /// read those would cost about as much as the hulls did, and gain next to nothing.
-  default boolean hasOnlyThickened(HullSummary summary) {
-    return false;
-  }
-
   /// Whether an earlier plan found the drops dense enough for hulls, and those are cached.
   default boolean isCached(double minFullShare) {
     return false;
