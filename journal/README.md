@@ -33,7 +33,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [The factors that plans reach on a cluster](decisions/cluster-factors.md) | Every target for the factor, met or missed |
 | [Which disk is foreign](decisions/cluster-identity.md) | Decide before touching the disk; a running cluster prevails, or else the later one with a quorum |
 | [Cold plans on a fleet](decisions/cold-plans-on-a-fleet.md) | Where the first plans after a backfill or a power cut lose their time, and what mends that |
-| [Searches in a cold JVM](decisions/cold-searches.md) | A first search waited for the compiler; it now gives the compiler less to do, and starts it sooner |
+| [Searches in a cold JVM](decisions/cold-searches.md) | A first search waited for the compiler; it now gives the compiler less to do, and starts it sooner. It proves 1.063 to 1.067, and misses 1.06 |
 | [Comparing plans, and assigning rows](decisions/comparing-plans.md) | Both plans meet each drop in one pass; `assign` writes while it reads |
 | [Comparing replicas by their versions](decisions/comparing-versions.md) | A partition's replicas are compared by the digests of their versions, however long ago they parted |
 | [A removal's condition is in its log entry](decisions/conditions-in-the-entry.md) | RM1, RM2, RM5, LD8: a limit that the shards use up in turn, a revision for resuming a retraction, and a guard on the total |
