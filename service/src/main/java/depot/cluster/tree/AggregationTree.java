@@ -105,6 +105,7 @@ public final class AggregationTree {
   private final PartitionOutages outages = new PartitionOutages();
   private final Set<Integer> stuck = ConcurrentHashMap.newKeySet();
   private final CutOffDetector cutOffDetector;
+  private volatile Deadline nextOutageProbe = Timeouts.after(Duration.ZERO);
   private final Withdrawals withdrawals;
   private final int fanIn;
   private final LongSupplier nanoClock;
@@ -261,9 +262,10 @@ public final class AggregationTree {
     var mayBeBack = new TreeSet<>(outages.lasting(0, nanoClock.getAsLong()));
     mayBeBack.removeIf(partition -> !cutOffDetector.hasMajorities(partition));
     cutOffDetector.thinOut(mayBeBack);
-    if (!mayBeBack.isEmpty() && !isRecovering()) {
+    if (!mayBeBack.isEmpty() && !isRecovering() && nextOutageProbe.passed()) {
       Deadline deadline = Timeouts.after(Timing.Planning.OUTAGE_PROBE_TIMEOUT);
       outages.end(probe(mayBeBack, deadline));
+      nextOutageProbe = Timeouts.after(cutOffDetector.pauseIfBusy());
     }
   }
 
@@ -511,15 +513,11 @@ public final class AggregationTree {
           });
       var operation = new TreeOperation.Query<>(query, query.encode());
       List<PartitionTask> tasks = tasksFor(cut.entries(), true);
-      return run(operation, spreads(query) ? spread(tasks) : tasks, retryUntil, deadline);
-    }
-
-    /// Background work fetches its summaries in its own zone, whose replicas then keep them. A root
-    /// that needs relays would gain less than they cost.
-    private boolean spreads(PartitionQuery<?> query) {
-      return query.isHeavy()
-          && !(query.isBulk() && owner.priority() == Priority.BACKGROUND)
-          && caller.relays(fanIn).size() <= caller.maxDirectNodes().get();
+      return run(
+          operation,
+          caller.spreads(query, owner.priority(), fanIn) ? spread(tasks) : tasks,
+          retryUntil,
+          deadline);
     }
 
     private List<PartitionTask> spread(List<PartitionTask> tasks) {
