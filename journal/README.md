@@ -32,7 +32,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Backups by the cluster](decisions/cluster-backups.md) |  |
 | [The factors that plans reach on a cluster](decisions/cluster-factors.md) | Every target for the factor, met or missed |
 | [Which disk is foreign](decisions/cluster-identity.md) | Decide before touching the disk; a running cluster prevails, or else the later one with a quorum |
-| [Cold plans on a fleet](decisions/cold-plans-on-a-fleet.md) | Where the first plans after a backfill or a power cut lose their time, and what mends that |
+| [Cold plans on a fleet](decisions/cold-plans-on-a-fleet.md) | The first plan after a backfill went from 1.139 to about 1.08, and the second from 1.084 to 1.066; it is still late, and the aim of 1.06 is missed |
 | [Searches in a cold JVM](decisions/cold-searches.md) | A first search waited for the compiler; it now gives the compiler less to do, and starts it sooner. It proves 1.063 to 1.067, and misses 1.06 |
 | [Comparing plans, and assigning rows](decisions/comparing-plans.md) | Both plans meet each drop in one pass; `assign` writes while it reads |
 | [Comparing replicas by their versions](decisions/comparing-versions.md) | A partition's replicas are compared by the digests of their versions, however long ago they parted |
@@ -274,7 +274,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A catalog that never had five members kept two of four in one zone](bugs/catalog-of-four-in-zones.md) | KL3, the cost of its fix |
 | [A catalog that had shrunk committed on two disks](bugs/catalog-of-four.md) | KL3 |
 | [The catalog stayed on one-core machines](bugs/catalog-on-a-small-machine.md) |  |
-| [A new row was taken for the last one that a sender of 0.4 had saved](bugs/chain-matched-across-a-gap.md) | The rest of CN2 |
+| [A new row was taken for the last one that a sender of 0.4 had saved](bugs/chain-matched-across-a-gap.md) | The rest of CN2, which is open |
 | [After a lost reply, a client made its change twice](bugs/change-made-twice.md) | UL2 |
 | [The checker blamed true plans for an unanswered batch](bugs/checker-blamed-true-plans.md) | K70 |
 | [A checkpoint kept versions that were given up](bugs/checkpoint-kept-dropped-versions.md) | SR2 |
