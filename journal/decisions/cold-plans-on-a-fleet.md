@@ -64,7 +64,7 @@ Over both first plans the data machines computed for 53 to 55% of the time, were
 | Merges pause for half a minute of heavy queries | Each of up to nine threads had kept a tenth of the core. Not timed apart |
 
 **Costs.** Background queries took a machine 8 to 14 s of processor time, against 5, which is up to 1.7% of the backfill. All three later backfills were slower than the first, by 4 to 15% at the end.
-Most of that came before any background work began, so we take it for the machines' drift; one run each cannot show that. Summaries now cross zones: about 70 MB for a cold bitmap.
+That is more than those queries explain, and the machines' own speeds drifted too. One run each cannot tell the two apart. Summaries now cross zones: about 70 MB for a cold bitmap.
 
 ## What failed
 
