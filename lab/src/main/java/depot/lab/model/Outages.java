@@ -90,14 +90,28 @@ final class Outages {
     int pick = model.acknowledged().length;
     int first = pick % members.size();
     int second = (first + 1 + pick / members.size() % (members.size() - 1)) % members.size();
-    // An emptied disk misses a member only beside peers that have kept running.
-    boolean empty = pick % 2 == 1 || members.get(second).backup.log().length == 0;
-    Outage outage = empty ? Outage.RESTART_BESIDE_A_DEATH : Outage.POWER_CUT;
+    if (members.size() <= (model.kind == Kind.CATALOG ? 3 : 2)) {
+      return;
+    }
+    QuorumNode gone = members.get(first);
+    QuorumNode victim = members.get(second);
+    boolean empty = pick % 2 == 1 || victim.backup.log().length == 0;
     Action restart = pick % 2 == 0 ? Action.CRASH_TO_OLD_DISK : Action.CRASH_TO_EMPTY_DISK;
     require(
-        members.size() <= (model.kind == Kind.CATALOG ? 3 : 2)
-            || outlives(outage, members.get(first), members.get(second), restart),
-        "a restart beside a dead member stopped the group");
+        outlives(Outage.POWER_CUT, gone, victim, restart) || empty,
+        "a power cut stopped the group");
+    if (empty) {
+      // An emptied disk misses a member only beside peers that have kept running.
+      require(commitsOnceAllStart(), "an emptied disk still waited when every member was back");
+      require(
+          outlives(Outage.RESTART_BESIDE_A_DEATH, gone, victim, restart),
+          "a restart beside a dead member stopped the group");
+    }
+  }
+
+  boolean commitsOnceAllStart() {
+    all(Action.START);
+    return recover().isPresent();
   }
 
   /// Switches to the new rule, and omits nobody. Returns the members.
@@ -203,8 +217,10 @@ final class Outages {
       // Replicas that have no leader restart, and so copy the most advanced log.
       model.nodes.forEach(node -> take(Action.RESTART_IN_PROCESS, node, node));
       passStarts();
-      // An emptied disk may have waited for its peers to run.
-      passStarts();
+      if (model.nodes.stream().anyMatch(it -> it.up() && !it.running() && it.incomplete)) {
+        // An emptied disk may have waited for its peers to run.
+        passStarts();
+      }
       leader = model.nodes.stream().filter(this::elect).findFirst();
     }
     return leader;

@@ -193,7 +193,8 @@ final class QuorumGate {
                 && record.adopted()
                 && (shortestList > 2 || model.is(Weakening.START_MISSES_ONE_OF_TWO));
     return threeDisks
-        && (model.names(it -> it.owed != null && !it.incomplete).size() <= 1
+        && (!model.allowsTwoFaultyDisks()
+            || model.names(it -> it.owed != null && !it.incomplete).size() <= 1
             || model.is(Weakening.ONLY_SOUND_DISK_IS_SILENT))
         && missed.size() <= (model.is(Weakening.START_MISSES_TWO) ? 2 : 1)
         && (!x.lostFiles || model.is(Weakening.REPAIR_IN_PROCESS_MISSES_ONE));

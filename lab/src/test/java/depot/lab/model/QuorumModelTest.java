@@ -118,9 +118,8 @@ class QuorumModelTest {
           for (Action restart :
               List.of(Action.CRASH, Action.CRASH_TO_OLD_DISK, Action.CRASH_TO_EMPTY_DISK)) {
             QuorumModel model = scenario.beginQuorumModel(protocol);
-            assertThat(
-                    new Outages(model)
-                        .outlives(outage, model.node(first), model.node(second), restart))
+            var outages = new Outages(model);
+            assertThat(outages.outlives(outage, model.node(first), model.node(second), restart))
                 .as("%s of %s and %s, with %s", outage, first, second, restart)
                 .isEqualTo(
                     waits.equals("all but a return")
@@ -128,6 +127,11 @@ class QuorumModelTest {
                         : !List.of(waits.split(" ")).contains(outage.name())
                             && !(restart == Action.CRASH_TO_EMPTY_DISK
                                 && emptiedMemberWaits(scenario, outage)));
+            if (restart == Action.CRASH_TO_EMPTY_DISK && emptiedMemberWaits(scenario, outage)) {
+              assertThat(outages.commitsOnceAllStart())
+                  .as("the end of %s of %s and %s", outage, first, second)
+                  .isTrue();
+            }
           }
         }
       }
