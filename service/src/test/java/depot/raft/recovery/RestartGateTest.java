@@ -72,6 +72,17 @@ class RestartGateTest {
   }
 
   @Test
+  void anEmptiedDiskLearnsFromItsPeersThatTheListShrinks() {
+    var change = List.of(new GroupMembers(9, members("abc"), members("abcd")));
+    PeerState emptied = PeerState.withNothing(PeerState.Kind.BLANK, members("abcd"));
+    PeerState steady = PeerState.holding(TERM, LAST, LAST, list("abcd"), List.of(), -1, true, true);
+    PeerState shrinking = PeerState.holding(TERM, LAST, LAST, list("abcd"), change, -1, true, true);
+
+    assertThat(awaited(emptied, Map.of("b", steady, "d", steady), true)).isEmpty();
+    assertThat(awaited(emptied, Map.of("b", shrinking, "d", shrinking), true)).containsExactly("c");
+  }
+
+  @Test
   void oneThatHasLostEntriesMissesAMemberOnlyIfEveryOtherRuns() {
     PeerState restarted = switched(LAST, List.of());
     PeerState running =
