@@ -15,4 +15,4 @@ So the copy is lost with the temporary directory, and a complete load can be ret
 
 **Cost.** One hard link. After an interruption the copy takes room, no purge reaches it, and the next run hashes the lines of both.
 
-**Test.** `KeptPipesTest`, and the lab's `LD13`.
+**Test.** `KeptPipesTest`, and the lab's `LD13`; `LD13b` for the complete load, which is left.

@@ -96,7 +96,7 @@ def while_the_third_replica_stays_down() -> str:
     if not unwritable([other], [0], "third", 60):
         return describe_plan(other, 30)
     start([absent])
-    other.save(0, "fourth", places(10, 3))
+    other.save(0, "third", places(10))  # Under another id, a late copy of it could stand in for a lost "second".
     return f"the partition waits; {describe_plan(other, 30)}"
 
 

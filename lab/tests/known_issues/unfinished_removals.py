@@ -12,25 +12,34 @@ from two_faulty_disks import describe_plan
 KEPT_ROWS = [[40.1, -100.1], [40.2, -100.2]]
 
 
+def after_an_interruption(node: Node, load: str, *commands: str) -> list[tuple[int, str]]:
+    """Interrupts a load whose command shuffles its rows. Returns each later command's exit code, and how much is saved after it."""
+    rows = 1_500_000
+    file = write_csv("table.csv", places(rows).round(6).tolist())
+    options = "--command", f"head -n 1 {file}; tail -n +2 {file} | shuf", "--partition", 0, "--load", load
+
+    def saved() -> int:
+        return sum(listed["savedRows"] for listed in answer(node, "GET", f"/v1/loads?id={load}")[1]["loads"])
+    first = spawn("ingest", *options, "--url", node.url)
+    while first.poll() is None and not saved():
+        pass  # The whole load may take less than a pause.
+    first.terminate()
+    first.wait()
+    assert 0 < saved() < rows
+    return [(exit_code(node, command, *options), {0: "none", rows: "all"}.get(saved(), "part")) for command in commands]
+
+
 @mended("LD13", "the same command exits with 0, and all of the load is saved; retract exits with 0, and none is")
 def interrupted_command_whose_order_changes() -> str:
-    node, rows = lone_node(), 1_500_000
-    file = write_csv("table.csv", places(rows).round(6).tolist())
-    options = "--command", f"head -n 1 {file}; tail -n +2 {file} | shuf", "--partition", 0, "--load"
-
-    def saved(name: str) -> int:
-        return sum(load["savedRows"] for load in answer(node, "GET", f"/v1/loads?id={name}")[1]["loads"])
-
-    def after_an_interruption(command: str, load: str) -> tuple[int, str]:
-        first = spawn("ingest", *options, load, "--url", node.url)
-        while first.poll() is None and not saved(load):
-            pass  # The whole load may take less than a pause.
-        first.terminate()
-        first.wait()
-        assert 0 < saved(load) < rows
-        return exit_code(node, command, *options, load), {0: "none", rows: "all"}.get(saved(load), "part")
-    again, undone = after_an_interruption("ingest", "monday"), after_an_interruption("retract", "tuesday")
+    node = lone_node()
+    [again], [undone] = after_an_interruption(node, "monday", "ingest"), after_an_interruption(node, "tuesday", "retract")
     return "the same command exits with {}, and {} of the load is saved; retract exits with {}, and {} is".format(*again, *undone)
+
+
+@open_bug("LD13b", "the same command exits with 0, and all of the load is saved; retract then exits with 1, and all is")
+def retraction_of_a_finished_command_whose_order_changes() -> str:
+    again, undone = after_an_interruption(lone_node(), "monday", "ingest", "retract")
+    return "the same command exits with {}, and {} of the load is saved; retract then exits with {}, and {} is".format(*again, *undone)
 
 
 @mended("LD11b", "the retracted batch gets 409, and 409 after a restore")
@@ -94,7 +103,7 @@ def many_rows_at_few_places_in_two_shards() -> str:
 def small_load_that_was_closed_with_no_rows() -> str:
     """The load takes the first guess, which is wrong, for its hash."""
     node, address = lone_node(), [37.5, -95.5]
-    save_load(node, "second-try", address)
     assert open_load(node, "first-try", address) == 200
     node.insist("POST", "/v1/partitions/0/loads/first-try/close")
+    save_load(node, "second-try", address)
     return guesses_after_a_purge(node, "first-try", address)
