@@ -64,7 +64,7 @@ final class SlowStartInquiry {
     transport.serve(
         ASK_LEADER,
         (missed, _) -> {
-          missed.nodes().forEach(node -> cache.map().member(node).ifPresent(this::askIfDue));
+          askEach(missed.nodes());
           return new Spared(starts.timesLeft(missed.nodes()));
         });
   }
@@ -75,12 +75,20 @@ final class SlowStartInquiry {
     if (missed.isEmpty() || cache.map().formatLevel() < FormatLevels.RELEASE_0_5) {
       return;
     }
+    Optional<Member> leader = catalogLeader.get();
+    if (leader.filter(it -> it.id().equals(cache.self().id())).isPresent()) {
+      askEach(missed);
+      return;
+    }
     // A starved node needs this long for a call that it would otherwise repeat in vain.
     Duration timeout = repairDelay.dividedBy(2);
-    catalogLeader
-        .get()
+    leader
         .flatMap(it -> transport.tryCall(it.endpoint(), ASK_LEADER, new Missed(missed), timeout))
         .ifPresent(spared -> spared.timesLeft().forEach(starts::spareFor));
+  }
+
+  private void askEach(List<String> nodes) {
+    nodes.forEach(node -> cache.map().member(node).ifPresent(this::askIfDue));
   }
 
   private void askIfDue(Member node) {
