@@ -88,9 +88,9 @@ public final class SummaryForecast {
     return List.copyOf(queries.keySet());
   }
 
-  /// Fetches the same summaries into a planner's cache, in the order of their worth, however long
-  /// that takes. A search gives up those that come after its end, so while the data nodes are busy
-  /// no rehearsal would ever get them.
+  /// Fetches the same summaries into a planner's cache, the costliest first, however long that
+  /// takes. A search gives up those that come after its end, so while the data nodes are busy no
+  /// rehearsal would ever get them.
   ///
   /// @throws Cut.UnreachableException if a shard does not answer, or the cut is cancelled
   static void fetch(Question question, Cut cut, Planner planner) {
@@ -103,14 +103,14 @@ public final class SummaryForecast {
     if (diagonal.isEmpty()) {
       return;
     }
+    var _ =
+        new HoleFetcher(cut, planner.cache(), planner.heapBytes())
+            .fetch(net, diagonal.getAsDouble(), cut::isCancelled);
     int depots = problem.k() + problem.fixed().size();
     for (double radius :
         RadiusSearch.expectedRadiusOnHulls(problem, 2 * bound).stream().toArray()) {
       var _ = nets.hulls().fetch(radius, depots, RadiusSearch.MIN_FULL_SHARE, false);
     }
-    var _ =
-        new HoleFetcher(cut, planner.cache(), planner.heapBytes())
-            .fetch(net, diagonal.getAsDouble(), cut::isCancelled);
     var _ = nets.outermost(nets.fetch(0, NetSizes.forRim(problem.k())));
   }
 
