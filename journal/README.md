@@ -274,7 +274,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A catalog that never had five members kept two of four in one zone](bugs/catalog-of-four-in-zones.md) | KL3, the cost of its fix |
 | [A catalog that had shrunk committed on two disks](bugs/catalog-of-four.md) | KL3 |
 | [The catalog stayed on one-core machines](bugs/catalog-on-a-small-machine.md) |  |
-| [A new row was taken for the last one that a sender of 0.4 had saved](bugs/chain-matched-across-a-gap.md) | The rest of CN2 |
+| [A new row was taken for the last one that a sender of 0.4 had saved](bugs/chain-matched-across-a-gap.md) | The rest of CN2, which is open |
 | [After a lost reply, a client made its change twice](bugs/change-made-twice.md) | UL2 |
 | [The checker blamed true plans for an unanswered batch](bugs/checker-blamed-true-plans.md) | K70 |
 | [A checkpoint kept versions that were given up](bugs/checkpoint-kept-dropped-versions.md) | SR2 |
@@ -475,6 +475,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Limits that were written down in place of a fix](bugs/limits-after-failures.md) |  |
 | [A drain that was called off left two members](bugs/list-of-two.md) | SU1 |
 | [Lists and answers were built without limit](bugs/lists-and-answers-built-without-limit.md) | SE4, SE9 |
+| [After a power cut, live nodes were replaced while they started](bugs/live-nodes-replaced-after-a-power-cut.md) | LM2 and N38, in part |
 | [A load that could never finish stayed open](bugs/load-beyond-the-greatest-weight.md) | K43 |
 | [A load's hash gave its drop to any token](bugs/load-hash-gives-a-drop.md) | LI3, UF2 |
 | [After a loss, shard 0 alone answered for a load](bugs/loads-by-shard-0-alone.md) | CS2, LD4 |

@@ -1,6 +1,6 @@
 # After a power cut, live nodes were replaced while they started
 
-> LM2, N38
+> LM2 and N38, in part
 
 **Found by** an independent tester of limits, and again on twelve one-core machines with three data nodes each, TLS and 463 drops a second arriving.
 
@@ -39,9 +39,20 @@ No rule of `RestartGate` or of the witness has changed.
 | Stretch every probe by `Starvation` | A restart beside a frozen peer would wait 24 s on any busy machine, though no answer had ever been late |
 | Only the catalog's leader places a rebuild | It is the cleaner design, but changes who commits a rebuild's steps. Not tried |
 
-MEASURED
+**Measured** on one machine, one run each of 160 s: three seeds and twelve data nodes under TLS, with nine replicas each, and six of the data nodes on one core. Other work shared the cores, and more so in the second run.
+
+| | Reports | Rebuilds begun | Moves | Padded pins | TCP connections | Partitions written to, of 12 | Processor seconds that the data nodes got |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Before | 22 | 25 | 25 | 1,742 | 2,575 | 9 | 341 |
+| After | 3 | 0 | 3 | 1,206 | 3,729 | 2 | 274 |
+
+**Neither had a plan by then, so a faster recovery is not shown, and the second served fewer partitions.** A node with a tenth of a core is hardly of use, and the rebuilds had moved its partitions to faster ones.
+Two changes followed that run, and were not measured. `Starvation` took a process for idle if its lags were so long that ten seconds held fewer than five, which may explain the three reports.
+And a second opinion that finds a node alive is not asked for again within 3 s: each one tries the nodes' ports from every member of the catalog, which probably made the further connections.
+
+**Still open.** A node that cannot answer one call in a repair delay is reported as before. Nothing here lowers the cost of cold code, or gives the replication port's thread more of the core.
 
 **Cost.** A node that freezes or is cut off just after it has said that it starts slowly is rebuilt around up to one repair delay later. One that restarts on a starved machine with its replication port closed is replaced after ten delays, and not one.
 A busy planner of a large cluster may notice 6 s later that it is cut off.
 
-**Tests.** `SlowStartsTest`, `LateAnswersTest` and `MapCacheTest.aStarvedNodeAmongAFewDozenMeetsFewStrangersToo`. The pauses of probes, warm-up and scrubs, and the connection's limit, have none.
+**Tests.** `SlowStartsTest`, `LateAnswersTest`, `StarvationTest.lagsCountThoughTenSecondsHoldOnlyAFewOfThem` and `MapCacheTest.aStarvedNodeAmongAFewDozenMeetsFewStrangersToo`. The pauses of probes, warm-up and scrubs, that between second opinions, and the connection's limit, have none. The lab's `LM2` was not run again, and stays listed.
