@@ -9,6 +9,7 @@ import depot.raft.recovery.PeerStateCollector;
 import depot.raft.storage.PeerState;
 import depot.runtime.Timing;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -48,7 +49,7 @@ class LateAnswersTest {
     return new Replication.Settings(
         new UUID(0, 0),
         new RaftMember(node, "127.0.0.1:1"),
-        new InetSocketAddress("127.0.0.1", 0),
+        new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0),
         Path.of(""),
         Optional.empty(),
         Optional.empty());
