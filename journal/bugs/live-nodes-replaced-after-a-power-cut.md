@@ -47,12 +47,13 @@ No rule of `RestartGate` or of the witness has changed.
 | After | 3 | 0 | 3 | 1,206 | 3,729 | 2 | 274 |
 
 **Neither had a plan by then, so a faster recovery is not shown, and the second served fewer partitions.** A node with a tenth of a core is hardly of use, and the rebuilds had moved its partitions to faster ones.
-Two changes followed that run, and were not measured. `Starvation` took a process for idle if its lags were so long that ten seconds held fewer than five, which may explain the three reports.
-And a second opinion that finds a node alive is not asked for again within 3 s: each one tries the nodes' ports from every member of the catalog, which probably made the further connections.
+[On the twelve machines](../decisions/cold-plans-on-a-fleet.md), in one run, no node was reported and a plan came at 145 s.
+Two further changes (ee9c0045) were taken out again, since they were not measured, and the first could stretch the timeouts after any pause. `Starvation` took a process for idle if its lags were so long that ten seconds held fewer than five, which may explain the three reports.
+The other paused between second opinions: each one tries the nodes' ports from every member of the catalog, which probably made the further connections.
 
 **Still open.** A node that cannot answer one call in a repair delay is reported as before. Nothing here lowers the cost of cold code, or gives the replication port's thread more of the core.
 
 **Cost.** A node that freezes or is cut off just after it has said that it starts slowly is rebuilt around up to one repair delay later. One that restarts on a starved machine with its replication port closed is replaced after ten delays, and not one.
 A busy planner of a large cluster may notice 6 s later that it is cut off.
 
-**Tests.** `SlowStartsTest`, `LateAnswersTest`, `StarvationTest.lagsCountThoughTenSecondsHoldOnlyAFewOfThem` and `MapCacheTest.aStarvedNodeAmongAFewDozenMeetsFewStrangersToo`. The pauses of probes, warm-up and scrubs, that between second opinions, and the connection's limit, have none. The lab's `LM2` was not run again, and stays listed.
+**Tests.** `SlowStartsTest`, `LateAnswersTest` and `MapCacheTest.aStarvedNodeAmongAFewDozenMeetsFewStrangersToo`. The pauses of probes, warm-up and scrubs, and the connection's limit, have none. The lab's `LM2` was not run again, and stays listed.

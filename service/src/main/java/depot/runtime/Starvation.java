@@ -23,17 +23,7 @@ public final class Starvation {
   private static final int MIN_SAMPLES = 5;
   private static final long WINDOW_NANOS = Duration.ofSeconds(10).toNanos();
 
-  /// Lags above this have a longer window. The usual one would never hold enough of them, and the
-  /// most starved process would pass for an idle one.
-  private static final long LONG_LAG_NANOS = Duration.ofSeconds(1).toNanos();
-
-  private static final long LONG_WINDOW_NANOS = Duration.ofSeconds(40).toNanos();
-
-  private record Sample(long atNanos, long lagNanos) {
-    boolean isExpired(long nowNanos) {
-      return nowNanos - atNanos > (lagNanos > LONG_LAG_NANOS ? LONG_WINDOW_NANOS : WINDOW_NANOS);
-    }
-  }
+  private record Sample(long atNanos, long lagNanos) {}
 
   private final Supplier<Duration> nextLag;
   private final Executor background;
@@ -83,7 +73,7 @@ public final class Starvation {
 
   private void updateFactor() {
     long now = nanoClock.getAsLong();
-    samples.removeIf(sample -> sample.isExpired(now));
+    samples.removeIf(sample -> now - sample.atNanos() > WINDOW_NANOS);
     long[] lags = samples.stream().mapToLong(Sample::lagNanos).sorted().toArray();
     factor =
         lags.length < MIN_SAMPLES

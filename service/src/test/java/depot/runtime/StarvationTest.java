@@ -19,17 +19,6 @@ class StarvationTest {
   }
 
   @Test
-  void lagsCountThoughTenSecondsHoldOnlyAFewOfThem() {
-    lag = Duration.ofSeconds(2);
-    for (int sample = 0; sample < 5; sample++) {
-      nanos.addAndGet(Duration.ofSeconds(4).toNanos());
-      var _ = starvation.stretch(Duration.ZERO);
-    }
-
-    assertThat(secondAfterLags()).hasSeconds(8);
-  }
-
-  @Test
   void aFewLongStallsLengthenNone() {
     assertThat(secondAfterLags(30_000)).hasSeconds(1);
     assertThat(secondAfterLags(1, 1, 30_000, 1, 1)).hasSeconds(1);

@@ -9,13 +9,10 @@ import depot.cluster.rpc.RpcTransport;
 import depot.cluster.rpc.Timeouts;
 import depot.raft.ReplicaStatus.Phase;
 import depot.runtime.Starvation;
-import depot.search.Deadline;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 
 /// Has the catalog's members ask a node that this one finds silent. A starved node misses the
@@ -29,9 +26,6 @@ final class SecondOpinion {
 
   private static final int STARVED_FACTOR = 4;
 
-  /// Before a question is repeated whose nodes were found alive. Each makes every member call them.
-  private static final Duration PAUSE_IF_STARVED = Duration.ofSeconds(3);
-
   /// @param group if present, a node counts only with a replica of it that runs or recovers
   /// @param countsHeldPorts whether a process that holds its port and does not answer counts. It
   ///   may be frozen, or behind a proxy; but where the asker is starved or starting, it is more
@@ -42,7 +36,6 @@ final class SecondOpinion {
   private final MapCache cache;
   private final SlowStarts starts;
   private final BooleanSupplier starved;
-  private final Map<Question, Deadline> refuted = new ConcurrentHashMap<>();
 
   SecondOpinion(RpcTransport transport, MapCache cache, SlowStarts starts) {
     this(
@@ -85,10 +78,6 @@ final class SecondOpinion {
     if (cache.map().formatLevel() < FormatLevels.RELEASE_0_4) {
       return true;
     }
-    refuted.values().removeIf(Deadline::passed);
-    if (refuted.containsKey(question)) {
-      return false;
-    }
     List<Member> members =
         cache.map().replicas(GroupId.CATALOG).stream()
             .filter(it -> !it.id().equals(cache.self().id()) && !question.nodes.contains(it.id()))
@@ -99,9 +88,6 @@ final class SecondOpinion {
               members,
               member -> transport.tryCall(member.endpoint(), ANSWERS, question, Timeouts.SLOW_CALL),
               answers -> answers.stream().anyMatch(Optional::isPresent));
-      if (question.countsHeldPorts && opinions.contains(Optional.of(true))) {
-        refuted.put(question, Timeouts.after(PAUSE_IF_STARVED));
-      }
       return members.isEmpty()
           || (opinions.contains(Optional.of(false)) && !opinions.contains(Optional.of(true)));
     } catch (InterruptedException _) {
