@@ -274,7 +274,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A catalog that never had five members kept two of four in one zone](bugs/catalog-of-four-in-zones.md) | KL3, the cost of its fix |
 | [A catalog that had shrunk committed on two disks](bugs/catalog-of-four.md) | KL3 |
 | [The catalog stayed on one-core machines](bugs/catalog-on-a-small-machine.md) |  |
-| [A new row was taken for the last one that a sender of 0.4 had saved](bugs/chain-matched-across-a-gap.md) | The rest of CN2 |
+| [A new row was taken for the last one that a sender of 0.4 had saved](bugs/chain-matched-across-a-gap.md) | The rest of CN2, which is open |
 | [After a lost reply, a client made its change twice](bugs/change-made-twice.md) | UL2 |
 | [The checker blamed true plans for an unanswered batch](bugs/checker-blamed-true-plans.md) | K70 |
 | [A checkpoint kept versions that were given up](bugs/checkpoint-kept-dropped-versions.md) | SR2 |
@@ -660,6 +660,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A backup after a restart had only a checkpoint's drops](bugs/rescue-from-a-checkpoint.md) | GA1, WI2 |
 | [A backup without the catalog kept half an erasure, which its repeat did not finish](bugs/rescue-kept-half-an-erasure.md) | LD5 |
 | [A backup without the catalog could have half of an acknowledged erasure, and its id](bugs/rescue-with-half-an-erasure.md) | no id |
+| [A backup without the catalog left out the receipts of retractions](bugs/rescue-without-a-retraction.md) | no id |
 | [Lost changes in another order passed for the lost history](bugs/resent-in-another-order.md) | VO1 |
 | [A restart beside a dead member stops a group of four](bugs/restart-among-four.md) | KL20, fixed on five machines or more |
 | [In zones of N, 1 and 1, a restart beside a dead node stopped everything](bugs/restart-in-uneven-zones.md) | CO1, UG1 |

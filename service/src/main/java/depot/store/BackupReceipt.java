@@ -40,6 +40,11 @@ public record BackupReceipt(BatchKey batch, int drops) {
         && !isTombstone();
   }
 
+  /// The id of the receipt that a retraction of this batch leaves, in the same shard.
+  public Digest idOfRetraction() {
+    return Remover.retractionId(batch.id());
+  }
+
   public static byte[] encode(List<BackupReceipt> page) {
     var bytes = ByteBuffer.allocate(page.size() * BYTES);
     for (BackupReceipt receipt : page) {

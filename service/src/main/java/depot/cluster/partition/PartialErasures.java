@@ -19,8 +19,8 @@ import java.util.function.Function;
 /// Finds the erasures of which an unconfirmed cut has only a part. A shard whose leader has just
 /// died is read from a follower, which may not have applied one that shard 0 knows to be finished.
 ///
-/// A sealed shard takes no batch, so its later receipts are those of removals, and each erasure
-/// among them went on to both children.
+/// A sealed shard takes no batch, so its later receipts are those of removals. Each erasure among
+/// them went on to both children. A retraction did not, and a backup must keep its receipt.
 public record PartialErasures(PartitionLeaders leaders, DropExporter exporter) {
   /// The ids of their receipts.
   public SortedSet<Digest> in(Coverage cut) throws IOException {
@@ -62,6 +62,10 @@ public record PartialErasures(PartitionLeaders leaders, DropExporter exporter) {
       if (receipt.mayBeOfBatch() && !sealed.skipTo(receipt.batch().id())) {
         later.add(receipt.batch().id());
       }
+    }
+    var batches = new Receipts(shard, after -> exporter.sealedReceipts(shard, version, after));
+    while (!later.isEmpty() && batches.hasNext()) {
+      later.remove(batches.page.remove().idOfRetraction());
     }
     return later;
   }

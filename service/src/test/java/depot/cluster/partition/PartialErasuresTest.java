@@ -38,4 +38,25 @@ class PartialErasuresTest {
           .containsExactly(ErasureScope.keyOf(Batch.hashOf("second"), any).id());
     }
   }
+
+  /// A retraction's receipt stays in its batch's shard, so no child lacks it.
+  @Test
+  void aRetractionInASealedShardIsNoErasure(@TempDir Path root) throws Exception {
+    try (var shards = new FakeShards(root)) {
+      done(shards.open(manifest("a", 4)));
+      done(shards.open(manifest("b", 20)));
+      shards.saveAll("a", 0, 4);
+      shards.split(0);
+      shards.updateMap();
+      done(shards.retract("a", 0, false, TIMEOUT));
+      Coverage stale = shards.pin(List.of(1, 2));
+      done(shards.eraseRow("only", 1, false, TIMEOUT));
+      Coverage half = shards.pin(List.of(0)).disjointUnion(stale);
+      shards.saveAll("b", 0, 20);
+
+      List<Polygon> any = List.of(Polygon.rectangle(0, 0, 1, 1));
+      assertThat(new PartialErasures(shards.leaders, shards.host.exporter()).in(half))
+          .containsExactly(ErasureScope.keyOf(Batch.hashOf("only"), any).id());
+    }
+  }
 }
