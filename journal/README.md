@@ -363,6 +363,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A node that was killed as it took the catalog's map forgot a lost partition](bugs/evidence-lost-with-the-map.md) | N11 |
 | [Nodes that came back with each other's addresses never recovered](bugs/exchanged-addresses.md) | TO7 |
 | [A purge left an expired drop's place in a plan](bugs/expired-place-in-a-plan.md) | RV2 |
+| [A retraction that found no batch put an expiry into one leaf of a stored backup](bugs/expiry-in-one-stored-leaf.md) | no id |
 | [An export at a lost plan's version gave other drops](bugs/export-of-a-lost-version.md) | LE7, LE7b |
 | [An export waited twice for a stuck replica](bugs/export-waited-twice.md) | A read that had used up its time went on to a pin |
 | [An extract that was cut between two blocks gave a map with roads missing](bugs/extract-cut-between-blocks.md) | K18 |

@@ -26,6 +26,10 @@ public record BackupReceipt(BatchKey batch, int drops) {
     return Expiry.monthOf(Digest.read(ByteBuffer.wrap(encoded)));
   }
 
+  public boolean isExpiry() {
+    return Expiry.monthOf(batch.id()) != Days.NONE;
+  }
+
   public boolean isTombstone() {
     return drops == Tombstone.NOMINAL_DROPS;
   }

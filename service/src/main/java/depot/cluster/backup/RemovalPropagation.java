@@ -9,6 +9,7 @@ import depot.store.ImageManifest;
 import depot.store.RereadSpans;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -95,7 +96,7 @@ final class RemovalPropagation {
             && stored.tree().equals(image.tree())
             && !root.hasUnfinishedRemoval();
     SortedMap<Integer, StoredPartition> shards = stored.shards();
-    boolean stays = true;
+    var lacking = new TreeMap<Integer, ShardRemovals>();
     for (Map.Entry<Integer, ShardRemovals> shard : present.entrySet()) {
       ShardRemovals own = shard.getValue();
       StoredPartition old = shards.get(shard.getKey());
@@ -106,17 +107,23 @@ final class RemovalPropagation {
         continue;
       }
       Gap gap = own.gapIn(old);
-      if (gap != Gap.NONE) {
-        Optional<StoredPartition> appended =
-            appends && gap == Gap.RECEIPTS ? own.appendedTo(old) : Optional.empty();
-        if (appended.isEmpty()) {
-          return new Outcome.Becomes(image);
-        }
-        shards.put(shard.getKey(), appended.get());
-        stays = false;
+      if (appends && gap == Gap.RECEIPTS) {
+        lacking.put(shard.getKey(), own);
+      } else if (gap != Gap.NONE) {
+        return new Outcome.Becomes(image);
       }
     }
-    return stays
+    // A tombstone reaches one leaf, but an expiry must be in all the shards or in none.
+    boolean withExpiries = lacking.size() == shards.size();
+    for (Map.Entry<Integer, ShardRemovals> shard : lacking.entrySet()) {
+      StoredPartition old = Objects.requireNonNull(shards.get(shard.getKey()));
+      Optional<StoredPartition> appended = shard.getValue().appendedTo(old, withExpiries);
+      if (appended.isEmpty()) {
+        return new Outcome.Becomes(image);
+      }
+      shards.put(shard.getKey(), appended.get());
+    }
+    return lacking.isEmpty()
         ? new Outcome.Stays()
         : new Outcome.Becomes(StoredPartition.joining(shards, ShardTree.ROOT));
   }
