@@ -363,6 +363,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A node that was killed as it took the catalog's map forgot a lost partition](bugs/evidence-lost-with-the-map.md) | N11 |
 | [Nodes that came back with each other's addresses never recovered](bugs/exchanged-addresses.md) | TO7 |
 | [A purge left an expired drop's place in a plan](bugs/expired-place-in-a-plan.md) | RV2 |
+| [A retraction that found no batch put an expiry into one leaf of a stored backup](bugs/expiry-in-one-stored-leaf.md) | no id |
 | [An export at a lost plan's version gave other drops](bugs/export-of-a-lost-version.md) | LE7, LE7b |
 | [An export waited twice for a stuck replica](bugs/export-waited-twice.md) | A read that had used up its time went on to a pin |
 | [An extract that was cut between two blocks gave a map with roads missing](bugs/extract-cut-between-blocks.md) | K18 |
@@ -661,6 +662,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A backup after a restart had only a checkpoint's drops](bugs/rescue-from-a-checkpoint.md) | GA1, WI2 |
 | [A backup without the catalog kept half an erasure, which its repeat did not finish](bugs/rescue-kept-half-an-erasure.md) | LD5 |
 | [A backup without the catalog could have half of an acknowledged erasure, and its id](bugs/rescue-with-half-an-erasure.md) | no id |
+| [A backup without the catalog left out the receipts of retractions](bugs/rescue-without-a-retraction.md) | no id |
 | [Lost changes in another order passed for the lost history](bugs/resent-in-another-order.md) | VO1 |
 | [A restart beside a dead member stops a group of four](bugs/restart-among-four.md) | KL20, fixed on five machines or more |
 | [In zones of N, 1 and 1, a restart beside a dead node stopped everything](bugs/restart-in-uneven-zones.md) | CO1, UG1 |

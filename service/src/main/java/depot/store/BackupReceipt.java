@@ -26,6 +26,10 @@ public record BackupReceipt(BatchKey batch, int drops) {
     return Expiry.monthOf(Digest.read(ByteBuffer.wrap(encoded)));
   }
 
+  public boolean isExpiry() {
+    return Expiry.monthOf(batch.id()) != Days.NONE;
+  }
+
   public boolean isTombstone() {
     return drops == Tombstone.NOMINAL_DROPS;
   }
@@ -38,6 +42,11 @@ public record BackupReceipt(BatchKey batch, int drops) {
         && id.high() != Remover.EXEMPTION_ID_PREFIX
         && !id.equals(ErasureHistory.MARK)
         && !isTombstone();
+  }
+
+  /// The id of the receipt that a retraction of this batch leaves, in the same shard.
+  public Digest idOfRetraction() {
+    return Remover.retractionId(batch.id());
   }
 
   public static byte[] encode(List<BackupReceipt> page) {
