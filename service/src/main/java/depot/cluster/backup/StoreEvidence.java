@@ -3,6 +3,7 @@ package depot.cluster.backup;
 import depot.cluster.catalog.BackupStoreMark;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.LeaderTime;
+import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.membership.BoundedFanOut;
@@ -73,16 +74,23 @@ record StoreEvidence(
         .contains(Optional.of(true));
   }
 
-  /// A member that is silent may be the only one with the store.
+  /// A member that is silent may be the only one with the store. So once all have said that they
+  /// have none, the catalog records it, until a node with a store
+  /// [objects][BackupSources#recordStore].
   private Marks uncomparedElsewhere() throws IOException {
-    if (!hasHadStore()) {
+    BackupStoreMark mark = topology.map().backupStore();
+    if (!mark.hasReached(BackupStoreMark.UNREAD)) {
       return Marks.NONE;
     }
     List<String> members = members();
     List<String> asked = peers.detector().unsuspected(members);
     List<Answer> answers = BoundedFanOut.map(asked, this::ask);
     List<Marks> read = answers.stream().flatMap(it -> it.read().stream()).toList();
-    if (read.isEmpty() && answers.stream().filter(Answer::lacksStore).count() < members.size()) {
+    if (answers.stream().filter(Answer::lacksStore).count() == members.size()) {
+      var _ =
+          catalog.confirmAndRefresh(
+              new MapChange.RecordBackupStore(mark.setAside()), Timing.CLIENT_COMMIT);
+    } else if (read.isEmpty()) {
       throw new IOException("none of %s could read it".formatted(members));
     }
     return read.stream().filter(it -> !it.list().isEmpty()).findFirst().orElse(Marks.NONE);
