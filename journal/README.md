@@ -274,7 +274,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A catalog that never had five members kept two of four in one zone](bugs/catalog-of-four-in-zones.md) | KL3, the cost of its fix |
 | [A catalog that had shrunk committed on two disks](bugs/catalog-of-four.md) | KL3 |
 | [The catalog stayed on one-core machines](bugs/catalog-on-a-small-machine.md) |  |
-| [A new row was taken for the last one that a sender of 0.4 had saved](bugs/chain-matched-across-a-gap.md) | The rest of CN2 |
+| [A new row was taken for the last one that a sender of 0.4 had saved](bugs/chain-matched-across-a-gap.md) | The rest of CN2, which is open |
 | [After a lost reply, a client made its change twice](bugs/change-made-twice.md) | UL2 |
 | [The checker blamed true plans for an unanswered batch](bugs/checker-blamed-true-plans.md) | K70 |
 | [A checkpoint kept versions that were given up](bugs/checkpoint-kept-dropped-versions.md) | SR2 |
@@ -413,6 +413,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A full disk was not named (OP17)](bugs/full-disk-unnamed.md) | OP17 |
 | [One full planner kept every road map from being added](bugs/full-planner-stopped-road-maps.md) | VC1 |
 | [Some saved rows were still not recognized](bugs/gaps-in-fingerprints.md) | TG1, TG2, TG3 |
+| [Plans waited for a store that no node had, and twice did not wait for one that was away](bugs/gaps-in-waiting-for-the-store.md) | VB1d, VB1e, VB1f |
 | [Gaps left open](bugs/gaps-left-open.md) | A repair for late drops spent all its time on queries, so a searched plan ended near the greedy radius |
 | [A given site at a removed drop got a question refused](bugs/given-site-at-a-removed-drop.md) |  |
 | [Given sites lost their ids, or were swapped](bugs/given-sites-misread.md) | TC8 |

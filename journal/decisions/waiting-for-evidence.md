@@ -31,6 +31,8 @@ Its search for two faulty disks used to assume that every member answers each st
 
 A planner that is no member proves nothing: all of the catalog's disks can be put back beside it.
 
+**A wrong guess.** A member that runs holds the catalog only to what it has received. See [the gaps that a tester found](../bugs/gaps-in-waiting-for-the-store.md).
+
 ## An erasure that the catalog does not list (N3)
 
 An erasure with a caller's own id is now listed though it never went to partition 0, in a form that gives it no scope. Three cases are left: one made while the catalog was down, one older than the latest 128, and a `depot erase` that failed before it reached partition 0.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import depot.KnownBug;
 import depot.cluster.archive.OutsideVersions.UnreadException;
 import depot.cluster.partition.Marks;
 import java.io.IOException;
@@ -119,6 +120,32 @@ class VersionsAtStartTest {
     leader = Optional.of("second");
 
     assertThat(versions.get()).isEqualTo(Marks.NONE);
+  }
+
+  /// While it was paused, the others saved a batch and backed it up, and their disks were put back.
+  @Test
+  void aMemberThatWasPausedDoesNotVouchForWhatItMissed() {
+    member = true;
+    versions.prepareToVouch();
+
+    leader = Optional.of("on an old disk");
+    store = UNMOUNTED;
+
+    KnownBug.expectFailure(
+        "VB1d",
+        "Expecting code to raise a throwable",
+        () -> assertThatThrownBy(versions::get).isInstanceOf(UnreadException.class));
+  }
+
+  /// To disks from before the first backup, an empty mount point is a store with no versions.
+  @Test
+  void aStoreThatIsMountedOverAnEmptyFolderIsRead() throws Exception {
+    assertThat(versions.get()).isEqualTo(Marks.NONE);
+
+    store = () -> STORED;
+
+    KnownBug.expectFailure(
+        "VB1e", "but was: []", () -> assertThat(versions.get().list()).isEqualTo(STORED.list()));
   }
 
   /// So a rolling restart needs no store.
