@@ -32,7 +32,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Backups by the cluster](decisions/cluster-backups.md) |  |
 | [The factors that plans reach on a cluster](decisions/cluster-factors.md) | Every target for the factor, met or missed |
 | [Which disk is foreign](decisions/cluster-identity.md) | Decide before touching the disk; a running cluster prevails, or else the later one with a quorum |
-| [Cold plans on a fleet](decisions/cold-plans-on-a-fleet.md) | Where the first plans after a backfill or a power cut lose their time, and what mends that |
+| [Cold plans on a fleet](decisions/cold-plans-on-a-fleet.md) | The first plan after a backfill went from 1.139 to about 1.08, and the second from 1.084 to 1.066; it is still late, and the aim of 1.06 is missed |
 | [Searches in a cold JVM](decisions/cold-searches.md) | A first search waited for the compiler; it now gives the compiler less to do, and starts it sooner. It proves 1.063 to 1.067, and misses 1.06 |
 | [Comparing plans, and assigning rows](decisions/comparing-plans.md) | Both plans meet each drop in one pass; `assign` writes while it reads |
 | [Comparing replicas by their versions](decisions/comparing-versions.md) | A partition's replicas are compared by the digests of their versions, however long ago they parted |
