@@ -476,6 +476,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Limits that were written down in place of a fix](bugs/limits-after-failures.md) |  |
 | [A drain that was called off left two members](bugs/list-of-two.md) | SU1 |
 | [Lists and answers were built without limit](bugs/lists-and-answers-built-without-limit.md) | SE4, SE9 |
+| [After a power cut, live nodes were replaced while they started](bugs/live-nodes-replaced-after-a-power-cut.md) | LM2 and N38, in part |
 | [A load that could never finish stayed open](bugs/load-beyond-the-greatest-weight.md) | K43 |
 | [A load's hash gave its drop to any token](bugs/load-hash-gives-a-drop.md) | LI3, UF2 |
 | [After a loss, shard 0 alone answered for a load](bugs/loads-by-shard-0-alone.md) | CS2, LD4 |
