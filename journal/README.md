@@ -414,6 +414,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A full disk was not named (OP17)](bugs/full-disk-unnamed.md) | OP17 |
 | [One full planner kept every road map from being added](bugs/full-planner-stopped-road-maps.md) | VC1 |
 | [Some saved rows were still not recognized](bugs/gaps-in-fingerprints.md) | TG1, TG2, TG3 |
+| [Plans waited for a store that no node had, and twice did not wait for one that was away](bugs/gaps-in-waiting-for-the-store.md) | VB1d, VB1e, VB1f |
 | [Gaps left open](bugs/gaps-left-open.md) | A repair for late drops spent all its time on queries, so a searched plan ended near the greedy radius |
 | [A given site at a removed drop got a question refused](bugs/given-site-at-a-removed-drop.md) |  |
 | [Given sites lost their ids, or were swapped](bugs/given-sites-misread.md) | TC8 |
