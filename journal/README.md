@@ -179,7 +179,7 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Summaries during a backfill](decisions/summaries-during-a-backfill.md) | The data nodes lacked only the scales; a planner now forecasts them from the shards that have stopped growing |
 | [Which summary](decisions/summaries.md) | A grid net, whose error is the same in any tree, over farthest-point and a pruned r-net |
 | [Territories: lines first, and then ask who serves each face](decisions/territories.md) |  |
-| [What independent testers found in the work towards 0.5.0](decisions/testers-of-0-5.md) | Four testers, seventeen finds, and what the fixes were and were not put through |
+| [What independent testers found in the work towards 0.5.0](decisions/testers-of-0-5.md) | Seven testers, thirty finds, and what the fixes were and were not put through |
 | [Two independent testers on the losses that 0.4.0 mended](decisions/testing-0-4-from-outside.md) | One aimed at where the new rules meet, and found six bugs; one recorded whole clusters with zones, TLS and S3, and found one |
 | [An independent tester aimed at mixed rules, what-ifs and costs](decisions/testing-rules-and-costs-from-outside.md) | No lost drop and no false figure; two kinds of plan that depot could not read back, and a search that did not end |
 | [An independent tester aimed at shards and streams](decisions/testing-shards-and-streams.md) | Reading found four bugs at the seams; random runs against an exact model found none |

@@ -29,7 +29,7 @@ The first was asked about five seconds after the last batch, and each next one a
 | A power cut: the longest write; a first plan, s | 117; 196, with a machine away | Over 240; none, with trial options | | 112; 145 |
 | ... live nodes reported; groups rebuilt | Some | 259; 119 | | 0; 0 |
 | ... the plans of ten seconds that followed | Refused | Refused twice | | **Refused,** 1.114 (10.6), 1.097 (9.5) |
-| Verified from the seed | None | None | The first four and both rules; the other six lacked one machine's share | VERIFIED |
+| Verified from the seed | None | None | The first four and both rules; the other six lacked one machine's share | None: the power cut took the sender's record, which the script now syncs |
 
 After run 4 the old hulls were taken out again, audits check the order of leaves again, and a slow tally is not repeated. **That build has not run on a fleet.**
 
@@ -88,4 +88,4 @@ Twelve machines say nothing of the slowest of a thousand, or of the busiest regi
 
 ## Cost
 
-The machines were held for HELD minutes, which is HOURS core-hours.
+The machines were held for 103 minutes, which is 65 core-hours.

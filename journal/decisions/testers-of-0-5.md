@@ -1,6 +1,6 @@
 # What independent testers found in the work towards 0.5.0
 
-> Four testers, seventeen finds, and what the fixes were and were not put through
+> Seven testers, thirty finds, and what the fixes were and were not put through
 
 **Problem.** The work since 0.4.0 had been read by nobody else, and each fix can bring a bug of its own. Three testers had its newest code, the promises and the known bugs, and a fourth the fixes of streams, removals and backups.
 All ran unchanged nodes as processes, on one machine whose load was 100 to 350. So their fault runs were thin, and nothing was timed. No other machines were used.
@@ -57,9 +57,33 @@ It ran beside other work, and was stopped in its last phase. Seven jobs failed.
 | `RandomLogsTest` | A real bug of the spans: a batch under a restored record's id got a second receipt, and replicas differed |
 | `MapStateIT` | [A real race in the page](../bugs/map-overwrote-a-new-address.md) |
 
+## The second testers
+
+Three more each had half an hour with one family's later fixes, on unchanged nodes and a crowded machine.
+
+| Family | Finds | What held |
+|---|---|---|
+| Removals and backups | Two regressions, both mended: a rescue lost retractions' receipts, and a tombstone gave one leaf an expiry. One wrong message, which is open | A stopped expiry through purges, splits and restores; killed erasures on 24 partitions, beside kills and pauses |
+| Loads, commands and files | Seven: more shell forms that lose rows, sound ones refused, a corrected Hive export, a kept copy deleted, CN2 with equal rows, a nightly routine refused, and parts under two levels of directories. [The known issues](../../docs/known-issues.md) have those that stay open | Refusals of days against a model; racing senders under kills; digests behind proxies; variants of FI2 to FI4 and FI8 |
+| Disks and shards | VB1d and VB1e, two silent losses that the fix of VB1 does not reach, and are open. VB1f, a stall that it brought, is mended | Six kinds of damage beside an old disk; a rolling upgrade from 0.4.0 under traffic, and two power cuts; eight grids under `--radius` |
+
+None tried S3, the Java sender, forgotten maps, lost seals, drains or the speed work. Nobody has tried the fixes of their finds.
+
+Their whole check ran at a load of 100 to 300, and failed in five jobs:
+
+| Job | Cause |
+|---|---|
+| `StoredSamplesIT` | [A fix that stopped sound streams](../bugs/chain-matched-across-a-gap.md), which was undone |
+| `ForgedSegmentTest` | Quicker audits had dropped the check of a leaf's order, which is back |
+| `BackgroundPlannerTest` | A prefetch began though a question had come, and a short search did not time its last steps. Both are mended |
+| `AggregationTreeTest` | The test's clock outran the calls' threads. It now waits for them |
+| `ForgedFiguresTest` | A cold plan of one second did not reach the best bound. It now has 30 s, and stops as soon as it does; no second reader has checked that |
+
+No test [asked again](steady-tests.md) in that run.
+
 ## Left alone
 
-- No tester has tried to break the fixes of files, of `--command`, or of loads and erasures after a loss. The fourth tester ran no faults under load, no S3 and no Java sender.
+- No tester has tried to break the fixes of FI1, FI5, FI7 and FI9 to FI11, or of loads and erasures after a loss. The fourth tester ran no faults under load, no S3 and no Java sender.
 - No fix was timed. Each entry says what its fix is expected to cost. The largest are a backup that reads the whole store, and a split partition's opening of a load, which reads its shards' shares.
 - Of the tests over processes that only changed to [ask again](steady-tests.md), most did not get twenty runs on busy cores. `StoredSamplesIT` got seven, and `LateRequestsIT` four.
-- The recorder's checker cannot rebuild an erasure that a split partition stopped at its limit, and the ledger's judge does not expect a refusal for drops that arrived after a count.
+- The recorder's checker cannot rebuild an erasure that a split partition stopped at its limit.
