@@ -10,6 +10,8 @@
 
 **Fix.** The copy stays until its loads are finished or retracted. The next run reads it if its own output has the same lines, and otherwise names it. The same goes for a pipe.
 
+At first, a run that finished deleted every copy under its id. The tester showed that a pipe for other partitions then took the only copy of an unfinished load. Now only copies with the same lines go.
+
 Sorting the rows would serve another machine too, and a load that is complete. But it slows every backfill, changes the hashes of loads that exist, and does nothing for a table that has changed meanwhile.
 So the copy is lost with the temporary directory, and a complete load can be retracted only by its rows in their order.
 

@@ -36,6 +36,7 @@ final class KeptPipes {
   /// By the path that would keep it, each copy that has no earlier equal.
   private final Map<Path, Path> own = new HashMap<>();
 
+  /// The kept copies with the same lines. One with other lines may be another load's.
   private final List<Path> earlier = new ArrayList<>();
 
   /// Replaces the bytes of each copy of a pipe with those of a kept one that has the same lines.
@@ -52,7 +53,6 @@ final class KeptPipes {
       Path keeper =
           file.content().resolveSibling("unfinished-" + Digest.of(List.of(key.getBytes(UTF_8))));
       List<Path> kept = namesakesOf(keeper);
-      earlier.addAll(kept);
       if (!adoptAny(kept, file.content())) {
         own.put(keeper, file.content());
         kept.forEach(other ->
@@ -107,14 +107,18 @@ final class KeptPipes {
     return found;
   }
 
-  private static boolean adoptAny(List<Path> kept, Path copy) throws IOException {
+  private boolean adoptAny(List<Path> kept, Path copy) throws IOException {
+    boolean adopted = false;
     for (Path candidate : kept) {
       Path link = copy.resolveSibling("earlier");
       try {
         Files.createLink(link, candidate);
         if (sumOfLines(link).equals(sumOfLines(copy))) {
-          Files.move(link, copy, ATOMIC_MOVE);
-          return true;
+          if (!adopted) {
+            Files.move(link, copy, ATOMIC_MOVE);
+          }
+          adopted = true;
+          earlier.add(candidate);
         }
       } catch (NoSuchFileException _) {
         // Its command was still running, and has finished.
@@ -122,7 +126,7 @@ final class KeptPipes {
         Files.deleteIfExists(link);
       }
     }
-    return false;
+    return adopted;
   }
 
   /// The same for the same lines in any order, gzipped or not.

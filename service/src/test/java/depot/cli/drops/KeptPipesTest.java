@@ -53,6 +53,19 @@ class KeptPipesTest {
   }
 
   @Test
+  void aPipeThatFinishesLeavesTheCopyOfOtherLinesUnderItsId() throws IOException {
+    interrupt("x,y,region\n1,2,0\n");
+    Path east = files().getFirst();
+    Path west = spool("x,y,region\n3,4,1\n");
+
+    KeptPipes finished = adopt(west, "monday");
+    finished.keep();
+    finished.forgetAll();
+
+    assertThat(files()).containsExactlyInAnyOrder(east, west);
+  }
+
+  @Test
   void anotherCommandsCopyIsLeftAlone() throws IOException {
     interrupt("x,y\n1,2\n3,4\n");
     Path copy = spool("x,y\n3,4\n1,2\n");
