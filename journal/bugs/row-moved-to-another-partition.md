@@ -8,10 +8,11 @@
 
 **Cause.** The command compared only the partitions that the new file feeds.
 
-**Fix.** If a file has a load under its id in some partitions and none in others, the command lists that id everywhere. It refuses if a partition that it does not feed has one.
+**Fix.** If a command has a load under its id in some partitions and none in others, it lists that id everywhere. It refuses the files that add a partition if a load of that id is left out, or has other rows.
+At first each file was judged alone. The tester showed that this missed a Hive export, where a file has one partition.
 
-A file whose rows have all moved to new partitions still counts again. It shares no load with its first sending, and so looks like a second file under the night's id, which is allowed.
+A command whose rows have all moved to new partitions still counts again. It shares no load with its first sending, and so looks like a second one under the night's id, which is allowed. Files that are named by their partitions are not compared with one another.
 
-**Cost.** One more listing, which needs every partition, and only for such a file.
+**Cost.** One more listing, which needs every partition, and only for such a command.
 
-**Test.** `WholeLoadsIT.aRowThatHasMovedToAPartitionOfItsOwnIsRefusedUnderItsFilesId`, and the lab's `CN10`.
+**Test.** `WholeLoadsIT.aRowThatHasMovedToAPartitionOfItsOwnIsRefusedUnderItsFilesId` and `soIsOneThatHasMovedToAnotherFileOfAHiveExport`, and the lab's `CN10`.

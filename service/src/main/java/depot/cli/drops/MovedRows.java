@@ -7,13 +7,14 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/// Finds the files that were saved under their id before, and whose rows have since moved to a
-/// partition where they had none. No partition can see that alone: one is not asked, and to the
-/// other the load is new.
+/// Finds the rows that were saved under their id before, and may since have moved to a partition
+/// where that id had none. No partition can see that alone: to the second the load is new. A
+/// command's files are taken together, since an export may have one for each partition.
 final class MovedRows {
   private MovedRows() {}
 
@@ -23,30 +24,42 @@ final class MovedRows {
   static Map<DropFile, String> among(List<LoadCheck> checks, String id, LoadClient client)
       throws IOException {
     var refusals = new HashMap<DropFile, String>();
-    // One that is new in all its partitions may be any other file under the same id.
-    List<List<LoadCheck>> doubtful =
-        checks.stream().collect(Collectors.groupingBy(it -> it.part().file())).values().stream()
-            .filter(file -> file.stream().anyMatch(it -> it.sameId().isEmpty()))
-            .filter(file -> file.stream().anyMatch(it -> it.sameId().isPresent()))
-            .toList();
-    if (doubtful.isEmpty()) {
+    List<LoadCheck> added = checks.stream().filter(it -> it.sameId().isEmpty()).toList();
+    // A command that is new in all its partitions may be any other under the same id.
+    if (added.isEmpty() || added.size() == checks.size()) {
       return refusals;
     }
-    Set<Integer> fed = checks.stream().map(it -> it.part().partition()).collect(Collectors.toSet());
-    List<Load> left =
-        client.withId(OptionalInt.empty(), id).stream()
-            .filter(load -> !fed.contains(load.partition()) && load.claimsRows())
-            .toList();
-    for (List<LoadCheck> file : left.isEmpty() ? List.<List<LoadCheck>>of() : doubtful) {
-      LoadCheck added = file.stream().filter(it -> it.sameId().isEmpty()).findFirst().orElseThrow();
-      refusals.put(
-          added.part().file(),
-          "%s was sent under this id before. It now has rows for partition %s, where it had none, and none for %s. Rows that have moved would count twice: first retract the file as it was. If that load is another file's, give --repeats"
-              .formatted(
-                  added.part().file(),
-                  added.part().partition(),
-                  LoadCheck.describe(left.getFirst())));
+    Optional<Load> origin = changed(checks);
+    if (origin.isEmpty()) {
+      origin = leftOut(checks, id, client);
+    }
+    if (origin.isPresent()) {
+      for (LoadCheck check : added) {
+        refusals.putIfAbsent(
+            check.part().file(),
+            "%s has rows for partition %s, which had none when this id was sent before, and the command no longer has the rows of %s. Rows that have moved would count twice: first retract the files as they were. If none has moved, give --repeats"
+                .formatted(
+                    check.part().file(),
+                    check.part().partition(),
+                    LoadCheck.describe(origin.get())));
+      }
     }
     return refusals;
+  }
+
+  private static Optional<Load> changed(List<LoadCheck> checks) {
+    return checks.stream()
+        .filter(check -> check.refusal().isPresent())
+        .flatMap(check -> check.sameId().stream())
+        .filter(Load::claimsRows)
+        .findFirst();
+  }
+
+  private static Optional<Load> leftOut(List<LoadCheck> checks, String id, LoadClient client)
+      throws IOException {
+    Set<Integer> fed = checks.stream().map(it -> it.part().partition()).collect(Collectors.toSet());
+    return client.withId(OptionalInt.empty(), id).stream()
+        .filter(load -> !fed.contains(load.partition()) && load.claimsRows())
+        .findFirst();
   }
 }

@@ -59,7 +59,7 @@ class WholeLoadsIT {
             "{\"type\":\"Polygon\",\"coordinates\":[[[0,0],[90,0],[90,80],[0,80],[0,0]]]}");
     cluster =
         TestCluster.up(
-            directory.resolve("cluster"), 1, 12, "--single-copy", "--", "--allowed-area=" + north);
+            directory.resolve("cluster"), 1, 18, "--single-copy", "--", "--allowed-area=" + north);
     connection = cluster.connect();
     loads = new LoadClient(connection);
   }
@@ -117,6 +117,35 @@ class WholeLoadsIT {
     assertThat(held(third)).isZero();
     run("ingest", rows.formatted(first, third), "--load=moved", "--repeats").exits(0);
     assertThat(List.of(held(first), held(second), held(third))).containsOnly(1L);
+  }
+
+  /// CN10, where each partition has a file of its own.
+  @Test
+  void soIsOneThatHasMovedToAnotherFileOfAHiveExport() throws IOException {
+    int third = NEXT_PARTITION.getAndIncrement();
+    ingestHive(Map.of(first, "1,2\n", second, "3,4\n5,6\n")).exits(0);
+
+    for (Map<Integer, String> corrected :
+        List.of(
+            Map.of(first, "1,2\n", third, "3,4\n5,6\n"),
+            Map.of(first, "1,2\n", second, "3,4\n", third, "5,6\n"))) {
+      assertThat(ingestHive(corrected).exits(1).err())
+          .contains("rows for partition " + third, "load 'hive' of partition " + second);
+      assertThat(held(third)).isZero();
+    }
+
+    ingestHive(Map.of(first, "1,2\n", second, "3,4\n5,6\n", third, "7,8\n")).exits(0);
+    assertThat(List.of(held(first), held(second), held(third))).containsExactly(1L, 2L, 1L);
+  }
+
+  private CommandRun ingestHive(Map<Integer, String> rowsByRegion) throws IOException {
+    Path export = Files.createTempDirectory(root, "export");
+    for (Map.Entry<Integer, String> rows : rowsByRegion.entrySet()) {
+      Path region = Files.createDirectory(export.resolve("region=" + rows.getKey()));
+      Files.writeString(region.resolve("part-0.csv"), "lat,lon\n" + rows.getValue());
+    }
+    return CommandRun.depot(
+        "ingest", export, "--partition-column=region", "--load=hive", "--url=" + cluster.url());
   }
 
   /// CN6.
