@@ -197,7 +197,7 @@ final class LoadTable {
     }
     if (check == RepeatCheck.DAYS_HAVE_DROPS && manifest.period().isPresent()) {
       refuse(
-          "partition %s has drops of %s already, from plain batches, late rows or a load with no period, so these rows might count twice. Leave those days out. If these are further deliveries, give --repeats (in other clients, repeats)"
+          "partition %s has drops of %s already, from plain batches, late rows or a load with no period, so these rows might count twice. If none of them is among those drops, as when they are further deliveries or replace a retracted load, give --repeats (in other clients, repeats). Otherwise leave out the rows that are, and give a new id as well"
               .formatted(partition, manifest.period().get()));
     }
   }

@@ -72,6 +72,10 @@ record LoadCheck(
               .formatted(part.file(), load.id(), load.partition()));
     } else if (load.manifest().hasSameRowsAs(manifest) || mayBeForgotten(load)) {
       return Optional.empty();
+    } else if (!load.claimsRows()) {
+      return Optional.of(
+          "%s has other rows than load '%s' of partition %s, which was closed with no rows, as after a refusal, and keeps its id; give a new id with --load. Under a new id every row counts"
+              .formatted(part.file(), load.id(), load.partition()));
     } else if (load.manifest().hasSamePlacesAs(manifest)) {
       return Optional.of(
           "%s has the places of %s, but other weights or dates. To change them, first retract that load with the file and the options that it was ingested with. Then, or if these are new deliveries, give a new id with --load"

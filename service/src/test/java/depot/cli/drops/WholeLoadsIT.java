@@ -170,6 +170,36 @@ class WholeLoadsIT {
     assertThat(held(first)).isZero();
   }
 
+  @Test
+  void aNightIsReplacedBesideALateRowAsItsRefusalsSay() throws IOException {
+    String night = "1,2,1,%s,2024-03-04\n3,4,1,%s,2024-03-04\n".formatted(first, second);
+    runDated("ingest", night, "--load=night").exits(0);
+    runDated("ingest", "5,6,1,%s,2024-03-04\n".formatted(second), "--load=late", "--late").exits(0);
+    runDated("retract", night, "--load=night").exits(0);
+
+    assertThat(runDated("ingest", night, "--load=fixed").exits(1).err())
+        .contains("has drops of 2024-03-04", "replace a retracted load, give --repeats", "new id");
+    // The first partition had opened its load by then.
+    String shorter = "7,8,1,%s,2024-03-04\n".formatted(first);
+    assertThat(runDated("ingest", shorter, "--load=fixed").exits(1).err())
+        .contains("was closed with no rows", "give a new id");
+    runDated("ingest", night, "--load=fixed", "--repeats").exits(0);
+
+    assertThat(List.of(held(first), held(second))).containsExactly(1L, 2L);
+  }
+
+  private CommandRun runDated(String command, String rows, String... options) throws IOException {
+    Path file = Files.writeString(root.resolve("dated.csv"), "lat,lon,kg,region,day\n" + rows);
+    Stream<Object> usual =
+        Stream.of(
+            command,
+            file,
+            "--date-column=day",
+            "--partition-column=region",
+            "--url=" + cluster.url());
+    return CommandRun.depot(Stream.concat(usual, Stream.of(options)).toArray());
+  }
+
   /// CN9.
   @Test
   void twoThreadsCountEachNewRowOnce() throws Exception {
