@@ -74,10 +74,13 @@ public record DropFile(Path path, Path content) {
   /// @throws BadInputException if that number may as well be a part's
   public void requireUnambiguousPartition() {
     Path directory = path.toAbsolutePath().normalize().getParent();
+    while (directory != null
+        && DIRECTORY_OF_A_TIME.matcher(String.valueOf(directory.getFileName())).matches()) {
+      directory = directory.getParent();
+    }
     String column = directory == null ? "" : String.valueOf(directory.getFileName());
     int number = numberIn(path).orElse(-1);
     if (column.contains("=")
-        && !DIRECTORY_OF_A_TIME.matcher(column).matches()
         && path.endsWith(number + ".parquet")
         && Files.exists(path.resolveSibling("1.parquet"))
         && IntStream.rangeClosed(0, number)

@@ -85,6 +85,16 @@ class AmbiguousFilesTest {
   }
 
   @Test
+  void soAreThoseOfADayBelowSuchADirectory() throws IOException {
+    String day = "region=2/year=2026/day=2026-03-04/";
+    var _ = partitionsInNames(day + "0.parquet", day + "1.parquet");
+
+    assertThatThrownBy(
+            DropFile.of(directory.resolve(day + "1.parquet"))::requireUnambiguousPartition)
+        .hasMessageContainingAll("region=2", "--partition-column");
+  }
+
+  @Test
   void twoNamesForOneNumberAreTwins() throws IOException {
     var _ = partitionsInNames("region=2/0.parquet", "region=2/00000000.parquet");
 
