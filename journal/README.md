@@ -763,6 +763,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A starved cluster refused a curve (IC4)](bugs/starved-curve.md) | IC4 |
 | [On a busy machine, the demo's plan was refused](bugs/starved-first-plan.md) | SL3, K67 |
 | [A node that had been paused counted a split partition by its old map](bugs/status-by-an-old-map.md) | LD12 |
+| [A node that stalled for a second called the whole cluster unreachable](bugs/status-of-a-stalled-node.md) |  |
 | [`depot status` took any JSON for a status (OP21)](bugs/status-of-a-stranger.md) | OP21 |
 | [`verify --url` rejected an earlier client's true plan (TL6)](bugs/steps-of-an-earlier-client.md) | TL6 |
 | [The cluster did not know how far its backup store had come](bugs/store-behind-or-ahead.md) | TH1, TH2, TG5 |
