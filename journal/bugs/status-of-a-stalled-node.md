@@ -11,3 +11,5 @@
 **Cost.** Such a status takes up to 3 s longer.
 
 **Test.** `CopySurveyTest.allAreAskedAgainIfNotEvenTheAskingNodeHasAnswered`.
+
+**That run** (05cdbbee) passed 5,195 tests and failed this one. `FaultsIT` took 1,010 s, against 624 s as recorded. No whole run has passed with this fix.
