@@ -30,10 +30,7 @@ class Ingester:
             done = self.run(random.choice([rows, random.choice(self.files)[0]]), random.choice(FORMS))
             self.record.expect("C4", "a later file with no name is refused", True, done["code"] in (1, 2), done["output"])
         elif dice < 0.6:
-            old = random.choice(self.files)[0]
-            done = self.run(old, random.choice(FORMS), new_id)
-            self.record.expect("C4", "a saved file is refused under a new id", True, done["code"] in (1, 2), done["output"])
-            self.save(old, [*new_id, "--repeats"], random)
+            self.save(random.choice(self.files)[0], new_id, random)
         elif dice < 0.75:
             old, options = random.choice(self.files)
             if (done := self.run(old, random.choice(FORMS), options))["code"] == 0:

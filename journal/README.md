@@ -25,15 +25,12 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [The calls of a small batch](decisions/calls-of-a-small-batch.md) | One call for each ancestor and one to the leader do not explain the peak; new connections may |
 | [Capacities: an assignment of boxes, and prices beside the rows](decisions/capacities.md) |  |
 | [Catching up before voting](decisions/catching-up.md) | Copy from a peer's files, with no leader |
-| [Defaults that a caveat stood in for](decisions/caveats-about-defaults.md) | Two were mended; the others are the very input of a sound request, or what the interface demands |
 | [The changed tests of 0.4.0, read by someone who wrote none](decisions/changed-tests-of-0-4.md) | An independent reader's verdict on each changed test, and which fixes were taken out to see a test fail |
 | [The changed tests of 0.5.0, read by someone who wrote none](decisions/changed-tests-of-0-5.md) | An independent reader's verdict on each changed test; three that asked again beside a fault now ask once |
 | [A backup reads only what is new, or is about to be relied on](decisions/checking-backups.md) | Senders read their files back; a slice is scrubbed in each run; a backup goes only once the files that it lacks have been read |
 | [Backups by the cluster](decisions/cluster-backups.md) |  |
 | [The factors that plans reach on a cluster](decisions/cluster-factors.md) | Every target for the factor, met or missed |
 | [Which disk is foreign](decisions/cluster-identity.md) | Decide before touching the disk; a running cluster prevails, or else the later one with a quorum |
-| [Cold plans on a fleet](decisions/cold-plans-on-a-fleet.md) | The first plan after a backfill went from 1.139 to about 1.08, and the second from 1.084 to 1.066; it is still late, and the aim of 1.06 is missed |
-| [Searches in a cold JVM](decisions/cold-searches.md) | A first search waited for the compiler; it now gives the compiler less to do, and starts it sooner. It proves 1.063 to 1.067, and misses 1.06 |
 | [Comparing plans, and assigning rows](decisions/comparing-plans.md) | Both plans meet each drop in one pass; `assign` writes while it reads |
 | [Comparing replicas by their versions](decisions/comparing-versions.md) | A partition's replicas are compared by the digests of their versions, however long ago they parted |
 | [A removal's condition is in its log entry](decisions/conditions-in-the-entry.md) | RM1, RM2, RM5, LD8: a limit that the shards use up in turn, a revision for resuming a retraction, and a guard on the total |
@@ -132,7 +129,6 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Reading Parquet, gzip and dirty files](decisions/reading-other-formats.md) | One reader interface, and our own checks for damage that libraries miss |
 | [Recording whole clusters with shards](decisions/recording-with-shards.md) | The recorder is kept in the repository, and infers the versions that no reply names |
 | [Declared reference systems are converted by Proj4J, where it is right](decisions/reference-systems.md) | A list of the EPSG codes on which Proj4J agrees with PROJ; all others are refused by name |
-| [A partition refuses a repeat, and a sender can overrule it](decisions/refusing-repeats.md) | The log compares hashes, a read finds drops on a load's days, and `--repeats` is the one way past both |
 | [Rehearsing the run on a thousand machines](decisions/rehearsing-the-full-run.md) | One script of steps, a record that survives its sender, and what small fleets settled first |
 | [Taking drops back](decisions/removals.md) | Record a removal at once, rewrite before any read, and let one test of ancestry guard every cache |
 | [What is repaired when](decisions/repair-policy.md) | A silent zone waits ten minutes; the catalog and a last copy do not wait |
@@ -143,7 +139,6 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [What more planners can buy](decisions/rim-drops.md) | Three times the work raises the bound by 0.05 km; 39,000 drops from the rim, and a whole machine, raise it by 0.06 |
 | [Road maps on a cluster](decisions/road-maps-on-a-cluster.md) |  |
 | [One round or several](decisions/rounds.md) | A coarse net and audits; one round cannot keep ε = 0.1 even on a square |
-| [Covers and capacities in ten seconds](decisions/rules-in-ten-seconds.md) | ZR3. Fewer and cheaper rounds on the final cut, no queries during a search, and work that is sized to the time |
 | [The example alerts and the unit, run for real](decisions/running-the-examples.md) | One alert was false, and one was missing |
 | [No repairs while silence proves nothing](decisions/safe-mode.md) | Once many nodes that were reported silent have rejoined, nothing is replaced, rebalanced or deleted; every node tells that from the map |
 | [A version's digest is a sum of random numbers](decisions/salted-receipts.md) |  |
@@ -179,13 +174,12 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Summaries during a backfill](decisions/summaries-during-a-backfill.md) | The data nodes lacked only the scales; a planner now forecasts them from the shards that have stopped growing |
 | [Which summary](decisions/summaries.md) | A grid net, whose error is the same in any tree, over farthest-point and a pruned r-net |
 | [Territories: lines first, and then ask who serves each face](decisions/territories.md) |  |
-| [What independent testers found in the work towards 0.5.0](decisions/testers-of-0-5.md) | Seven testers, thirty finds, and what the fixes were and were not put through |
+| [What independent testers found in the work towards 0.5.0](decisions/testers-of-0-5.md) | Four testers, seventeen finds, and what the fixes were and were not put through |
 | [Two independent testers on the losses that 0.4.0 mended](decisions/testing-0-4-from-outside.md) | One aimed at where the new rules meet, and found six bugs; one recorded whole clusters with zones, TLS and S3, and found one |
 | [An independent tester aimed at mixed rules, what-ifs and costs](decisions/testing-rules-and-costs-from-outside.md) | No lost drop and no false figure; two kinds of plan that depot could not read back, and a search that did not end |
 | [An independent tester aimed at shards and streams](decisions/testing-shards-and-streams.md) | Reading found four bugs at the seams; random runs against an exact model found none |
 | [Twenty-eight billion drops on five hundred machines](decisions/the-full-run.md) | The run at half the target's size, twice: 1.052 in ten seconds, where the time went, and what still fails |
 | [Shortening the manual, and making it true](decisions/the-manual.md) | From 298 kB to 245, where the aim was 200; the false statements that late features had left |
-| [Small batches at the peak](decisions/the-peak.md) | Detours through a few nodes, hedges kept for a zone's loss, and fewer heartbeats; the p99 of 1 s is not shown |
 | [Thirty machines, on the code that is released](decisions/thirty-machines-on-the-final-code.md) | The first plans after a backfill, before and after their mend, and the questions that no fleet had been asked |
 | [An acknowledgment rests on three disks](decisions/three-disks.md) | Three replicas, or two and the catalog as their witness. So a start may miss a member, and one survivor can go on |
 | [The main job on 99 machines in three zones](decisions/three-zones-run.md) | What the rehearsals, the shorter last step and the workers give on separate machines |
@@ -199,7 +193,6 @@ The problem and how we knew, the options with their numbers, the choice, and the
 | [Verifying in blocks](decisions/verifying-in-blocks.md) | Each chunk is ordered in space once for all plans: 20 plans against 57 million drops take one core two minutes, where one plan took 42 s |
 | [Verifying in shares](decisions/verifying-in-shares.md) | Each share passes on the regions that it fills, and the drops along their border |
 | [Old versions must not hold compaction back](decisions/versions-under-compaction.md) | Merges mostly ignore pins, and one file serves many versions |
-| [Where a running node has reason to doubt, it waits](decisions/waiting-for-evidence.md) | An emptied disk waits for the third replica, and plans for the store; what no node can doubt stays silent |
 | [Warm plans on a cluster](decisions/warm-plans.md) | Cached nets are used without a refresh, moving sites is penalised, and dense drops are annealed with a price on moves |
 | [The promises and tests that release 0.2.0 weakened](decisions/weakened-promises.md) | Each is restored, listed as an open bug, or kept because users gain by it |
 | [Weights and counts of drops](decisions/weights.md) |  |
@@ -274,7 +267,6 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A catalog that never had five members kept two of four in one zone](bugs/catalog-of-four-in-zones.md) | KL3, the cost of its fix |
 | [A catalog that had shrunk committed on two disks](bugs/catalog-of-four.md) | KL3 |
 | [The catalog stayed on one-core machines](bugs/catalog-on-a-small-machine.md) |  |
-| [A new row was taken for the last one that a sender of 0.4 had saved](bugs/chain-matched-across-a-gap.md) | The rest of CN2, which is open |
 | [After a lost reply, a client made its change twice](bugs/change-made-twice.md) | UL2 |
 | [The checker blamed true plans for an unanswered batch](bugs/checker-blamed-true-plans.md) | K70 |
 | [A checkpoint kept versions that were given up](bugs/checkpoint-kept-dropped-versions.md) | SR2 |
@@ -304,9 +296,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A planner that cannot reach the data blamed the partitions](bugs/cut-off-planner.md) | N5 |
 | [Replicas that were cut off counted as ready and healthy](bugs/cut-off-replicas.md) | TR5, KL11 in part |
 | [A damaged AOT cache ran unchecked (OP8)](bugs/damaged-aot-cache.md) | OP8 |
-| [One damaged digit in a stream's offsets lost confirmed rows](bugs/damaged-offset.md) | TF5 |
 | [Part of a month, or small retractions, ended data nodes](bugs/data-nodes-out-of-heap.md) | K42, LE6, LE11 |
-| [An export could overlap dated rows that had come with no period](bugs/dated-rows-with-no-period.md) | LD10; LD10b is open |
 | [`assign` and `compare` overlooked dates that followed undated rows](bugs/dates-after-undated-rows.md) | WL12 |
 | [Row numbers were taken for dates, and some dates for codes](bugs/dates-and-codes-confused.md) | WH4, WH5, WJ6 |
 | [One wrong clock decided dates](bugs/dates-by-one-clock.md) | TB2, TB2b, TB5, TB6, TB7, TG7 |
@@ -318,7 +308,6 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [After a restore, a date whose plan was deleted got another](bugs/deleted-night-after-a-restore.md) | SU4 |
 | [A deleted plan was made again (KL15)](bugs/deleted-plan-made-again.md) | KL15 |
 | [The density gave drops away, and left partitions out](bugs/density-gave-drops-away.md) | KN3, RQ13 |
-| [The map drew drops of a partition that it called missing](bugs/density-of-half-a-partition.md) |  |
 | [A depot on the rim of a cell lengthened the assignment](bugs/depot-on-the-rim-of-a-cell.md) | WL10 |
 | [Depots' ids, codes and capacities were misread](bugs/depots-columns-misread.md) | FI7, FI8, FI9 |
 | [Depots got their neighbours' ids](bugs/depots-ids-shifted.md) | VL5, VL6, VH1, VH3 |
@@ -333,7 +322,6 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A terminated command left its drafts (OP18)](bugs/drafts-left-behind.md) | OP18 |
 | [A small cluster of single copies could not drain its plans](bugs/drain-of-single-copies.md) | TO3 |
 | [A drain waited for ever once its node had been activated](bugs/drain-outlived-its-activation.md) | DR1 |
-| [A drain ended while its node still held shards](bugs/drain-saw-only-shard-0.md) | OT5 |
 | [Other questions that had an answer were refused](bugs/drops-a-last-bit-apart.md) | K53, in part |
 | [Tiny drops along a polygon's edge held up a plan](bugs/drops-along-an-edge.md) |  |
 | [The verifier kept every drop on the rim of one hole](bugs/drops-around-one-hole.md) | KL26 |
@@ -341,7 +329,6 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The library trusted an earlier plan of other drops](bugs/earlier-plan-of-other-drops.md) | PL1 |
 | [Directories of early development builds were opened, and then failed](bugs/early-builds.md) | KL29 |
 | [An edge at longitude 180 missed the drops at -180](bugs/edge-at-longitude-180.md) | K28 |
-| [An emptied disk caught up from an old one while the third replica was down](bugs/emptied-beside-an-old-disk.md) | KL1a |
 | [An emptied file went unnoticed among the parts of one load](bugs/emptied-part-of-a-load.md) | A3 |
 | [After a restore, an erasure that had taken nothing took later drops](bugs/empty-erasures-in-backups.md) | K3 |
 | [An empty key replayed an old plan](bugs/empty-key.md) | Empty key |
@@ -355,22 +342,18 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [An erasure that was sent again took later drops from added partitions](bugs/erasure-after-added-partitions.md) | AD1, RE1, TF1, TF2 |
 | [An erasure was taken at any higher revision](bugs/erasure-at-a-higher-revision.md) | RM6 |
 | [An erasure that counted 5 drops took 50,005](bugs/erasure-beyond-its-count.md) | RM1, N5 |
-| [An erasure's revision was checked by its leader, and not in the log](bugs/erasure-overtaken-after-its-check.md) | RM6 |
 | [An erasure that was run again took later drops](bugs/erasure-run-again.md) | UL1 |
 | [An erasure missed an added partition, or took its later drops](bugs/erasure-scope-gaps.md) | VO2, VO4, VG1, VG4, VG4b |
 | [No restored load could be retracted after an erasure](bugs/erasures-in-backups.md) | ST7 |
 | [Parquet moved evening deliveries to the next day](bugs/evenings-moved-to-the-next-day.md) | RW2 |
-| [A node that was killed as it took the catalog's map forgot a lost partition](bugs/evidence-lost-with-the-map.md) | N11 |
 | [Nodes that came back with each other's addresses never recovered](bugs/exchanged-addresses.md) | TO7 |
 | [A purge left an expired drop's place in a plan](bugs/expired-place-in-a-plan.md) | RV2 |
-| [A retraction that found no batch put an expiry into one leaf of a stored backup](bugs/expiry-in-one-stored-leaf.md) | no id |
 | [An export at a lost plan's version gave other drops](bugs/export-of-a-lost-version.md) | LE7, LE7b |
 | [An export waited twice for a stuck replica](bugs/export-waited-twice.md) | A read that had used up its time went on to a pin |
 | [An extract that was cut between two blocks gave a map with roads missing](bugs/extract-cut-between-blocks.md) | K18 |
 | [A failed backup's drops were read as if they were all](bugs/failed-backup.md) |  |
 | [A failed handover that stopped all writes (RB5)](bugs/failed-handover.md) | RB5 |
 | [Acknowledgments after a failed truncation (RA5, RB4)](bugs/failed-truncation.md) | RA5, RB4 |
-| [`--command` did not see a failure inside a list that it tests](bugs/failure-inside-a-tested-list.md) | Left over from CN4; CN4b is open |
 | [The status reported faults that were none, and took nine seconds](bugs/false-and-slow-status.md) | ZR5, RW7 |
 | [`verify` passed false shares of tied weight, and a false base of a capacity](bugs/false-shares-of-tied-weight.md) | K23, in part; UH1, UH4, VH4 |
 | [The map showed and did false things](bugs/false-things-on-the-map.md) | Nine faults, found by using the page as a new user would |
@@ -379,7 +362,6 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [The fault suite's two clocks (KN10)](bugs/fault-suite-clocks.md) | KN10 |
 | [A GeoJSON feature with a member `features` was skipped](bugs/feature-with-features.md) |  |
 | [A ferry's time was put on another road](bugs/ferry-time-on-another-road.md) | UL5 |
-| [`--radius` took up to 44% too many sites on a grid](bugs/fewest-sites-on-a-grid.md) | FL5 |
 | [The fewest sites were refused, or assigned too far, under a capacity or a cover](bugs/fewest-sites-under-rules.md) | AN6, AN7, AN8 |
 | [Fields in a row were as slow as a spiral](bugs/fields-in-a-row.md) | KL18 |
 | [Numbered files were renumbered (IN5)](bugs/file-numbers.md) | IN5 |
@@ -414,7 +396,6 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A full disk was not named (OP17)](bugs/full-disk-unnamed.md) | OP17 |
 | [One full planner kept every road map from being added](bugs/full-planner-stopped-road-maps.md) | VC1 |
 | [Some saved rows were still not recognized](bugs/gaps-in-fingerprints.md) | TG1, TG2, TG3 |
-| [Plans waited for a store that no node had, and twice did not wait for one that was away](bugs/gaps-in-waiting-for-the-store.md) | VB1d, VB1e, VB1f |
 | [Gaps left open](bugs/gaps-left-open.md) | A repair for late drops spent all its time on queries, so a searched plan ended near the greedy radius |
 | [A given site at a removed drop got a question refused](bugs/given-site-at-a-removed-drop.md) |  |
 | [Given sites lost their ids, or were swapped](bugs/given-sites-misread.md) | TC8 |
@@ -439,7 +420,6 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Parts of a request were ignored](bugs/ignored-parts-of-requests.md) | CL12, CL15, LE9, LE10, TL10 |
 | [A restore exited with 0 in a cluster that held another backup](bugs/inherited-restore.md) | TB4 |
 | [Ctrl-C during a build broke `./depot` for good (OP5)](bugs/interrupted-build.md) | OP5 |
-| [An interrupted `--command` could be neither finished nor retracted](bugs/interrupted-command-in-another-order.md) | LD13 |
 | [An interrupted demo left its nodes running (OP12)](bugs/interrupted-demo.md) | OP12 |
 | [A call of the library could not be stopped](bugs/interrupting-the-library.md) | KL26 |
 | [`LoadClient.ingest` saved part of a bad load, and counted new rows twice](bugs/java-ingest-saved-part.md) | CN6, CN9 |
@@ -448,7 +428,7 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A later plan kept a site on a removed drop](bugs/kept-sites.md) | ST3 |
 | [Kept summaries outlived their drops](bugs/kept-summaries.md) | A bitmap's page could keep removed drops, and a planner could keep lost ones past a purge |
 | [TLS key updates silenced a node](bugs/key-updates.md) | KL27 |
-| [A killed `depot erase` could not be run again](bugs/killed-erasure-had-no-id.md) | RM9 |
+| [A killed `depot erase` had not printed the id that its second run needs](bugs/killed-erasure-had-no-id.md) | RM9 |
 | [Large TLS hellos stayed in the heap](bugs/large-hellos.md) | KL27 |
 | [An erasure with no count emptied twelve small partitions, and both backups](bugs/large-total-of-small-parts.md) | LD8, RM7, N6, N7 |
 | [A question could end all three planners (SE3)](bugs/last-planner.md) | SE3 |
@@ -468,7 +448,6 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A lost node could return with later terms than its group had skipped (no id)](bugs/later-terms-of-a-lost-node.md) | no id |
 | [The read token's `latest` left drops out](bugs/latest-for-the-read-token.md) | TL2 |
 | [A planner got a data node's heap (OP14)](bugs/launcher-roles.md) | OP14 |
-| [A follower that was far behind in applying became the leader](bugs/leader-behind-in-applying.md) | AP1 |
 | [The Java client followed a leader's address into another cluster (TC1)](bugs/leader-of-another-cluster.md) | TC1 |
 | [A leader that nobody could call went on leading](bugs/leader-that-takes-no-calls.md) | TC3, UG2 |
 | [A catalog that shrank to three waited for its dead leader](bugs/leaver-of-four.md) | K37 |
@@ -477,7 +456,6 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Limits that were written down in place of a fix](bugs/limits-after-failures.md) |  |
 | [A drain that was called off left two members](bugs/list-of-two.md) | SU1 |
 | [Lists and answers were built without limit](bugs/lists-and-answers-built-without-limit.md) | SE4, SE9 |
-| [After a power cut, live nodes were replaced while they started](bugs/live-nodes-replaced-after-a-power-cut.md) | LM2 and N38, in part |
 | [A load that could never finish stayed open](bugs/load-beyond-the-greatest-weight.md) | K43 |
 | [A load's hash gave its drop to any token](bugs/load-hash-gives-a-drop.md) | LI3, UF2 |
 | [After a loss, shard 0 alone answered for a load](bugs/loads-by-shard-0-alone.md) | CS2, LD4 |
@@ -491,11 +469,9 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A loss stayed silent though the disk with the batches had returned](bugs/loss-stayed-silent-after-a-return.md) | KL1, KL1b |
 | [Losses beyond the fault model went unnoticed](bugs/losses-beyond-the-model.md) | KL1d |
 | [`admin lost` did not reach nodes at new addresses](bugs/lost-after-new-addresses.md) | TC2 |
-| [A sealed shard 0 lost a load's closing, and nothing said so](bugs/lost-closing.md) | LD4, the rest |
 | [Retention did not make a lost expiry again](bugs/lost-expiry-not-made-again.md) | WO3 |
 | [A node that was declared lost ran again and voted](bugs/lost-node-votes.md) | KL4 |
 | [A lost ping made a healthy partition missing (KL17)](bugs/lost-ping.md) | KL17 |
-| [After a lost seal, plans and exports called a running partition unavailable](bugs/lost-seal-called-an-outage.md) | CS5, N36 |
 | [A lost version that no listed plan covered was exported with other drops](bugs/lost-version-without-a-plan.md) | TH6 |
 | [A test of warm plans had one seed](bugs/lucky-seed.md) | K75 |
 | [Thousands of strangers, each within its slice, delayed everybody](bugs/many-small-requests.md) | KL27 |
@@ -539,7 +515,6 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A backup of 0.2.0 that lost its road maps restores without them](bugs/old-backup-without-its-maps.md) | OR2 |
 | [A load that was listed as it ended had an old count](bugs/old-count-of-an-ending-load.md) | In a partition that has split |
 | [A replica of the catalog that differed long ago took its peers' state in silence](bugs/old-difference-in-the-catalog.md) | K24 |
-| [`depot expire` of 0.4.0 could not finish an expiry that had met its limit](bugs/old-expire-after-a-limit.md) | TF6 |
 | [Old files that were believed during a restart (no id)](bugs/old-files-at-a-restart.md) | no id |
 | [The old list of members had no majority left](bugs/old-list-without-a-majority.md) | A leaver stops once it sees its removal, so only a catalog that has switched still needs the old list |
 | [A file that 0.2.0 saved with counts counted again without them](bugs/old-load-with-counts.md) | TG4, TG4b, UB4, VG2, VG5, VG6 |
@@ -577,7 +552,6 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A purge left a plan that was given a place which 0.2.0 had expired](bugs/places-of-an-old-expiry.md) | RV2b, VG7 |
 | [`plan()` returned older drops after newer ones](bugs/plan-after-a-newer-one.md) | UL3 |
 | [A refused request got a plan (RQ5, KL15)](bugs/plan-after-refusal.md) | RQ5, KL15 |
-| [In mid-upgrade one plan stopped the catalog, or none could be published](bugs/plan-field-in-mid-upgrade.md) | TO3, TO4 |
 | [A new plan took the id of one that a restore had yet to bring back](bugs/plan-takes-a-restored-id.md) | VO3, VF2 |
 | [The plan token exported all drops](bugs/plan-token-exported.md) | K29 |
 | [A small question with a huge plan ended every planner (SE3, RQ2, RQ8, SE10)](bugs/plan-too-large.md) | SE3, RQ2, RQ8, SE10 |
@@ -586,7 +560,6 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Plans show drops, and other disclosures that stay](bugs/plans-show-drops.md) | SE7, KL27, KL28 |
 | [Three kinds of plan could not be read back](bugs/plans-that-could-not-be-read.md) | Found by an independent tester, and the third by writing and reading random plans |
 | [Plans could fill a disk to its last byte](bugs/plans-took-the-reserve.md) | JB2, WG1 |
-| [Plans were complete over a loss while the backup store was away](bugs/plans-without-the-store.md) | VB1 |
 | [A schedule no longer reached the guard that it tests (no id)](bugs/planted-bug-behind-the-catalog.md) | no id |
 | [The Java client saved points of another space (TC4)](bugs/points-of-another-space.md) | TC4 |
 | [A polygon's reference system was ignored](bugs/polygons-in-another-system.md) | TC5 |
@@ -636,7 +609,6 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A late copy of a question that had got 400 was published](bugs/refusal-before-the-key.md) | UL14 |
 | [A refused `ingest` closed another command's unfinished loads](bugs/refusal-closed-anothers-load.md) | CN5 |
 | [A refusal kept an erased drop in the catalog (ST4)](bugs/refusal-names-drop.md) | ST4 |
-| [A batch was refused as expired, and its copy saved](bugs/refused-batch-saved-by-a-copy.md) | RC3 |
 | [A refused `admin lost` was carried out later](bugs/refused-command-carried-out.md) | UL7, UF3 |
 | [A question was answered `refused`, and had a plan](bugs/refused-in-doubt.md) | RE3, KL15 |
 | [A request that is refused twice is forgotten (IC1)](bugs/refused-twice.md) | IC1 |
@@ -659,25 +631,19 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Nothing limited the replies that a node awaited](bugs/replies-in-flight.md) |  |
 | [A fenced member's reply was counted after the fence (no id)](bugs/reply-after-a-fence.md) | no id |
 | [Twenty connections silenced a node](bugs/requests-on-platform-threads.md) | SE1 |
-| [A stream that was read again in other portions blocked purges and erasures](bugs/reread-stream-blocked-a-purge.md) | TF2 |
 | [A backup after a restart had only a checkpoint's drops](bugs/rescue-from-a-checkpoint.md) | GA1, WI2 |
 | [A backup without the catalog kept half an erasure, which its repeat did not finish](bugs/rescue-kept-half-an-erasure.md) | LD5 |
-| [A backup without the catalog could have half of an acknowledged erasure, and its id](bugs/rescue-with-half-an-erasure.md) | no id |
-| [A backup without the catalog left out the receipts of retractions](bugs/rescue-without-a-retraction.md) | no id |
 | [Lost changes in another order passed for the lost history](bugs/resent-in-another-order.md) | VO1 |
 | [A restart beside a dead member stops a group of four](bugs/restart-among-four.md) | KL20, fixed on five machines or more |
 | [In zones of N, 1 and 1, a restart beside a dead node stopped everything](bugs/restart-in-uneven-zones.md) | CO1, UG1 |
 | [After a restart, an expiry replaced an older backup](bugs/restart-takes-expiry-for-removal.md) | A4 |
-| [A restore ended an expiry that had stopped at its limit](bugs/restore-ended-a-stopped-expiry.md) | RM1 |
 | [After a restore into more partitions, the others took expired drops](bugs/restore-into-more-partitions.md) | BA2, RE2 |
 | [A backup could not be restored onto the disks that had held it](bugs/restore-needed-twice-the-disk.md) | LM1 |
-| [A restored partition was behind the restored plans, and no loss was recorded](bugs/restored-behind-its-plans.md) | OT4, elsewhere |
 | [`verify` rejected a restored plan from before an added partition](bugs/restored-plan-and-added-partition.md) | VO10, WO7, WO7b, WO7c, WD12 |
 | [`restore --resume` began a restore beside other drops (TL3)](bugs/resume-beside-other-drops.md) | TL3 |
 | [The retention counted a partition that had lost changes](bugs/retention-beside-a-loss.md) | UB6 |
 | [One wrong clock deleted named plans (RQ1)](bugs/retention-clock.md) | RQ1 |
 | [The retention's guard counted only the partitions that answered](bugs/retention-on-a-part.md) | RV1 |
-| [An automatic expiry took whatever had arrived since it was judged](bugs/retention-without-a-limit.md) | RM1 |
 | [Retention stopped while the first planner was dead](bugs/retention-without-first-planner.md) | TO1 |
 | [A file with no good row passed for its load (TC9)](bugs/retracting-an-empty-file.md) | TC9 |
 | [`retract` succeeded, and the file's rows were saved afterwards](bugs/retraction-beside-a-late-opening.md) | UL12 |
@@ -699,13 +665,11 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [One flipped bit in the store's index cost every backup](bugs/rotten-index.md) | UB5, UG3 |
 | [One flipped bit spoiled every later backup](bugs/rotten-shared-file.md) | K10 |
 | [Rows that were rounded to ten decimals counted twice](bugs/rounded-rows-counted-twice.md) | TG3 |
-| [A corrected file counted a row twice under its own id](bugs/row-moved-to-another-partition.md) | CN10 |
 | [`assign` and `compare` read rows by other rules than the plan](bugs/rows-read-by-other-rules.md) | AN3, AN4, AN9, FI4, FI5, RV3, TH3 |
 | [`assign` and `compare` guessed whether rows had dates or weights](bugs/rows-were-guessed-at.md) | VH2, WH4, WJ6, VL3b, K23 |
 | [A rule that changed nothing gave a worse plan](bugs/rule-that-changes-nothing.md) | K58, K59 |
 | [Quick requests pushed out the note of one that was still running (KL19)](bugs/running-request-forgotten.md) | KL19 |
 | [A new batch with the rows of a lost one ended the alarm](bugs/same-rows-hide-a-loss.md) | WC1, WF5 |
-| [The same rows counted twice under a second id](bugs/same-rows-under-a-second-id.md) | LD9 |
 | [The same rows counted twice under another hash](bugs/same-rows-under-another-hash.md) | FI1, CL13, K16 |
 | [An opening's sample missed the rows that had changed](bugs/sample-missed-the-changed-rows.md) | WL6, WH7, WJ2, WJ5 |
 | [A saved batch with weights or dates lost its answer](bugs/saved-batch-outside-a-later-area.md) | CL8 |
@@ -742,8 +706,6 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Small faults of `verify`, `assign` and `compare`](bugs/small-faults-of-assign-and-verify.md) | VL8, VH6 |
 | [A replica copied hundreds of small files one at a time](bugs/small-files-one-at-a-time.md) | K51 |
 | [Strangers filled the heap with small headers](bugs/small-headers.md) | KL27 |
-| [After a purge, a small load's hash still confirmed an erased address](bugs/small-load-hash-after-a-purge.md) | RM3 |
-| [Over HTTP, an erasure took its small parts before another partition refused it](bugs/small-parts-of-a-refused-erasure.md) | LD8b |
 | [A large question was lost with its node and its planner (KL19)](bugs/spare-question.md) | KL19 |
 | [A spiral held a planner's slot](bugs/spiral-polygons.md) | KL18 |
 | [A plan that split a drop could not be assigned](bugs/split-drops-taken-for-weighted.md) | VL3, VH5, VL3b |
@@ -763,7 +725,6 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [A starved cluster refused a curve (IC4)](bugs/starved-curve.md) | IC4 |
 | [On a busy machine, the demo's plan was refused](bugs/starved-first-plan.md) | SL3, K67 |
 | [A node that had been paused counted a split partition by its old map](bugs/status-by-an-old-map.md) | LD12 |
-| [A node that stalled for a second called the whole cluster unreachable](bugs/status-of-a-stalled-node.md) |  |
 | [`depot status` took any JSON for a status (OP21)](bugs/status-of-a-stranger.md) | OP21 |
 | [`verify --url` rejected an earlier client's true plan (TL6)](bugs/steps-of-an-earlier-client.md) | TL6 |
 | [The cluster did not know how far its backup store had come](bugs/store-behind-or-ahead.md) | TH1, TH2, TG5 |
@@ -791,7 +752,6 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Tight, unequal capacities had no bound](bugs/tight-unequal-capacities.md) | K53, in part |
 | [A tiny file counted twice as floats, or under another partitioning](bugs/tiny-file-counted-twice.md) | WL1, WL2 |
 | [A tiny file within a float's rounding of another was refused](bugs/tiny-file-within-a-float.md) | TG8, WH6 |
-| [No backup kept a retraction that had come before its batch](bugs/tombstone-in-no-backup.md) | LD11b, TF4 |
 | [Begun loads made every plan too large (RQ15)](bugs/too-many-begun-loads.md) | RQ15, mended |
 | [The fault suite waited for nodes that its own trap had frozen](bugs/trap-before-the-drains-reply.md) | K65 |
 | [Differences that were trimmed, and verdicts that were lost (no id)](bugs/trimmed-differences.md) | no id |
@@ -803,7 +763,6 @@ How each showed, its cause, the fix, what that cost, and its test. Tests and [th
 | [Two plans that were written at once were mixed](bugs/two-plans-at-once.md) | XF6 |
 | [Two processes under one name both voted](bugs/two-processes-one-name.md) | KL1 |
 | [Two tests raced with their own set-up](bugs/two-races-in-tests.md) | FencingTest, BatchAllowanceTest |
-| [An export that nobody had checked came with 200](bugs/unchecked-export.md) |  |
 | [An undone expiry kept an erasure from a backup](bugs/undone-expiry-blocks-erasure.md) | RC1 |
 | [A peer that had not heard of a second process still accepted the first](bugs/unheard-of-starts.md) | KL1 |
 | [One lost disk stopped a partition after a move was called off](bugs/unhosted-member.md) | RA3 |

@@ -52,13 +52,7 @@ def unconfirmed_count(event: dict[str, Any]) -> int:
     """What an erasure would have taken, if it was rightly refused for lack of that count. Otherwise 0."""
     told = event["status"] == 409 and re.search(r"would take ([\d,]+) drops", str(event["body"]))
     count, given = int(told[1].replace(",", "")) if told else 0, re.search(r"expect=(\d+)", event["path"])
-    return count if (abs(count - int(given[1])) > count // 100 if given else (stated_total(event) or count) > 1000) else 0
-
-
-def stated_total(event: dict[str, Any]) -> int:
-    """What a refusal says that an erasure would take of all partitions, or 0."""
-    told = re.search(r"and ([\d,]+) of all partitions", str(event["body"]))
-    return int(told[1].replace(",", "")) if told else 0
+    return count if (abs(count - int(given[1])) > count // 100 if given else count > 1000) else 0
 
 
 def fingerprint(rows):
@@ -181,20 +175,6 @@ class Judge:
         for event in self.of["contest"]:
             self.expect(event["status"] != 200 or self.acked[event["path"]] > event["start"], 3, "other content under a used id was accepted", event)
 
-    def lacks_count(self, event: dict[str, Any]) -> bool:
-        """Whether an erasure was rightly refused for lack of its count. The total that it states must fit the rows in its area."""
-        return bool(unconfirmed_count(event)) and (not stated_total(event) or stated_total(event) <= self.most_in_area(event))
-
-    def most_in_area(self, event: dict[str, Any]) -> int:
-        """The rows of all partitions that had been sent, less those that another removal had surely taken. A restore may bring those back."""
-        box, name = self.ops[event["key"]]["box"], event["key"].split("/", 4)[4]
-        saves = [op for op in self.ops.values() if op["does"] == "save" and self.sent[op["key"]] < event["end"]]
-        most = sum(int(inside(rows_of(op["rows"]), box).sum()) for op in saves)
-        for ledger in self.ledgers if event["kind"] == "write" else []:
-            done = [version for version, op in enumerate(ledger.order, 1) if self.acked[op["key"]] < event["start"] and op["key"].split("/", 4)[4] != name]
-            most -= int((inside(ledger.rows, box) & np.isin(ledger.died, done)).sum())
-        return most
-
     def check_refused_writes(self) -> None:
         closed = {event["key"] for event in self.of["close"]}
         opened = {event["key"]: event["end"] for event in self.of["open"][::-1] if event["status"] == 200}
@@ -205,7 +185,7 @@ class Judge:
                 self.expect(event["start"] < self.retracted[load], 15, "a retracted load took a batch", event)
             elif 400 <= event["status"] < 500 and event["status"] not in (408, 429):
                 excused = load and (self.retracting[load] < event["end"] or load in closed) or op.get("load") and opened.get(op["load"], NEVER) > event["start"]
-                excused = excused or op["does"] == "erase" and self.lacks_count(event)
+                excused = excused or op["does"] == "erase" and unconfirmed_count(event)
                 if not (excused and event["status"] == 409):
                     self.counts[f"{event['status']}s that a purge excuses"] += self.expect(self.forgetting.excuses(event), 3, "a good write was refused", event)
 
@@ -318,7 +298,7 @@ class Judge:
                         self.expect(op["does"] == "save" and ledger.version[op["key"]] <= cut and self.forgetting.may_be_gone(op["key"], backup["end"]), 25, "no purge can have forgotten this", again)
                     elif op["does"] == "retract" and ledger.version[op["key"]] > cut and (incomplete or self.forgetting.may_refuse(op, backup["end"], whole_load=True)):
                         refused.add(op["key"])
-                    elif ledger.version[op["key"]] > cut and not self.lacks_count(again):
+                    elif ledger.version[op["key"]] > cut and not unconfirmed_count(again):
                         self.expect(op.get("load") and self.retracted[op["load"]] < NEVER, 25, "refused after the restore", again)
                 true = fingerprint(Ledger(ledger.p, ledger.order, ledger.rows.shape[1], refused).at(len(ledger.order)))
                 self.expect(event["print"] == true, 25, f"partition {ledger.p}, restored from version {cut} and sent everything again, has {event['print']}, not {true}")

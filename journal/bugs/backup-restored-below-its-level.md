@@ -10,12 +10,6 @@
 
 **Fix.** From level 8 `backup.json` has the level, and `depot restore` refuses a cluster below it. The checksum covers it, so the command of 0.4.0 refuses such a backup too.
 
-**Left:** the backup command of 0.4.0 writes no level, even of a cluster at level 8 (`lab/tests/known_issues/run TF1`). In a regretted upgrade both commands and the new cluster are of 0.4.0, so only the source's nodes run our code. Three ways were weighed:
-
-| Option | Why not |
-|---|---|
-| Refuse the old command where a shard has spans | No shard knows that: a span is some bits of a hash, which about half of all plain ids have too |
-| Refuse it at level 8 | That stops every nightly backup of 0.4.0, [which was a bug of its own](old-backup-of-a-split-partition.md), and for clusters with no stream |
-| Add a receipt that states the level | The old restore takes any receipt that the old backup can read, so it would guard only this release's restore |
+**Left:** the backup command of 0.4.0 writes no level, even of a cluster at level 8.
 
 **Test.** `RestoreCommandTest.aBackupOfALaterFormatLevelIsRefused`.

@@ -13,7 +13,3 @@
 **Cost.** None.
 
 **Test.** `AmbiguousFilesTest.aBorderARoundingErrorBeyondTheMeridianIsOnIt`, `ReferenceSystemsTest.aProjectedIslandMayBeCutAtTheMeridianButNotCrossIt`.
-
-## Over HTTP
-
-Only the reader of files did that, so a question or an erasure with the same border got 400. Both readers now call `Polygon.withoutNoiseOnEarth`, before the polygon is checked. Test: `PolygonsOverHttpTest`.

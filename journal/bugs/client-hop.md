@@ -20,10 +20,3 @@ and Python's `test_a_reply_must_match_its_digest`.
 A node that binds beyond loopback without TLS answers 400 to a body under `/v1/partitions/` that has no SHA-256. The rule goes by the address that the node binds, not by the caller's,
 since a forwarded port makes a far caller look near. Questions are exempt: a plan repeats its question, and browsers give a page without TLS no hash function, so the map would stop working.
 Test: `HttpServerTest.beyondLoopbackAndWithoutTlsDropsNeedADigest`.
-
-## Behind a proxy too
-
-A proxy on the node's own machine made a far caller look near, and its bodies needed no digest. `ClearHops` now goes by the request as well: a stated scheme of `http`, a proxy's header, or a `Host` that is another machine's, which even a relay of bytes passes on.
-A proxy that states `https` is believed. The cost is a 400 for callers behind a proxy who send no digest, as the documents had told them to. Test: `HttpServerTest.soDoThoseThatAProxyMayHaveReceivedWithoutTls`.
-
-**What is left cannot be mended.** A relay that rewrites `Host` and adds nothing, or one that is called by a name without a dot, sends the very bytes of a local `curl`, which the interface says to accept. A damaged body is a sound body with another number in it.

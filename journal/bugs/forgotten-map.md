@@ -30,7 +30,7 @@ A replica of a partition that only the forgotten map had is set aside. If that p
 
 **What remains.** A forgotten map still spreads for the second or so until the leader has seen it. Moves, deletions and losses are confirmed with the catalog, record by record, so they do not follow it.
 `Outrank` needs level 7: a cluster that meets this at level 6 must stop all nodes, move the returning node's directory aside, and delete the file `map` in the others'.
-A node that is killed between taking the catalog's map and recording a partition's loss [no longer forgets](evidence-lost-with-the-map.md) that evidence.
+A node that is killed between taking the catalog's map and recording a partition's loss forgets that evidence; its replica then stays where it is.
 
 **Cost.** A digest in each offer, computed once for each map. A cluster with no fork sends no more commands.
 

@@ -22,18 +22,3 @@ So the list stays, and the refusal says that the partitions may be healthy, and 
 **Cost.** None.
 
 **Tests.** `CutOffPlannerTest.orIfOtherNodesStillCallIt`. `CutOffPlannerTest.oneThatCanCallNobodyNamesItselfIfItsReplicasHearTheirPeers` expects what is left. On processes, the lab's case `K21a` holds, and `K21` is expected to fail.
-
-## Three silent machines name no partition
-
-We have since taken the option that was weighed above. The two answers are not equally wrong: a list of healthy partitions is false, while an empty list with a true `detail` only says less.
-
-Shortly before it refuses, a planner that suspects every other machine opens a plain connection to up to 16 of them. A process that was killed or paused leaves a kernel that refuses or accepts, and the list then stands.
-If there are three other machines or more, and none answers in half a second, `missing` is empty, and `detail` names the partitions that this planner cannot reach. That needs no call from outside, so it also covers the first 20 s.
-
-**Cost.** If all the machines but one are really off, the partitions are only in `detail`.
-At first the probe began with the refusal. Even at 80 ms, on a busy machine the node that was asked then gave its own, vaguer one.
-
-**What is left.** On three machines, two that are off are the ordinary way to lose a partition, and the interface requires the list then. The survivor gets the same packets, none, as a machine that is cut off, so no rule is right in both.
-A firewall that refuses connections likewise looks like dead processes.
-
-**Tests.** `CutOffPlannerTest.orIfEveryOtherMachineIsSilent`, and the lab's `K21b`. `K21` now has three machines, and is expected to fail.

@@ -12,7 +12,7 @@
 
 **Cost.** A node's first plan reads the store. If that fails, the next plan asks again, until 4 s have been spent so.
 
-**A plan can still miss the loss while the store does not answer.** Take two clusters that start from the same disks, one after a power cut, and one after the disks were put back. Only the store tells them apart. The first is within the fault model, and must plan though its store is down, so the second does too. [Both now wait](plans-without-the-store.md).
+**A plan can still miss the loss while the store does not answer.** Take two clusters that start from the same disks, one after a power cut, and one after the disks were put back. Only the store tells them apart. The first is within the fault model, and must plan though its store is down, so the second does too.
 
 **Tests.** `lab/tests/known_issues/run VB1 VB2 VO5 VO6 VO6b WO1`; `VersionsAtStartTest`. Its second test and the case `VB1b` are expected to fail.
 

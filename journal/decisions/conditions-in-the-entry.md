@@ -16,12 +16,12 @@ Shard 0 must have the erasure before any other, so by the time that a leaf finds
 | A limit for each leaf | Parallel. But a slack of 995 over 43 shards is 23 each, so one ordinary batch would stop an erasure whose total is small; and a leaf that splits meanwhile has no limit for its children |
 | **One limit, which the shards use up in turn** | Chosen. It stops only if the true total is too large, and shard 0 stores one number. A shard that has made the removal answers with what it took, so a repeat and the `WalkKeeper` work out the same limits |
 
-**Cost:** a commit for each shard in turn, where there was one for each level of the tree. Dry runs and restores have no limit, and stay parallel.
+**Cost:** a commit for each shard in turn, where there was one for each level of the tree. Dry runs, retention and restores have no limit, and stay parallel.
 
 A shard that is over the limit **of an erasure** takes nothing, and notes that in the erasure's receipt. Without a receipt, a late copy would take later drops once a second erasure had made room. The walk goes on, and every repeat gets the same 409.
 
 **An expiry** has no id to use up, and shard 0 refuses its months from then on. It stops at that shard, and stays unfinished in shard 0 with its limit, until a request confirms the new total.
-The first design ended the walk instead. The recovery after a restore or a loss takes shard 0's month to every shard, and would have taken the rest unasked. A backup in files has no unfinished walks, so its restore [allows the expiry no more drops](../bugs/restore-ended-a-stopped-expiry.md).
+The first design ended the walk instead. The recovery after a restore or a loss takes shard 0's month to every shard, and would have taken the rest unasked. A backup in files has no unfinished walks, so its restore still does.
 For the same reason the repeat of an expiry is no longer exempt from the guard: it is judged by all that its month takes, before and now.
 
 ## The total
@@ -31,14 +31,14 @@ For the same reason the repeat of an expiry is no longer exempt from the guard: 
 | Only the clients judge it | curl and the Java client stay unguarded |
 | Any total over 1,000 needs its count | With 600 partitions, a request for 2 drops would have to count them all |
 | Each partition gets its share of the 1,000 | No counting, but 5 drops of a small partition would need a count |
-| **Every request that would take a drop counts every partition** | Chosen in the end. 360,000 counts for a pass over 600 partitions, and none while one is down |
-| A request counts them all only if its own part is not negligible | Chosen first. A part is negligible up to 500/P drops, or 0.5% of its partition. If all are, the total is at most 500 + 0.5%, and so is not large |
+| Every request counts every partition | 360,000 counts for a pass over 600 partitions, and none while one is down |
+| **A request counts them all only if its own part is not negligible** | Chosen. A part is negligible up to 500/P drops, or 0.5% of its partition. If all are, the total is at most 500 + 0.5%, and so is not large |
 
-That was wrong: before a script's first refusal, [negligible parts had gone](../bugs/small-parts-of-a-refused-erasure.md).
+So before a script's first refusal, negligible parts may have gone. An expiry closes months for good, so it asks the others whenever it would take a drop, and is refused if they all answer and the total is large.
 A dry run's `needsExpect` covers the total, so the clients of 0.4.0 are guarded unchanged. Our own count every partition anyway. They send `atMost`, which spares the node that work, and shares out what the total may still grow by; without it each partition could grow to 1,000 after the count.
 
-## The revision of an erasure
+## What stays outside the log
 
-It is checked by the leader, under a lock and after a pin, and the log [refuses the entry if another came since](../bugs/erasure-overtaken-after-its-check.md). [Equality](../bugs/erasure-at-a-higher-revision.md) needed no stored field, and the fence must stay for clusters at level 7.
+The revision of an erasure is still checked by the leader, under a lock and after a pin. [Equality](../bugs/erasure-at-a-higher-revision.md) needed no stored field, and the fence must stay for clusters at level 7.
 
 **Tests.** `ConditionalRemovalsTest`, `GuardedRemovalsIT`.

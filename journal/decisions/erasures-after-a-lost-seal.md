@@ -14,4 +14,4 @@
 
 A shard is in doubt while its lineage is broken, which is so exactly if an ancestor was sealed again after another history. The acceptance mends that, so it first notes in the shard each erasure in the catalog's list. Erasures that are made later take its drops as usual.
 
-**What is left.** After the acceptance, an erasure that the catalog does not list still counts as new: one that never went to partition 0, was made while the catalog was down, or is older than the latest 128. Below format level 8 no entry has a limit. The first of those was [closed later](waiting-for-evidence.md#an-erasure-that-the-catalog-does-not-list-n3).
+**What is left.** After the acceptance, an erasure that the catalog does not list still counts as new: one that never went to partition 0, was made while the catalog was down, or is older than the latest 128. Below format level 8 no entry has a limit.

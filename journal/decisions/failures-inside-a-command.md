@@ -15,5 +15,5 @@ About 60 commands, half of them with a failure, were run six times each on bash 
 
 One wrong guess: `$( )` inherits its parent's table, and `wait` returns -1 for those jobs. That refused sound commands until it was skipped.
 
-**What it does not see.** A status that the command tests, with `if`, `&&`, `||` or `wait PID`, is the command's to handle. A failure inside `( ... ) && x` was [mended later](../bugs/failure-inside-a-tested-list.md). Another script answers by its own status alone.
+**What it does not see.** A status that the command tests, with `if`, `&&`, `||` or `wait PID`, is the command's to handle, also for a whole list in `( ... ) && x`. Another script answers by its own status alone.
 Of `(A) & (B) & wait`, bash forgets A if a signal ends it before B has started.

@@ -69,7 +69,4 @@ unknown entries and files in `CatalogStateTest`, `PartitionHostTest` and `Unknow
 - The step `ADOPT_HASHES` of the entry `l`, and erasures that take nothing below a lost seal.
 - `formatLevel` in `backup.json`, and the note of its children in a middle shard's image from `depot restore`.
 - Relay routes without gateways, and their limit on detours. `OutermostDropsQuery` for `geo`.
-- `BandDropsQuery`, for the radius of a cover.
-- For partitions, the entries `e` (an opening with its check for repeats), `d` (a look for drops on some days, which enters no log), `h` (a leaf's refusal of expired months) and `v` (an erasure, unless another came after a version). A tombstone's receipt, also in backups.
-- The calls `catalog.slow-starts` and `node.starts-slowly`. At any level: the call `backup.vouches`, and the local file `map-forks`.
 - At any level: the purge job's `acceptRisk`, the call `partition.erasure-state`, which a node of 0.4.0 does not answer, and `isFirstInZone` in a call for help. A stored run's `changes` is read, and no longer written.

@@ -5,8 +5,6 @@
 **Problem.** The README listed, as open bugs, cases that no change within the design can mend. Their tests stated a wish and expected it to fail.
 Readers could not tell them from bugs that will be mended. An independent reviewer judged them to be beyond what three copies can promise. Each argument was then read again, against [the twins](two-machines-alone.md#the-silent-losses) and each case's test.
 
-KL1a on five machines and VB1 were [closed later](waiting-for-evidence.md), by waiting.
-
 ## Verdicts
 
 A *twin* is a run that no running node can tell from the bad one, and in which the cluster must go on by itself.

@@ -60,24 +60,3 @@ Scripts changed the declarations. A small program then read javac's errors, and 
 - `Map.remove(0)` and `containsExactly(1)` compile with any key. Each was in one test, and the second failed with "[1] is not [1]", since both types print as the old number to keep messages unchanged.
 
 No speed was measured, and the fault suite was not run for this change alone.
-
-## No default shard
-
-The lookups that took a partition for its shard 0 are deleted: `Coverage.entryOf(int)`, `PartitionClient.version(int, long)` and `renew(int, long)`, and `LoadClient.receipts` and `erasures` by partition. Shipped code had two calls left.
-
-| Caller | Verdict |
-|---|---|
-| `RestoredDrops`, for `abandon-restore --save-to` | It gave shard 0's version to an export by partition, which takes it for the sum of all shards. Had that partition split, the export would have got 410. It now names the shard. Found by reading, and not run on a split partition |
-| `ClusterPlanSource.hasDrops` | Right: it asks for shard 1 next |
-
-The constructors of `Coverage.Entry`, `PartitionSnapshot`, `Marks.Mark` and `PartitionStore` by partition stay. About 90 files of tests use them; each shipped call was read, and is of files, of an unsplit partition, or means shard 0.
-
-`ShardWalk` now calls `mayRemove` and `fenceGoesTo`. These rules of the model are still not the nodes' own, since a node's `ShardState` has no receipts for erasures and no fence:
-
-| Rule | What nodes run |
-|---|---|
-| `admitsErasure`, `erase` | `Remover.erase`, and the entry's revision |
-| `erasureGoesTo` | `ShardWalk.goesOn`: a repeat's reply shows a seal only if the first did |
-| `missedErasures` | `PartitionWalks.betweenRemovals`, and the order of `PartitionUpload` |
-| The fence in `write` | `ShardLoads` |
-| `restoredTree` | `PartitionUpload`, which stores a sealed shard with both children |

@@ -1,6 +1,6 @@
 # What independent testers found in the work towards 0.5.0
 
-> Seven testers, thirty finds, and what the fixes were and were not put through
+> Four testers, seventeen finds, and what the fixes were and were not put through
 
 **Problem.** The work since 0.4.0 had been read by nobody else, and each fix can bring a bug of its own. Three testers had its newest code, the promises and the known bugs, and a fourth the fixes of streams, removals and backups.
 All ran unchanged nodes as processes, on one machine whose load was 100 to 350. So their fault runs were thin, and nothing was timed. No other machines were used.
@@ -12,7 +12,7 @@ The ids are these testers' own. Entries of earlier releases use some of them for
 | Id | What happened | Now |
 |---|---|---|
 | TO1, TO2 | The unreleased label of a stream's last offset stopped old streams, and forked replicas in mid-upgrade | Deleted, for [spans](stream-offsets.md) |
-| TO3, TO4 | An unreleased field of plans stopped the catalog in mid-upgrade | [Withdrawn](../bugs/plan-field-in-mid-upgrade.md) with its feature |
+| TO3, TO4 | An unreleased field of plans stopped the catalog in mid-upgrade | [Withdrawn](withdrawn-features.md) with its feature |
 | TO5 | The backup command of 0.4.0 was refused | [Mended](../bugs/old-backup-of-a-split-partition.md) |
 | TC1 | A saved batch was told that nothing was saved | [Mended](../bugs/saved-batch-that-only-new-rules-read.md) |
 | TL1 | After a loss, a live sender and a replay counted rows twice | Mended by spans |
@@ -21,10 +21,10 @@ The ids are these testers' own. Entries of earlier releases use some of them for
 | TL4, TL5 | A load that lacked rows and its hash could not be finished | [Mended; with saved rows it needs the sender's word](resuming-without-a-hash.md) |
 | TF1 | A backup with spans was restored below level 8 | [Mended for this release's command](../bugs/backup-restored-below-its-level.md) |
 | TF3 | A stream's saved batch was called absent | [Refused with its cause](../bugs/stream-batch-called-absent.md) |
-| TF5 | A damaged offset lost 20 confirmed rows | [Mended](../bugs/damaged-offset.md) |
-| TF2 | A stream that is read again in other portions blocks a purge | [Mended](../bugs/reread-stream-blocked-a-purge.md) |
-| TF4 | No backup keeps a tombstone | [Mended](../bugs/tombstone-in-no-backup.md) |
-| TF6 | The command of 0.4.0 cannot finish an expiry that met its limit | [Mended](../bugs/old-expire-after-a-limit.md) |
+| TF5 | A damaged offset lost 20 confirmed rows | Mended: `Depot-Path` covers the offsets |
+| TF2 | A stream that is read again in other portions blocks a purge | Open. Covered offsets alone do not show that no row is lacking, since a compacted source covers them with fewer, and a mistake deletes an only copy |
+| TF4 | No backup keeps a tombstone | Open. It needs a count and a content that backups know |
+| TF6 | The command of 0.4.0 cannot finish an expiry that met its limit | Open, with an upgrade step |
 
 **The wrong guess behind TO1 to TO4:** that level 7 was still unreleased, so that new formats could be added to it.
 
@@ -57,33 +57,9 @@ It ran beside other work, and was stopped in its last phase. Seven jobs failed.
 | `RandomLogsTest` | A real bug of the spans: a batch under a restored record's id got a second receipt, and replicas differed |
 | `MapStateIT` | [A real race in the page](../bugs/map-overwrote-a-new-address.md) |
 
-## The second testers
-
-Three more each had half an hour with one family's later fixes, on unchanged nodes and a crowded machine.
-
-| Family | Finds | What held |
-|---|---|---|
-| Removals and backups | Two regressions, both mended: a rescue lost retractions' receipts, and a tombstone gave one leaf an expiry. One wrong message, which is open | A stopped expiry through purges, splits and restores; killed erasures on 24 partitions, beside kills and pauses |
-| Loads, commands and files | Seven: more shell forms that lose rows, sound ones refused, a corrected Hive export, a kept copy deleted, CN2 with equal rows, a nightly routine refused, and parts under two levels of directories. [The known issues](../../docs/known-issues.md) have those that stay open | Refusals of days against a model; racing senders under kills; digests behind proxies; variants of FI2 to FI4 and FI8 |
-| Disks and shards | VB1d and VB1e, two silent losses that the fix of VB1 does not reach, and are open. VB1f, a stall that it brought, is mended | Six kinds of damage beside an old disk; a rolling upgrade from 0.4.0 under traffic, and two power cuts; eight grids under `--radius` |
-
-None tried S3, the Java sender, forgotten maps, lost seals, drains or the speed work. Nobody has tried the fixes of their finds.
-
-Their whole check ran at a load of 100 to 300, and failed in five jobs:
-
-| Job | Cause |
-|---|---|
-| `StoredSamplesIT` | [A fix that stopped sound streams](../bugs/chain-matched-across-a-gap.md), which was undone |
-| `ForgedSegmentTest` | Quicker audits had dropped the check of a leaf's order, which is back |
-| `BackgroundPlannerTest` | A prefetch began though a question had come, and a short search did not time its last steps. Both are mended |
-| `AggregationTreeTest` | The test's clock outran the calls' threads. It now waits for them |
-| `ForgedFiguresTest` | A cold plan of one second did not reach the best bound. It now has 30 s, and stops as soon as it does; no second reader has checked that |
-
-No test [asked again](steady-tests.md) in that run.
-
 ## Left alone
 
-- No tester has tried to break the fixes of FI1, FI5, FI7 and FI9 to FI11, or of loads and erasures after a loss. The fourth tester ran no faults under load, no S3 and no Java sender.
+- No tester has tried to break the fixes of files, of `--command`, or of loads and erasures after a loss. The fourth tester ran no faults under load, no S3 and no Java sender.
 - No fix was timed. Each entry says what its fix is expected to cost. The largest are a backup that reads the whole store, and a split partition's opening of a load, which reads its shards' shares.
 - Of the tests over processes that only changed to [ask again](steady-tests.md), most did not get twenty runs on busy cores. `StoredSamplesIT` got seven, and `LateRequestsIT` four.
-- The recorder's checker cannot rebuild an erasure that a split partition stopped at its limit.
+- `lab/record/checking/changes.py` and the ledger's judge do not yet expect the new refusals of removals.

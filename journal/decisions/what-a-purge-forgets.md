@@ -39,7 +39,7 @@ A backup in files says, by a removal with no polygon, up to when erasures are fo
 ## What stays
 
 - Receipts from before level 7: half of each hash is a term of every later digest.
-- Hashes and polygons that a restore from files brought. A receipt there does not say whether it is a batch's or an erasure's. Masking every receipt of a small count would turn an erasure's repeat into a conflict. A mark for the kind would not be enough either: a resumed restore must build the same bytes, so its secret could only come from the backup's hashes, which the restore's load keeps.
+- Hashes and polygons that a restore from files brought. A receipt there does not say whether it is a batch's or an erasure's.
 - The hash of an erasure's polygons, so that its id with other polygons is still refused. It confirms only a guess of every vertex.
 
 **Tests.** `ForgettingTest`; `ErasureHistoryTest.afterPurgesJustTheBatchesFromBeforeAForgottenErasureAreRefused`, against a model; `RemovalsIT.afterAPurgeNoGuessIsConfirmedAndNoFileIsHalfRetracted`; `lab/tests/known_issues/run K30`.

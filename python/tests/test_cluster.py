@@ -66,13 +66,6 @@ class ClusterTest(unittest.TestCase):
         grown = self.cluster.plan(6, seconds=0, only=[1], from_=after_closures)
         self.assertGreaterEqual(max(grown.to_frame()["id"]), 90)
 
-    def test_the_same_rows_count_again_only_if_they_are_said_to_repeat(self) -> None:
-        drops = random_drops(3, seed=82)
-        self.assertEqual(self.cluster.ingest(drops, 0, "run-0200"), 3)
-        with self.assertRaisesRegex(depot.DepotError, "the very rows of load 'run-0200'"):
-            self.cluster.ingest(drops, 0, "run-0215")
-        self.assertEqual(self.cluster.ingest(drops, 0, "run-0215", repeats=True), 3)
-
     def test_weights_are_saved_as_the_command_line_saves_them(self):
         frame = pandas.DataFrame(random_drops(4, seed=9), columns=["lat", "lon"])
         frame["count"] = [0.1 + 0.2, None, 3e9, float(np.float32(12.3))]

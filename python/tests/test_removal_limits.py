@@ -8,7 +8,7 @@ from urllib.parse import parse_qsl, urlsplit
 
 from depot import DepotError
 from depot._http import Connection
-from depot._removals import Removal, erase_anew, total
+from depot._removals import Removal
 
 PARTITIONS = 12
 
@@ -31,42 +31,7 @@ class Stub:
         Removal(cast(Connection, self), "erasures/e", {"type": "Polygon"}).run(expect, dry_run=False)
 
 
-class Erasing(Stub):
-    """Keeps each partition's drops and receipts. One partition may be down for changes."""
-
-    def __init__(self) -> None:
-        self.drops = [2_000] * PARTITIONS
-        self.taken: dict[str, int] = {}
-        self.down: int | None = None
-
-    def json_and_headers(self, method: str, path: str, *__: Any) -> tuple[dict[str, int], dict[str, str]]:
-        if method == "GET":
-            return {}, {"Depot-Identity": "cluster-1"}
-        url, partition = urlsplit(path), int(path.split("/")[3])
-        if "dryRun" in url.query:
-            return {"removed": 0, "removedBefore": self.taken[url.path]} if url.path in self.taken else {"removed": self.drops[partition]}, {}
-        if partition == self.down:
-            raise DepotError("down", 503, {})
-        if url.path not in self.taken:
-            self.taken[url.path], self.drops[partition] = self.drops[partition], 0
-        return {"removed": self.taken[url.path]}, {"Depot-Remaining": str(self.drops[partition])}
-
-    def erase_all(self, expect: int) -> int:
-        return total(erase_anew(cast(Connection, self), {"type": "Polygon"}, expect, dry_run=False))
-
-
 class RemovalLimitsTest(unittest.TestCase):
-    def test_the_same_call_finishes_an_interrupted_erasure_and_later_makes_a_new_one(self) -> None:
-        cluster = Erasing()
-        cluster.down = PARTITIONS - 1
-        with self.assertRaisesRegex(DepotError, "down"):
-            cluster.erase_all(24_000)
-        cluster.down, cluster.drops[0] = None, 7
-        self.assertEqual((cluster.erase_all(24_000), sum(cluster.drops)), (24_007, 0))
-
-        cluster.drops = [2_000] * PARTITIONS
-        self.assertEqual((cluster.erase_all(24_000), sum(cluster.drops)), (24_000, 0))
-
     def test_a_large_total_of_small_parts_needs_its_count(self) -> None:
         cluster = Stub(removed=1_000, held=99_999)
         with self.assertRaisesRegex(DepotError, "would take 12,000 drops"):

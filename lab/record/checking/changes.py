@@ -19,15 +19,6 @@ def oldest_day(era: Era, batch: Event) -> int:
     return int(days[days > 0].min(initial=NEVER))
 
 
-def has_rows(era: Era, batch: Event, of: Event) -> bool:
-    """Whether it has any in the area of an erasure, before the month of an expiry, or in the period of an opening."""
-    place, _, days = world.rows(batch["spec"], len(era.places))
-    if "box" in of:
-        return bool(world.inside(era.places[place], of["box"]).any())
-    first, last = (1, world.day(of["month"]) - 1) if "month" in of else map(world.day, of["manifest"]["period"].split(".."))
-    return bool(((first <= days) & (days <= last)).any())
-
-
 def check_answers(era: Era, partitions: list[Partition]) -> None:
     keeps_versions = any("backup" in restore for restore in era.of["restore"])
     for event in era.good(*CHANGES):
@@ -46,7 +37,6 @@ def check_answers(era: Era, partitions: list[Partition]) -> None:
 
 
 def check_order(era: Era, partition: Partition) -> None:
-    tombstones = len({event["id"] for event in era.of["retract"] if event["p"] == partition.p and event["code"] == 404 and "load" not in event})
     for number, shard in list(partition.shards.items()):
         name = f"shard {partition.p}/{number}"
         for change in shard.times:
@@ -54,9 +44,7 @@ def check_order(era: Era, partition: Partition) -> None:
             era.must("nothing acknowledged is lost", change.version > least, name, "gave", change.version, "after", least)
         untold = [version for version in range(shard.base + 1, shard.top() + 1) if version not in shard.changes]
         removals = sum(event["kind"] in ("erase", "expire") for (p, _), event in era.first.items() if p == partition.p)
-        excess = max(0, len(untold) - (1 + removals if number else MAX_UNTOLD_VERSIONS))
-        era.must("one change a version", excess <= tombstones, name, "has versions of no change:", untold)
-        tombstones = max(0, tombstones - excess)  # Each is one version of one shard.
+        era.must("one change a version", len(untold) <= (1 + removals if number else MAX_UNTOLD_VERSIONS), name, "has versions of no change:", untold)
         batches = [event for event in shard.changes.values() if event["kind"] == "batch"]
         children = [partition.shards[child] for child in (2 * number + 1, 2 * number + 2) if child in partition.shards]
         sealed = min([NEVER] + [change.end for child in children for change in child.times])
@@ -82,32 +70,11 @@ def check_refusals(era: Era, eras: list[Era], partitions: list[Partition]) -> No
         months = {event["id"][9:] for other in eras for event in other.of["expire"] + other.commands("expire") if event["t0"] < time}
         return oldest_day(era, batch) < max([0, *map(world.day, months)])
 
-    def raced(removal: Event) -> bool:
-        """Whether a batch may have come between its count and its entry. The repeat of an erasure gets the first refusal again."""
-        p, since = removal["p"], era.began(removal["p"], removal["id"]) if removal["kind"] == "erase" else removal["t0"]
-        overlapping = (batch for batch in era.of["batch"] if batch["p"] == p and era.began(p, batch["id"]) < removal["t1"])
-        return any(era.acknowledged(p, batch["id"]) > since and has_rows(era, batch, removal) for batch in overlapping)
-
-    def repeats(opening: Event) -> bool:
-        """Whether another load was sent before with its hash, or a batch of no period with rows on its days."""
-        p, manifest = opening["p"], opening["manifest"]
-        others = [event for other in eras for event in other.of["open"] + other.of["batch"] if event["p"] == p and event.get("load") != opening["load"]]
-        loads = {event["load"]: event["manifest"] for event in others if event["kind"] == "open"}
-        earlier = [event for event in others if sent(p, event["id"], opening["t1"])]
-        if any(loads.get(event.get("load"), {}).get("sha256") == manifest["sha256"] for event in earlier):
-            return True
-        unowned = (event for event in earlier if event["kind"] == "batch" and "period" not in loads.get(event.get("load"), {}))
-        return "period" in manifest and any(has_rows(era, batch, opening) for batch in unowned)
-
     purged = min(other.purge_began() for other in eras)
     for event in (event for kind in CHANGES for event in era.of[kind] if event["code"] in (400, 404, 409, 410)):
         p, detail, load, end = event["p"], event["reply"]["detail"], f"loads/{event.get('load')}", event["t1"]
         saved = partitions[p].made(event["id"]) is not None
-        if event["kind"] in ("erase", "expire") and "arrived" in detail:
-            reason: object = raced(event) and era.acknowledged(p, event["id"]) > event["t0"]
-        elif "retracted before it arrived" in detail:
-            reason = not saved and sent(p, event["id"] + "/retract", end)
-        elif event["kind"] in ("erase", "expire"):
+        if event["kind"] in ("erase", "expire"):
             reason = ("expect" in detail or "Finish the upgrade" in detail) and era.acknowledged(p, event["id"]) > event["t0"]
         elif event["kind"] == "retract":
             reason = purged < end and "purge" in detail or event["code"] == 404 and era.number and not partitions[p].made(event["id"].removesuffix("/retract"))
@@ -119,8 +86,6 @@ def check_refusals(era: Era, eras: list[Era], partitions: list[Partition]) -> No
             reason = sent(p, load + "/retract", end) or not saved and (sent(p, load + "/close", end) or expired(event, end))
             reason = reason or event["code"] == 404 and era.number and era.acknowledged(p, load) > event["t0"]
         era.must("refusals are true", reason, event["path"], event["code"], detail)
-    for event in (event for event in era.of["open"] if event["code"] == 409 and "--repeats" in event["reply"]["detail"]):
-        era.must("refusals are true", not event["manifest"].get("repeats") and repeats(event), event["path"], event["code"], event["reply"]["detail"])
     for event in era.of["bad"]:
         if event["code"] not in (0, 429, 503):
             era.must("bad requests are refused", event["code"] == event["expected"], event["path"], event["code"], event["reply"])

@@ -74,12 +74,8 @@ def settle(session: Session, change: Event, timeout: float = 0) -> bool:
     """Sends it until it is acknowledged or refused. A large removal is counted first, again and again while batches change its size.
     An expiry also waits for the end of an upgrade."""
     event = session.insist(lambda: attempt(session, change, timeout))
-    if event["code"] == 409 and "--repeats" in event["reply"]["detail"]:
-        change = dict(change, manifest=dict(change["manifest"], repeats=True))
-        event = session.insist(lambda: attempt(session, change, timeout))
-    reasons = "expect", "Finish the upgrade", "Count it again", "send it again with that total"
     for _ in range(200):
-        if event["code"] != 409 or not any(reason in event["reply"]["detail"] for reason in reasons):
+        if event["code"] != 409 or not any(reason in event["reply"]["detail"] for reason in ("expect", "Finish the upgrade")):
             break
         time.sleep(0.5)
         dry_run = session.insist(lambda: attempt(session, change, 10, dry=True))["reply"]

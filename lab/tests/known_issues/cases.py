@@ -17,3 +17,4 @@ def marker(verdict):
 
 open_bug = marker("fails as expected")
 mended = marker("holds")
+as_stated = marker("is as the fault model states")

@@ -11,13 +11,12 @@ from membership import cut, require_own_network
 from tight_disks import on_small_disks
 
 
-def planner_that_calls_nobody(machines: int = 4) -> Node:
-    """It has no replica, and its calls to the three data nodes are dropped. Of three machines, it shares the last."""
+def planner_that_calls_nobody() -> Node:
+    """It has no replica, and its calls to the three data nodes are dropped."""
     require_own_network()
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     data = [Node(number, "--partitions", 2, "--roles", "data,catalog") for number in range(3)]
     planner = Node(3, "--partitions", 2, "--roles", "planner")
-    planner.options[planner.options.index("--machine") + 1] = f"n{machines - 1}"
     for number, node in enumerate([*data, planner]):
         node.group = 40000 + number
     formed([*data, planner])
@@ -39,18 +38,10 @@ def still_called() -> str:
     return refusal_of(planner_that_calls_nobody())
 
 
-@mended("K21b", r"503 with missing \[\]: planner n3 cannot reach partitions \[0, 1\].*", "--net")
-def one_of_four_machines() -> str:
-    return cut_both_ways(planner_that_calls_nobody())
-
-
 @open_bug("K21", r"503 with missing \[0, 1\]: partitions \[0, 1\] are unavailable", "--net")
-def one_of_three_machines() -> str:
-    return cut_both_ways(planner_that_calls_nobody(machines=3))
-
-
-def cut_both_ways(planner: Node) -> str:
+def cut_both_ways() -> str:
     """Only the client reaches it. A rule by the callers' groups would let through what their closed sockets send again."""
+    planner = planner_that_calls_nobody()
     for rule in (f"meta skgid {os.getgid()} accept", "drop"):
         subprocess.run(["nft", f"add rule inet cuts out tcp dport {planner.port} {rule}"], check=True)
     return refusal_of(planner)

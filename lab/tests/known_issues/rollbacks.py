@@ -2,7 +2,7 @@
 import shutil
 import time
 
-from cases import mended
+from cases import mended, open_bug
 from cluster import WORK, Node, alike, batch, depot, formed, kill, places, spawn, start, until
 
 
@@ -14,8 +14,6 @@ def with_store() -> list[Node]:
 def verdict_on_plans(node: Node) -> str:
     def answer() -> str:
         code, body = node.plan(k=1, seconds=0)
-        if "backup store has not been read" in str(body):
-            return "plans wait for the store"
         return "a plan is complete" if code == 201 else "plans are refused for the loss" * ("changes were lost" in str(body))
     return until(answer)
 
@@ -64,32 +62,9 @@ def plan_before_the_first_comparison() -> str:
     return plans_after_rollback(damage=False)
 
 
-@mended("VB1b", r"plans wait for the store; once the store is back, plans are refused for the loss")
+@open_bug("VB1b", r"a plan is complete; once the store is back, plans are refused for the loss")
 def plan_while_the_store_is_away() -> str:
     return plans_after_rollback(damage=False, unmounted=True)
-
-
-@mended("VB1c", r"a plan is complete, a plan is complete, a plan is complete; after a power cut, plans wait for the store; with none, a plan is complete")
-def restarts_while_the_store_is_away() -> str:
-    """The nodes restart one by one, then all at once, and then without their store."""
-    nodes = with_store()
-    nodes[0].save(0, "first", places(10))
-    depot("backups", "take", "--url", nodes[0].url)
-    assert verdict_on_plans(nodes[0]) == "a plan is complete"
-    time.sleep(25)  # Two rounds, in which each member reads the store.
-    (WORK / "store").rename(WORK / "volume")
-    (WORK / "store").mkdir()
-    verdicts = []
-    for node in nodes:
-        kill([node])
-        start([node])
-        node.settled()
-        time.sleep(15)
-        verdicts.append(verdict_on_plans(node))
-    kill(nodes)
-    after_the_cut = verdict_on_plans(formed(nodes)[0])
-    kill(nodes)
-    return f"{', '.join(verdicts)}; after a power cut, {after_the_cut}; with none, {verdict_on_plans(formed(alike(3, 1))[0])}"
 
 
 @mended("VB2", r"plans are refused for the loss")

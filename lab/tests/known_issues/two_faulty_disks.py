@@ -4,7 +4,7 @@ import shutil
 import signal
 import time
 
-from cases import mended, open_bug
+from cases import as_stated, mended, open_bug
 from cluster import Node, alike, depot, formed, kill, members, places, start, until, unwritable
 
 LOSS_IS_NOTICED = "a plan is refused for the loss"
@@ -78,9 +78,9 @@ def beside_an_absent_replica() -> str:
     return describe_plan(other, 40)
 
 
-@mended("KL1a", "the partition waits; a complete plan has 30 of 30 drops")
+@open_bug("KL1a", "a complete plan has 20 of 30 drops")
 def while_the_third_replica_stays_down() -> str:
-    """Three replicas save a batch, and die at once. One disk is emptied, one is put back, and the third stays down for a minute."""
+    """Three replicas save a batch, and die at once. One disk is emptied, one is put back, and the third stays down."""
     nodes = formed(alike(5, 1, "--repair-after", 3600), catalog_size=5)
     holders = members(nodes[0].settled(catalog_size=5)["partitions"][0])
     emptied, old, absent = (node for node in nodes if node.id in holders)
@@ -93,11 +93,7 @@ def while_the_third_replica_stays_down() -> str:
     shutil.rmtree(emptied.dir)
     put_back(old)
     start([emptied, old])
-    if not unwritable([other], [0], "third", 60):
-        return describe_plan(other, 30)
-    start([absent])
-    other.save(0, "third", places(10))  # Under another id, a late copy of it could stand in for a lost "second".
-    return f"the partition waits; {describe_plan(other, 30)}"
+    return "the partition waits" if unwritable([other], [0], "third", 60) else describe_plan(other, 30)
 
 
 def forget_a_newcomer(leaver: str) -> list[Node]:
@@ -146,12 +142,12 @@ def after_the_return(old: Node, newcomer: Node) -> str:
     return describe_plan(old, 30)
 
 
-@open_bug("KL1", "a complete plan has 10 of 20 drops")
+@as_stated("KL1", "a complete plan has 10 of 20 drops")
 def replaced_member_on_an_old_disk() -> str:
     return describe_plan(go_on_with_the_replaced_member()[0], 20)
 
 
-@open_bug("KL1b", "a complete plan has 10 of 20 drops")
+@as_stated("KL1b", "a complete plan has 10 of 20 drops")
 def lost_member_beside_an_old_disk() -> str:
     return describe_plan(go_on_beside_a_lost_member()[0], 20)
 

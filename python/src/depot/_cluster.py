@@ -32,7 +32,6 @@ _BATCH_ROWS = 65_536
 _BATCHES_IN_FLIGHT = 8
 _UNNAMED = "unnamed"
 _LEVEL_OF_UNNAMED = 7
-_LEVEL_OF_REPEATS = 8
 _HASH_ID_HEX_DIGITS = 32
 _ROAD_BLOCK_BYTES = 4 << 20
 _BULK_TIMEOUT_SECONDS = 60.0
@@ -93,7 +92,6 @@ class Cluster:
         period=None,
         late=False,
         time_zone=None,
-        repeats: bool = False,
     ):
         """Saves drops as one load of a partition, and returns how many rows were new.
 
@@ -105,8 +103,6 @@ class Cluster:
         "2026-12-01..2026-12-31", or else those from its first date to its last, and is refused if
         another load owns one. `late` admits rows from before `period`; with none, it owns no days.
         A timestamp has the day of its own zone, or of `time_zone`, such as "America/Chicago".
-        It is also refused if another load has these very rows, or there are drops on its days,
-        unless `repeats` says that these are further deliveries.
         """
         objections = [_points.misalignment(drops, *it) for it in (("weights", weights), ("dates", dates))]
         drops = _points.with_index_as_columns(drops)
@@ -151,15 +147,12 @@ class Cluster:
             self._require_unexpired(partition, load, sha256, _points.first_date(days))
         own = {"partition": partition, "id": load, "rows": len(array), "savedRows": int}
         opening = {**manifest, "thousandths": int(thousandths.sum())}
-        # Below that level no partition refuses a repeat, and a node may not know the member.
-        if repeats and shape.get("formatLevel", 0) >= _LEVEL_OF_REPEATS:
-            opening["repeats"] = True
         opened = self._connection.json("PUT", path, opening, CONDITIONAL, expect=own)
         if opened["savedRows"] == len(array):
             if unnamed:
                 detail = (
                     f"load {load!r} of partition {partition} has saved these rows already, so nothing was sent."
-                    " If they are new deliveries to the same places, give a new id as load=, and repeats=True"
+                    " If they are new deliveries to the same places, give a new id as load="
                 )
                 raise DepotError(detail, 409, {"detail": detail})
             return 0
@@ -286,11 +279,9 @@ class Cluster:
         """
         if id in ("", ".", ".."):
             raise ValueError(f"an erasure's id cannot be {id!r}")
+        path = "erasures/" + quote(id or _removals.new_erasure_id(self._connection), safe="")
         area = _polygons.to_geojson(within, lambda: self.space)
-        if id is None:
-            answers = _removals.erase_anew(self._connection, area, expect, dry_run)
-        else:
-            answers = _removals.Removal(self._connection, "erasures/" + quote(id, safe=""), area).run(expect, dry_run)
+        answers = _removals.Removal(self._connection, path, area).run(expect, dry_run)
         if not dry_run:
             _removals.store_in_backups(self._connection)
             if id is not None:

@@ -3,9 +3,6 @@
 from __future__ import annotations
 
 import dataclasses
-import hashlib
-import itertools
-import json
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -95,41 +92,22 @@ def _conditions(counts: list[dict[str, Any]], expect: int | None, takes_limits: 
     return conditions
 
 
-def _matches(drops: int, expect: int) -> bool:
-    return abs(drops - expect) <= drops * _TOLERANCE_PERCENT // 100
-
-
 def _require_confirmed(counts: list[dict[str, Any]], expect: int | None) -> None:
     drops = total(counts)
     if expect is None:
         refused = any(it.get("needsExpect") for it in counts) or drops > _unconfirmed_limit(counts)
     else:
-        refused = not _matches(drops, expect)
+        refused = abs(drops - expect) > drops * _TOLERANCE_PERCENT // 100
     if refused and any(it["removed"] for it in counts):
         doubt = "which is over 1% of some partition or of all" if expect is None else f"not {expect:,}"
         detail = f"this would take {drops:,} drops, {doubt}. Check it with dry_run=True, and then give that total as expect="
         raise DepotError(detail, 409, {"detail": detail})
 
 
-def erase_anew(connection: Connection, area: dict[str, Any], expect: int | None, dry_run: bool) -> list[dict[str, Any]]:
-    """Takes what the area has now. With a count, it first finishes an interrupted call that had the same one."""
-    identity = connection.json_and_headers("GET", "/v1/partitions")[1]["Depot-Identity"]
-
-    def under(unique: object) -> Removal:
-        # A cluster knows an id that begins so to be none from before a restore.
-        return Removal(connection, f"erasures/{identity[-_NEW_ID_PREFIX_CHARS:]}-{unique}", area)
-
-    if expect is not None and not dry_run:
-        for earlier in itertools.count():
-            erasure = under(hashlib.sha256(json.dumps([identity, area, int(expect), earlier]).encode()).hexdigest()[:32])
-            counts = erasure.run(None, dry_run=True)
-            if any(it["removed"] for it in counts) and _matches(total(counts), expect):
-                answers = erasure.run(expect, dry_run=False)
-                has_later_drops = any(it["remaining"] for it in answers)
-                return answers + (under(uuid.uuid4()).run(None, dry_run=False) if has_later_drops else [])
-            if not any(it.get("removedBefore") for it in counts):
-                break
-    return under(uuid.uuid4()).run(expect, dry_run)
+def new_erasure_id(connection: Connection) -> str:
+    """One that a cluster knows to be none from before a restore."""
+    _, headers = connection.json_and_headers("GET", "/v1/partitions")
+    return f"{headers['Depot-Identity'][-_NEW_ID_PREFIX_CHARS:]}-{uuid.uuid4()}"
 
 
 def store_in_backups(connection: Connection) -> None:

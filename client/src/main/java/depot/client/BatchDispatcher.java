@@ -12,8 +12,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /// Finds a batch a node, and a connection to it. The leader is best, since a hop costs the cluster
-/// as much again. Next come the [Gateways], and then any node that is answering and needs no
-/// handshake.
+/// as much again. Next comes a node that is answering and needs no handshake.
 final class BatchDispatcher {
   /// How often a batch that has no connection yet looks for a better node.
   private static final Duration RECONSIDER_INTERVAL = Duration.ofMillis(200);
@@ -32,10 +31,8 @@ final class BatchDispatcher {
 
   private final NodeRotation nodes;
   private final ConnectionPool pool;
-  private final Gateways gateways;
 
-  BatchDispatcher(NodeRotation nodes, ConnectionPool pool, Gateways gateways) {
-    this.gateways = gateways;
+  BatchDispatcher(NodeRotation nodes, ConnectionPool pool) {
     this.nodes = nodes;
     this.pool = pool;
   }
@@ -73,16 +70,10 @@ final class BatchDispatcher {
 
   /// Where a hedge can go at once.
   Optional<Target> tryOtherThan(URI silent) {
-    List<URI> available = gateways.available(Set.of(silent));
-    if (!available.isEmpty()) {
-      return available.stream().map(this::tryLease).flatMap(Optional::stream).findFirst();
-    }
     List<URI> others = nodes.sample(SAMPLED_NODES, Set.of(silent));
-    return ready(others).or(() -> others.stream().findFirst()).flatMap(this::tryLease);
-  }
-
-  private Optional<Target> tryLease(URI node) {
-    return pool.tryLease(node).map(lease -> new Target(node, Optional.of(lease)));
+    return ready(others)
+        .or(() -> others.stream().findFirst())
+        .flatMap(node -> pool.tryLease(node).map(lease -> new Target(node, Optional.of(lease))));
   }
 
   /// For a leader that is unknown, unconfirmed, or has failed.
@@ -98,8 +89,7 @@ final class BatchDispatcher {
       return first.get();
     }
     List<URI> others = nodes.sample(SAMPLED_NODES, failed);
-    return gateway(failed)
-        .or(() -> ready(others))
+    return ready(others)
         .or(() -> first)
         .or(() -> others.stream().min(Comparator.comparingInt(pool::demandAt)))
         .orElseGet(() -> nodes.choose(leader, failed));
@@ -110,16 +100,10 @@ final class BatchDispatcher {
     List<URI> others = nodes.sample(SAMPLED_NODES, failed);
     return leader
         .filter(it -> nodes.hasAnsweredWithin(it, SILENCE) || pool.hasIdleConnection(it))
-        .or(() -> Optional.of(node).filter(gateways::isAnswering))
-        .or(() -> gateway(failed))
         .or(() -> ready(others))
         .or(() ->
             Stream.concat(Stream.of(node), others.stream()).filter(nodes::isUsable).findFirst())
         .orElse(node);
-  }
-
-  private Optional<URI> gateway(Set<URI> failed) {
-    return gateways.available(failed).stream().findFirst();
   }
 
   /// Of those with an idle connection, the one that answered last: its zone is likely to be up.

@@ -420,11 +420,6 @@ public final class ClusterConnection implements AutoCloseable {
     return headers.firstValue(RequestIntegrity.IDENTITY_HEADER).orElse("");
   }
 
-  /// That of its cluster, or empty text until it has had a reply.
-  public String identity() {
-    return pinned.getNow("");
-  }
-
   public JsonNode getJson(String path) throws IOException {
     return json(send(ApiRequest.get(path)));
   }

@@ -27,7 +27,6 @@ import java.util.UUID;
 import java.util.function.UnaryOperator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.ObjectNode;
 
 /// Opens, fills, lists and closes loads. Every call is safe to repeat, and any number of clients
 /// may send the same load at once. Safe for any number of threads.
@@ -91,11 +90,11 @@ public final class LoadClient {
     if (known.filter(Load::hasAllRows).isEmpty()) {
       refuse(partitions.allowedArea().flatMap(area -> objectionToStray(drops.places(), area)));
     }
-    LoadManifest opening = known.isPresent() ? terms.resuming(manifest) : manifest;
-    Load load = open(partition, opening, drops.weight(), terms.repeats());
+    Load load =
+        open(partition, known.isPresent() ? terms.resuming(manifest) : manifest, drops.weight());
     if (load.hasAllRows() && terms.name().isEmpty()) {
       throw new IOException(
-          "load '%s' of partition %s has saved these rows already, so nothing was sent. If they are new deliveries to the same places, give the load a name, and repeating terms"
+          "load '%s' of partition %s has saved these rows already, so nothing was sent. If they are new deliveries to the same places, give the load a name"
               .formatted(load.id(), partition));
     }
     // Each call is a sender of its own, so that two at once do not both count a row as theirs.
@@ -157,37 +156,23 @@ public final class LoadClient {
   /// Declares a load, or resumes the one with this id, even if it was closed early. The manifest
   /// that is returned says how to cut the batches: the first to open a load chooses `batchRows`.
   ///
-  /// @throws ClusterException with status 409 if the id belongs to other rows, if another load has
-  ///   these rows, if its period has drops or days of another load, or if it is
-  ///   [unnamed][LoadManifest#UNNAMED] and not the first
+  /// @throws ClusterException with status 409 if the id belongs to other rows, if another load owns
+  ///   a day of its period, or if it is [unnamed][LoadManifest#UNNAMED] and not the first
   public Load open(int partition, LoadManifest manifest) throws IOException {
     return openAt(path(partition, manifest.id()), LoadJson.write(manifest));
   }
 
   /// The same, but a new load is also refused if the partition cannot take its weight.
   public Load open(int partition, LoadManifest manifest, long thousandths) throws IOException {
-    return open(partition, manifest, thousandths, false);
-  }
-
-  /// @param repeats see [LoadTerms]
-  public Load open(int partition, LoadManifest manifest, long thousandths, boolean repeats)
-      throws IOException {
     return openAt(
-        path(partition, manifest.id()), opening(manifest, repeats).put("thousandths", thousandths));
+        path(partition, manifest.id()), LoadJson.write(manifest).put("thousandths", thousandths));
   }
 
   /// The same with the admin token, which cannot save the load's batches, but can retract them.
   public Load openToRetract(int partition, LoadManifest manifest) throws IOException {
     return openAt(
-        path(partition, manifest.id()).replaceFirst("/v1/", "/v1/admin/"), opening(manifest, true));
-  }
-
-  /// Below format level 8 no partition refuses a repeat, and a node may not know the member.
-  private ObjectNode opening(LoadManifest manifest, boolean repeats) throws IOException {
-    ObjectNode json = LoadJson.write(manifest);
-    return repeats && partitions.formatLevel() >= FormatLevel.RELEASE_0_5
-        ? json.put("repeats", true)
-        : json;
+        path(partition, manifest.id()).replaceFirst("/v1/", "/v1/admin/"),
+        LoadJson.write(manifest));
   }
 
   private Load openAt(String path, JsonNode opening) throws IOException {
@@ -309,15 +294,26 @@ public final class LoadClient {
     return list("&partition=" + partition, it -> it.withHeader("Prefer", PartitionClient.RESCUE));
   }
 
-  /// One page of the ids of a shard's batches up to its version, for a backup: 36 bytes for each,
+  /// One page of the ids of a partition's batches up to a version, for a backup: 36 bytes for each,
   /// of which the first 16 are the cursor. The last page is empty.
   ///
   /// @param after the last cursor of the page before, in hexadecimal; empty for the first page
+  public byte[] receipts(int partition, long version, String after) throws IOException {
+    return receipts(ShardId.root(partition), version, after);
+  }
+
+  /// The same for any shard, at its own version.
   public byte[] receipts(ShardId shard, long version, String after) throws IOException {
     return page(receiptsPath(shard, version), after);
   }
 
-  /// A page of what a backup keeps of a shard's erasures. It is read as a page of [#receipts] is.
+  /// A page of what a backup keeps of a partition's erasures. It is read as a page of [#receipts]
+  /// is.
+  public byte[] erasures(int partition, long version, String after) throws IOException {
+    return erasures(ShardId.root(partition), version, after);
+  }
+
+  /// The same for any shard.
   public byte[] erasures(ShardId shard, long version, String after) throws IOException {
     return page(receiptsPath(shard, version) + "&erasures=true", after);
   }

@@ -59,8 +59,7 @@ final class NodeCalls implements AutoCloseable {
     this.nodes = nodes;
     this.identity = identity;
     this.onStatedIdentity = onStatedIdentity;
-    this.dispatcher =
-        new BatchDispatcher(nodes, pool, new Gateways(nodes, pool, this::probeAtOnce));
+    this.dispatcher = new BatchDispatcher(nodes, pool);
     HttpClient.Builder builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -144,7 +143,7 @@ final class NodeCalls implements AutoCloseable {
                   node, new HttpTimeoutException("waited " + timeout.toSeconds() + " s"));
             }
             if (exchanges.size() == 1) {
-              hedge(node, System.nanoTime() - startNanos, outcome).ifPresent(exchanges::add);
+              hedge(node, outcome).ifPresent(exchanges::add);
             }
             waitNanos =
                 exchanges.size() > 1
@@ -163,9 +162,6 @@ final class NodeCalls implements AutoCloseable {
         throw ClusterConnection.interrupted();
       } finally {
         exchanges.forEach(Exchange::abandon);
-        if (exchanges.size() > 1) {
-          hedges.noteEnd();
-        }
       }
     }
 
@@ -196,10 +192,10 @@ final class NodeCalls implements AutoCloseable {
 
     /// Sends the request to a second node, if the first is silent and the budget allows. Only a
     /// success there ends the attempt.
-    private Optional<Exchange> hedge(URI silent, long waitedNanos, CompletableFuture<?> outcome) {
+    private Optional<Exchange> hedge(URI silent, CompletableFuture<?> outcome) {
       Optional<Duration> delay =
           request.hedgeDelay().filter(it -> !nodes.hasAnsweredWithin(silent, it));
-      if (delay.isEmpty() || !hedges.tryTake((double) waitedNanos / delay.get().toNanos())) {
+      if (delay.isEmpty() || !hedges.tryTake()) {
         return Optional.empty();
       }
       Optional<Target> other =
@@ -210,7 +206,6 @@ final class NodeCalls implements AutoCloseable {
                   .map(node -> new Target(node, Optional.empty()));
       if (other.isEmpty()) {
         hedges.refund();
-        hedges.noteEnd();
         return Optional.empty();
       }
       URI node = other.get().node();
@@ -278,19 +273,6 @@ final class NodeCalls implements AutoCloseable {
           probe(node);
         } finally {
           probes.release();
-          beingConfirmed.remove(node);
-        }
-      });
-    }
-  }
-
-  /// The same for a gateway, which must not wait behind the first probes of thousands.
-  private void probeAtOnce(URI node) {
-    if (beingConfirmed.add(node)) {
-      Thread.startVirtualThread(() -> {
-        try {
-          probe(node);
-        } finally {
           beingConfirmed.remove(node);
         }
       });

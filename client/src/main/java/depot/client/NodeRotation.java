@@ -26,7 +26,6 @@ final class NodeRotation {
 
   private final LongSupplier nanoClock;
   private final RandomGenerator random;
-  private final List<URI> given;
 
   /// Those that the user gave come first. Each maps to when it may be tried again.
   private final Map<URI, Long> avoidUntilNanos = new LinkedHashMap<>();
@@ -44,16 +43,7 @@ final class NodeRotation {
   NodeRotation(List<URI> given, LongSupplier nanoClock, RandomGenerator random) {
     this.random = random;
     this.nanoClock = nanoClock;
-    this.given = given.stream().distinct().toList();
     given.forEach(this::add);
-  }
-
-  List<URI> given() {
-    return given;
-  }
-
-  synchronized int count() {
-    return known.size();
   }
 
   synchronized void add(URI node) {
@@ -102,11 +92,8 @@ final class NodeRotation {
     return atNanos != null && nanoClock.getAsLong() - atNanos < time.toNanos();
   }
 
-  /// It is no longer avoided: a leader that was only slow would be no faster through another node.
-  synchronized void noteSaved(URI node) {
-    long now = nanoClock.getAsLong();
-    savedAtNanos.put(node, now);
-    avoidUntilNanos.replace(node, now);
+  void noteSaved(URI node) {
+    savedAtNanos.put(node, nanoClock.getAsLong());
   }
 
   /// Whether it has just acknowledged a batch. The failure of another is then no reason to send all

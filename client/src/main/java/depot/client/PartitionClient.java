@@ -211,9 +211,14 @@ public final class PartitionClient {
     return page.headers().firstValue("Link").map(link -> link.substring(1, link.indexOf('>')));
   }
 
-  /// A version of one shard.
+  /// A version of a partition's first shard.
   ///
-  /// @throws ClusterException with status 404 if it has not reached the version, or does not exist
+  /// @throws ClusterException with status 404 if it has not reached the version
+  public VersionInfo version(int partition, long version) throws IOException {
+    return version(ShardId.root(partition), version);
+  }
+
+  /// The same for any shard. The status is also 404 if there is no such shard.
   public VersionInfo version(ShardId shard, long version) throws IOException {
     JsonNode info =
         connection.getJson(
@@ -278,7 +283,12 @@ public final class PartitionClient {
     }
   }
 
-  /// Has the replicas of a shard keep a version as if it had just been read.
+  /// Has the replicas of a partition's first shard keep a version as if it had just been read.
+  public void renew(int partition, long version) throws IOException {
+    renew(new Coverage.Entry(partition, version, 0));
+  }
+
+  /// The same for any shard.
   public void renew(Coverage.Entry covered) throws IOException {
     var _ = connection.send(skipping(covered, MAX_SKIP));
   }
@@ -346,7 +356,6 @@ public final class PartitionClient {
     reply.headers().firstValue(UNCHECKED_HEADER).ifPresent(_ -> onUnchecked.run());
     JsonNode cut = ClusterConnection.json(reply, "shards");
     cut.optional("unfinishedErasure").map(JsonNode::asString).ifPresent(onUnfinishedErasure);
-    cut.path("partialErasures").valueStream().map(JsonNode::asString).forEach(onUnfinishedErasure);
     return cut.path("shards")
         .valueStream()
         .map(it ->

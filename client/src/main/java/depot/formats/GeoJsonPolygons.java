@@ -8,8 +8,7 @@ import depot.geometry.Space;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
-import java.util.function.UnaryOperator;
+import java.util.function.Consumer;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -24,17 +23,6 @@ public final class GeoJsonPolygons {
     default void accept(Polygon polygon, String system) {
       accept(polygon);
     }
-
-    /// The polygon that is checked, and returned, for one that is written so.
-    default Polygon meantBy(Polygon written) {
-      return written;
-    }
-
-    private Polygon checked(Polygon written, String system) {
-      Polygon meant = meantBy(written);
-      accept(meant, system);
-      return meant;
-    }
   }
 
   private GeoJsonPolygons() {}
@@ -43,25 +31,15 @@ public final class GeoJsonPolygons {
   /// @param validator throws [IllegalArgumentException] for a polygon that it refuses
   /// @throws BadInputException naming the place in the document
   public static List<Polygon> read(String source, byte[] json, Validator validator) {
-    return parse(source, json, validator::checked);
+    return readDeclared(source, json, validator::accept);
   }
 
   /// @param validator also gets each polygon's reference system, as [SystemNames] spells it
   public static List<Polygon> readDeclared(
       String source, byte[] json, BiConsumer<Polygon, String> validator) {
-    return parse(
-        source,
-        json,
-        (polygon, system) -> {
-          validator.accept(polygon, system);
-          return polygon;
-        });
-  }
-
-  private static List<Polygon> parse(
-      String source, byte[] json, BiFunction<Polygon, String, Polygon> check) {
     try {
-      return readDeclared(JsonValue.parse(json), check);
+      return readDeclared(JsonValue.parse(json), validator);
+
     } catch (IllegalArgumentException e) {
       throw new BadInputException(source, String.valueOf(e.getMessage()));
     }
@@ -69,11 +47,10 @@ public final class GeoJsonPolygons {
 
   /// @param check throws [IllegalArgumentException] for a polygon that it refuses
   static List<Polygon> read(JsonValue json, Validator check) {
-    return readDeclared(json, check::checked);
+    return readDeclared(json, check::accept);
   }
 
-  private static List<Polygon> readDeclared(
-      JsonValue json, BiFunction<Polygon, String, Polygon> check) {
+  private static List<Polygon> readDeclared(JsonValue json, BiConsumer<Polygon, String> check) {
     var polygons = new ArrayList<Polygon>();
     collect(json, check, "", polygons);
     if (polygons.isEmpty()) {
@@ -99,11 +76,11 @@ public final class GeoJsonPolygons {
 
   private static void collect(
       JsonValue json,
-      BiFunction<Polygon, String, Polygon> validator,
+      BiConsumer<Polygon, String> validator,
       String inherited,
       List<Polygon> polygons) {
     String system = SystemNames.ofGeoJson(json.node(), inherited);
-    UnaryOperator<Polygon> check = polygon -> validator.apply(polygon, system);
+    Consumer<Polygon> check = polygon -> validator.accept(polygon, system);
 
     JsonValue type = json.get("type");
     switch (type.text()) {
@@ -127,10 +104,12 @@ public final class GeoJsonPolygons {
     }
   }
 
-  private static Polygon polygon(JsonValue coordinates, UnaryOperator<Polygon> check) {
+  private static Polygon polygon(JsonValue coordinates, Consumer<Polygon> check) {
     List<Points> rings = coordinates.list().stream().map(GeoJsonPolygons::ring).toList();
     try {
-      return check.apply(new Polygon(rings));
+      var polygon = new Polygon(rings);
+      check.accept(polygon);
+      return polygon;
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(coordinates.path() + ": " + e.getMessage(), e);
     }

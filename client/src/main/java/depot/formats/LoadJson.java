@@ -13,16 +13,7 @@ import tools.jackson.databind.node.ObjectNode;
 /// A load as the API and a backup give it.
 public final class LoadJson {
   private static final List<String> MANIFEST_MEMBERS =
-      List.of(
-          "id",
-          "rows",
-          "batchRows",
-          "sha256",
-          "restore",
-          "period",
-          "late",
-          "thousandths",
-          "repeats");
+      List.of("id", "rows", "batchRows", "sha256", "restore", "period", "late", "thousandths");
 
   /// A load as it was listed may be sent back as its own manifest, and clients of 0.3.0 send the
   /// last three.
@@ -112,16 +103,6 @@ public final class LoadJson {
       throw new IllegalArgumentException("thousandths is a whole number from 0");
     }
     return stated.asLong(0);
-  }
-
-  /// Whether an opening says that its rows count although the partition may have them.
-  ///
-  /// @throws IllegalArgumentException if that is neither true nor false
-  public static boolean readRepeats(JsonNode opening) {
-    if (opening.hasNonNull("repeats") && !opening.path("repeats").isBoolean()) {
-      throw new IllegalArgumentException("repeats is true or false");
-    }
-    return opening.path("repeats").asBoolean(false);
   }
 
   /// Whether nobody chose the id of an opening. Earlier releases made one of the rows' hash, and

@@ -12,7 +12,6 @@ import com.sun.net.httpserver.HttpServer;
 import depot.formats.RequestIntegrity;
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.plan.ShardId;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -195,7 +194,7 @@ class ClusterIdentityTest {
       client.save(0, "a", DROP);
       nodes.getFirst().identity = OTHER;
       assertRefused(421, () -> client.save(0, "b", DROP));
-      assertRefused(421, () -> client.version(ShardId.root(0), 1));
+      assertRefused(421, () -> client.version(0, 1));
       assertRefused(421, () -> new PlanClient(connection).latest());
     }
     assertThat(saved).containsOnly(OWN);

@@ -162,22 +162,6 @@ class StreamSenderTest {
     assertThat(node.savedRows()).isEqualTo(offsets(0, 30));
   }
 
-  /// The known issue CN2, so it expects the wrong result: offset 9 has left the source, and 10 is
-  /// just like it. The right count is 16.
-  @Test
-  void aNewRowThatLooksLikeTheLastOfAChainIsTakenForIt() throws IOException {
-    saveLink(0, rows(0, 10));
-    StreamSender sender = sender(0);
-
-    synchronized (sender) {
-      sender.add(0, rows(0, 9));
-      sender.add(10, rows(9, 15));
-    }
-
-    assertThat(sender.flush()).isEqualTo(16);
-    assertThat(savedRows()).isEqualTo(15);
-  }
-
   @Test
   void itGoesOnThroughAnUpgrade() throws IOException {
     node.formatLevel = 7;

@@ -1,7 +1,8 @@
 package depot.audit;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /// What a [BandAudit] found: groups of drops, by ascending key. Empty groups take no room.
 public record DistanceBins(List<Bin> bins) {
@@ -28,19 +29,10 @@ public record DistanceBins(List<Bin> bins) {
   }
 
   public DistanceBins merge(DistanceBins other) {
-    var merged = new ArrayList<Bin>(Math.max(bins.size(), other.bins.size()));
-    int mine = 0;
-    int theirs = 0;
-    while (mine < bins.size() && theirs < other.bins.size()) {
-      Bin a = bins.get(mine);
-      Bin b = other.bins.get(theirs);
-      merged.add(a.key < b.key ? a : b.key < a.key ? b : a.plus(b));
-      mine += a.key <= b.key ? 1 : 0;
-      theirs += b.key <= a.key ? 1 : 0;
-    }
-    merged.addAll(bins.subList(mine, bins.size()));
-    merged.addAll(other.bins.subList(theirs, other.bins.size()));
-    return new DistanceBins(merged);
+    var merged = new TreeMap<Integer, Bin>();
+    Stream.concat(bins.stream(), other.bins.stream())
+        .forEach(bin -> merged.merge(bin.key, bin, Bin::plus));
+    return new DistanceBins(List.copyOf(merged.values()));
   }
 
   public long weightBeyond() {

@@ -43,25 +43,15 @@ final class DistanceSurvey {
   }
 
   /// The drops at one place, which a site serves.
-  void add(int site, SegmentLeaf leaf, int index) {
-    offer(site, leaf, index);
+  ///
+  /// @param minChord the place is no nearer to the site
+  void add(int site, SegmentLeaf leaf, int index, double minChord) {
+    if (minChord <= nearestChords[site]) {
+      offer(site, leaf, index);
+    }
     for (counted += leaf.count(index); nextSampled < counted; advance()) {
       sample.add(distance(site, leaf, index));
     }
-  }
-
-  /// The squared chord of a site's nearest drop so far.
-  double nearestSquare(int site) {
-    return nearestChords[site] * nearestChords[site];
-  }
-
-  long dropsBeforeSample() {
-    return nextSampled - counted;
-  }
-
-  /// Drops that are no site's nearest, and that all come before the next sample.
-  void skip(long drops) {
-    counted += drops;
   }
 
   /// The drops of a subtree, all of which one site serves.

@@ -13,9 +13,10 @@ import depot.spatial.Vectors;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /// Counts the drops in each of some boxes, and finds for each site the farthest and the nearest
 /// drop of the boxes that list it. Each box must hold a drop of the cut, so that the boxes alone
@@ -51,9 +52,6 @@ public final class TripAudit {
   private final Space space;
   private final Vectors vectors;
 
-  /// For its quick bounds on chords.
-  private final AuditRequest bounds;
-
   /// For each site, a chord that its farthest drop reaches, and one that its nearest is within.
   private final double[] farAtLeast;
 
@@ -82,8 +80,7 @@ public final class TripAudit {
     this.boxStarts = boxStarts;
     this.rowSites = rowSites;
     this.space = sites.space();
-    this.bounds = AuditRequest.counting(sites);
-    this.vectors = bounds.vectors();
+    this.vectors = Vectors.of(sites);
     farAtLeast = new double[sites.size()];
     nearAtMost = new double[sites.size()];
     Arrays.fill(nearAtMost, Double.POSITIVE_INFINITY);
@@ -107,26 +104,9 @@ public final class TripAudit {
   }
 
   public Result run(int partition, List<Segment> segments) {
-    var bySite = new Extremes[sites.size()];
-    Result counts =
-        segments.stream()
-            .map(segment -> new Walk(segment, bySite).counts())
-            .reduce(Result.NONE, Result::merge);
-    List<AuditResult.Finding> trips =
-        Arrays.stream(bySite)
-            .filter(it -> it != null && it.farthest >= 0)
-            .map(it ->
-                new AuditResult.Finding(
-                    it.site,
-                    0,
-                    it.farthest,
-                    it.farthestDrop,
-                    partition,
-                    1,
-                    Weights.UNIT,
-                    it.nearest))
-            .toList();
-    return new Result(counts.boxes, counts.drops, new AuditResult(trips));
+    return segments.stream()
+        .map(segment -> new Walk(segment).result(partition))
+        .reduce(Result.NONE, Result::merge);
   }
 
   private void findExtremeRows() {
@@ -181,14 +161,7 @@ public final class TripAudit {
 
     void scan(SegmentLeaf leaf, int from, int to) {
       var vector = new double[space.components()];
-      double margin = 4 * space.embeddingError();
-      double far = Math.max(0, farChord / Slack.CONSTRUCTION - margin);
-      double near = nearChord * Slack.CONSTRUCTION + margin;
       for (int place = from; place < to; place++) {
-        if (bounds.maxSquaredChord(site, leaf.coordinates(), 2 * place) < far * far
-            && bounds.minSquaredChord(site, leaf.coordinates(), 2 * place) > near * near) {
-          continue;
-        }
         space.embed(leaf.coordinates(), 2 * place, vector, 0);
         double chord = chord(site, vector);
         if (Slack.widen(space, chord, Slack.CHORD_SUM) >= farChord
@@ -214,20 +187,34 @@ public final class TripAudit {
   }
 
   private final class Walk extends BoxTraversal {
-    private final @Nullable Extremes[] bySite;
+
+    private final SortedMap<Integer, Extremes> bySite = new TreeMap<>();
     private int[] found = new int[16];
     private long[] drops = new long[16];
     private int size;
 
-    /// @param bySite those of the earlier segments, which spare this one most of its searches
-    Walk(Segment segment, @Nullable Extremes[] bySite) {
+    Walk(Segment segment) {
       super(corners.coordinates(), segment);
-      this.bySite = bySite;
     }
 
-    Result counts() {
+    Result result(int partition) {
       run();
-      return new Result(Arrays.copyOf(found, size), Arrays.copyOf(drops, size), AuditResult.NONE);
+      List<AuditResult.Finding> trips =
+          bySite.values().stream()
+              .filter(it -> it.farthest >= 0)
+              .map(it ->
+                  new AuditResult.Finding(
+                      it.site,
+                      0,
+                      it.farthest,
+                      it.farthestDrop,
+                      partition,
+                      1,
+                      Weights.UNIT,
+                      it.nearest))
+              .toList();
+      return new Result(
+          Arrays.copyOf(found, size), Arrays.copyOf(drops, size), new AuditResult(trips));
     }
 
     @Override
@@ -238,11 +225,9 @@ public final class TripAudit {
 
     @Override
     protected void places(int box, SegmentLeaf leaf, int from, int to) {
-      long more = 0;
       for (int place = from; place < to; place++) {
-        more += leaf.count(place);
+        count(box, leaf.count(place));
       }
-      count(box, more);
       forExtremeRows(box, extremes -> extremes.scan(leaf, from, to));
     }
 
@@ -260,12 +245,7 @@ public final class TripAudit {
     private void forExtremeRows(int box, Consumer<Extremes> task) {
       for (int row = boxStarts[box]; row < boxStarts[box + 1]; row++) {
         if (extreme.get(row)) {
-          Extremes extremes = bySite[rowSites[row]];
-          if (extremes == null) {
-            extremes = new Extremes(rowSites[row]);
-            bySite[rowSites[row]] = extremes;
-          }
-          task.accept(extremes);
+          task.accept(bySite.computeIfAbsent(rowSites[row], Extremes::new));
         }
       }
     }

@@ -15,7 +15,6 @@ import depot.search.schedule.SoftBallSchedule;
 import depot.search.workingset.NetLevels;
 import java.util.Arrays;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /// The methods that raise a bound, and the one place where one is chosen.
 public enum BoundMethod {
@@ -49,9 +48,6 @@ public enum BoundMethod {
 
   private static final double NARROW_HOLE_BOUNDS = 0.05;
   private static final int SOLID_SAMPLES = 256;
-
-  /// It is odd, so it visits every sample, and the first few lie all over the net.
-  private static final int SOLID_SAMPLE_STRIDE = 97;
 
   /// With more fixed depots for each new site, the total weight is too steep in the bound to steer.
   private static final int MAX_FIXED_PER_SITE = 4;
@@ -118,21 +114,17 @@ public enum BoundMethod {
   /// The last test. A short search with no weights to start from does without it: even on drops
   /// alone, the raster is then twice as quick as the sweep.
   static boolean holdDiscs(HoleMap holes, Points net, double bound) {
-    // A new map computes its holes as they are sampled, so this stops once the answer is known.
-    long enough = (long) Math.ceil(MIN_SOLID_SHARE * SOLID_SAMPLES);
-    return solidSamples(holes, net, bound).limit(enough).count() == enough;
+    return solidShare(holes, net, bound) >= MIN_SOLID_SHARE;
   }
 
   /// The share of a net's drops around which the smallest disc has narrow holes.
   static double solidShare(HoleMap holes, Points net, double bound) {
-    return (double) solidSamples(holes, net, bound).count() / SOLID_SAMPLES;
-  }
-
-  private static Stream<double[]> solidSamples(HoleMap holes, Points net, double bound) {
-    return LongStream.range(0, SOLID_SAMPLES)
-        .map(turn -> turn * SOLID_SAMPLE_STRIDE % SOLID_SAMPLES)
-        .mapToObj(sample -> net.at((int) (sample * net.size() / SOLID_SAMPLES)))
-        .filter(drop -> holes.estimate(drop, bound / 2) < NARROW_HOLE_BOUNDS * bound);
+    long solid =
+        LongStream.range(0, SOLID_SAMPLES)
+            .mapToObj(sample -> net.at((int) (sample * net.size() / SOLID_SAMPLES)))
+            .filter(drop -> holes.estimate(drop, bound / 2) < NARROW_HOLE_BOUNDS * bound)
+            .count();
+    return (double) solid / SOLID_SAMPLES;
   }
 
   /// The first of three tests for [#SOFT_BALLS], by what is known before any query.

@@ -100,13 +100,12 @@ final class RasterSearch {
         && (work == 0 || schedule.hasTimeForStageAfter(work))) {
       work = schedule.beginStage(work, !best.best().discs().isEmpty(), best.isWeighted());
       var effort = Effort.of(work);
-      do {
-        generate(lp, effort);
-        if (lp.isAtLimit()) {
-          return;
-        }
-        schedule.beginConvergence();
-      } while (!converge(lp, effort));
+      generate(lp, effort);
+      if (lp.isAtLimit()) {
+        return;
+      }
+      schedule.beginConvergence();
+      converge(lp, effort);
       prove(lp, effort);
       endedEarly = work > MIN_WORK_TO_END_EARLY && schedule.isEarly();
     }
@@ -128,17 +127,12 @@ final class RasterSearch {
     }
   }
 
-  /// Returns false if it gives way to more generation.
-  private boolean converge(RasterLp lp, Effort effort) {
+  private void converge(RasterLp lp, Effort effort) {
     for (double progress = 0; progress < 1; ) {
       double next = advance(progress, schedule.convergenceRoundsLeft(), MIN_CONVERGENCE_STRIDE);
       play(lp, Round.converging(effort, next), next - progress == 1 ? ONE_ROUND_LOSS_FACTOR : 1);
-      if (schedule.resumeGeneration()) {
-        return false;
-      }
       progress = next;
     }
-    return true;
   }
 
   /// Divides what is left of a phase among the rounds that fit.

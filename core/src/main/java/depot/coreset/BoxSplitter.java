@@ -84,9 +84,14 @@ public final class BoxSplitter extends BoxTraversal {
 
   @Override
   protected void places(int box, SegmentLeaf leaf, int from, int to) {
-    int level = levels.applyAsInt(box);
-    for (int place = from; place < to; ) {
-      place = LeafCells.addFirstCell(leaf, place, to, box, level, cells);
+    for (int place = from; place < to; place++) {
+      cells.unite(
+          leaf.coordinates(),
+          2 * place,
+          2 * place,
+          leaf.weight(place),
+          box,
+          levels.applyAsInt(box));
     }
   }
 }

@@ -53,9 +53,13 @@ public final class PivotCells {
   }
 
   private void addPlaces(SegmentLeaf leaf) {
-    for (int place = 0; place < leaf.size(); ) {
-      int level = levelAt(leaf.coordinates(), 2 * place);
-      place = LeafCells.addFirstCell(leaf, place, leaf.size(), 0, level, cells);
+    double[] places = leaf.coordinates();
+    int level = 0;
+    for (int at = 0; at < 2 * leaf.size(); at += 2) {
+      if (at == 0 || NestedGrid.splitLevel(places, at - 2, places, at, 2) <= level) {
+        level = levelAt(places, at);
+      }
+      cells.unite(places, at, at, leaf.weight(at / 2), 0, level);
     }
   }
 

@@ -1,8 +1,6 @@
 package depot.cut;
 
 import depot.plan.Coverage;
-import depot.search.Deadline;
-import depot.search.cells.CellBalls;
 import depot.search.cells.CellRefiner;
 import depot.search.cells.FineCells;
 import java.util.Optional;
@@ -33,17 +31,10 @@ public final class FineCellCache {
 
   private static final int CELLS_TO_MEASURE = 50_000;
 
-  /// Fewer resolve too few radii to be worth keeping.
-  private static final int MIN_CELLS_WHEN_LATE = 75_000;
-
-  /// From a hundred thousand cells to six times as many, with all the slices of that query.
-  private static final double SLOWDOWN_PER_QUERY = 6;
-
   /// The cells of exactly these versions.
   ///
-  /// @param budget how many were wanted
   /// @param isPrepared false if a question fetched only as many as it had time for
-  public record Kept(FineCells cells, Coverage coverage, int budget, boolean isPrepared) {}
+  public record Kept(FineCells cells, Coverage coverage, boolean isPrepared) {}
 
   private final int maxCells;
   private volatile @Nullable Kept kept;
@@ -54,16 +45,15 @@ public final class FineCellCache {
 
   /// Cells whose drops are all in a cut, and are nearly all of it.
   ///
-  /// @param coarsest a few cells with all of the cut's drops
+  /// @param weight of the cut's drops
   /// @param budget about how many cells to fetch, if those that are kept will not do
-  /// @param due it fetches fewer if more would take longer than this
-  public Kept cellsFor(Cut cut, CellBalls coarsest, int budget, Deadline due) {
+  public Kept cellsFor(Cut cut, long weight, int budget) {
     return Optional.ofNullable(kept)
         .filter(known ->
-            coarsest.boxes().totalWeight() <= MAX_GROWTH * known.cells().weight()
-                && (known.isPrepared() || 2L * known.budget() >= Math.min(budget, maxCells))
+            weight <= MAX_GROWTH * known.cells().weight()
+                && (known.isPrepared() || 2L * known.cells().size() >= Math.min(budget, maxCells))
                 && cut.descendsFrom(known.coverage()))
-        .orElseGet(() -> fetch(cut, coarsest, budget, due, false));
+        .orElseGet(() -> fetch(cut, budget, false));
   }
 
   public boolean arePrepared() {
@@ -82,13 +72,9 @@ public final class FineCellCache {
       return false;
     }
     long before = cut.drops().bytesMoved();
-    var refiner = new CellRefiner(new BoxFetcher(cut));
-    CellBalls some =
-        refiner.finely(refiner.coarsest(cut.drops().space()), CELLS_TO_MEASURE, _ -> true);
+    var _ = new CellRefiner(new BoxFetcher(cut)).finely(cut.drops().space(), CELLS_TO_MEASURE);
     long bytesPerCell = 1 + (cut.drops().bytesMoved() - before) / CELLS_TO_MEASURE;
-    int budget = (int) Math.min(maxCells, MAX_BYTES_TO_PREPARE / bytesPerCell);
-    CellBalls start = budget < CELLS_TO_MEASURE ? refiner.coarsest(cut.drops().space()) : some;
-    var _ = fetch(cut, start, budget, cut.clock(), true);
+    var _ = fetch(cut, (int) Math.min(maxCells, MAX_BYTES_TO_PREPARE / bytesPerCell), true);
     return true;
   }
 
@@ -96,36 +82,13 @@ public final class FineCellCache {
     other.kept = Optional.ofNullable(kept).filter(it -> wanted.test(it.coverage())).orElse(null);
   }
 
-  private Kept fetch(Cut cut, CellBalls start, int budget, Deadline due, boolean isPrepared) {
+  private Kept fetch(Cut cut, int budget, boolean isPrepared) {
     var refiner = new CellRefiner(new BoxFetcher(cut));
-    var timer = new FetchTimer(due);
-    CellBalls found =
-        refiner.finely(start, Math.min(budget, maxCells), it -> isPrepared || timer.allowsMore(it));
-    var cells = new FineCells(found, timer.hasRefused);
-    var fetched = new Kept(cells, cut.coverage(), budget, isPrepared);
+    var cells = new FineCells(refiner.finely(cut.drops().space(), Math.min(budget, maxCells)));
+    var fetched = new Kept(cells, cut.coverage(), isPrepared);
     if (cut.missing().isEmpty()) {
       kept = fetched;
     }
     return fetched;
-  }
-
-  /// Expects each query to take some times as long as the last.
-  private static final class FetchTimer {
-    private final Deadline due;
-    private double lastBeganSeconds;
-    private boolean hasRefused;
-
-    FetchTimer(Deadline due) {
-      this.due = due;
-      this.lastBeganSeconds = due.secondsElapsed();
-    }
-
-    boolean allowsMore(CellBalls cells) {
-      double last = due.secondsElapsed() - lastBeganSeconds;
-      lastBeganSeconds += last;
-      hasRefused =
-          cells.size() >= MIN_CELLS_WHEN_LATE && SLOWDOWN_PER_QUERY * last >= due.secondsLeft();
-      return !hasRefused;
-    }
   }
 }

@@ -209,11 +209,6 @@ public final class NetCache {
     talliedSites = sites;
   }
 
-  /// For when the data nodes were busier than a question is likely to find them.
-  public void forgetTally() {
-    rememberTally(0, 0);
-  }
-
   /// How long a counting audit should take, if the last had within four times as many sites. Its
   /// work follows the length of the borders between them.
   public synchronized OptionalDouble tallySeconds(int sites) {

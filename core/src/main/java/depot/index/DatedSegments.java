@@ -63,40 +63,6 @@ public final class DatedSegments {
     writer.finish();
   }
 
-  /// Whether a drop from the first day to the last is left, once some are taken away. It reads only
-  /// the months that have such a day, and copies nothing.
-  public static boolean anyOnDays(
-      Space space, List<Segment> added, List<Segment> taken, int first, int last) {
-    List<Segment> adding = monthsWithDays(added, first, last);
-    if (adding.isEmpty()) {
-      return false;
-    }
-    var merged = new DayMerge(space, adding, monthsWithDays(taken, first, last), Optional.empty());
-    while (merged.next()) {
-      for (int day = merged.totals.first(); day >= 0; day = merged.totals.after(day)) {
-        if (first <= day && day <= last && merged.totals.count(day) > 0) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
-  private static List<Segment> monthsWithDays(List<Segment> segments, int first, int last) {
-    var found = new ArrayList<Segment>();
-    for (Segment whole : segments) {
-      for (SegmentMonth month : whole.months()) {
-        int start = Days.firstOf(month.number);
-        int from = Math.clamp(first - start, 0, Integer.SIZE);
-        int to = Math.clamp(last + 1L - start, 0, Integer.SIZE);
-        if (month.number != Days.NONE && (month.dayMask & ((1L << to) - (1L << from))) != 0) {
-          found.add(whole.viewOf(month.tree, List.of(month)));
-        }
-      }
-    }
-    return found.stream().filter(part -> part.drops() > 0).toList();
-  }
-
   /// Views that together have the drops from a month on, and the undated ones.
   public static List<Segment> withoutMonthsBefore(Segment segment, int first) {
     IntPredicate kept = month -> month == Days.NONE || month >= first;

@@ -15,7 +15,7 @@ import java.util.Arrays;
 public final class SegmentLeaf {
   /// An audit's work grows with the square root of this; the tree's share of the bytes falls with
   /// it.
-  public static final int CAPACITY = 128;
+  static final int CAPACITY = 128;
 
   /// Six columns of 64 bits, and room for the last access to overhang.
   static final int MAX_BYTES = (6 * CAPACITY + 2) * Long.BYTES;

@@ -153,19 +153,6 @@ public record Load(
                 .formatted(other.period().orElseThrow(), own, id(), partition));
   }
 
-  /// Why another load of its partition may not be opened, if that has these very rows.
-  public Optional<String> repeatBy(LoadManifest other) {
-    if (!claimsRows()
-        || id().equals(other.id())
-        || manifest.lacksHashes()
-        || !manifest.hasSameRowsAs(other)) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        "these are the very rows of load '%s' of partition %s, so they would count twice. If it is the same file, send it under that id. If they are further deliveries, give --repeats (in other clients, repeats)"
-            .formatted(id(), partition));
-  }
-
   /// Why a load that nobody has named may not be opened under this id, among a partition's loads.
   /// One that has begun can always be resumed. A restore only brings other loads back, and a load
   /// that was closed with no rows saved nothing, so those two leave room for a first.

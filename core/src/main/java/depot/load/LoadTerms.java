@@ -8,23 +8,11 @@ import java.util.Optional;
 /// @param name its id. Only a partition's first load may have none
 /// @param period the days that it owns; by default those from its first row's to its last
 /// @param late whether it may have rows from before the period. With no period it then owns no days
-/// @param repeats whether its rows count although the partition may have them already: as another
-///   load's very rows, or as drops on its days
-public record LoadTerms(
-    Optional<String> name, Optional<LoadPeriod> period, boolean late, boolean repeats) {
+public record LoadTerms(Optional<String> name, Optional<LoadPeriod> period, boolean late) {
   public static final LoadTerms UNNAMED = new LoadTerms(Optional.empty(), Optional.empty(), false);
 
   public LoadTerms {
     name.ifPresent(LoadManifest::requireValidId);
-  }
-
-  public LoadTerms(Optional<String> name, Optional<LoadPeriod> period, boolean late) {
-    this(name, period, late, false);
-  }
-
-  /// For further deliveries that look like saved ones.
-  public LoadTerms repeating() {
-    return new LoadTerms(name, period, late, true);
   }
 
   public static LoadTerms named(String name) {

@@ -202,7 +202,12 @@ public record Coverage(List<Entry> entries, List<OpenLoad> openLoads) {
     return entryOf(shard).map(Entry::version).orElse(0L);
   }
 
-  /// The entry of one shard, if it is covered. See [#entriesOf] for those of a partition.
+  /// The entry of a partition's first shard, if it is covered. See [#entriesOf] for all.
+  public Optional<Entry> entryOf(int partition) {
+    return entryOf(ShardId.root(partition));
+  }
+
+  /// The same for any shard.
   public Optional<Entry> entryOf(ShardId shard) {
     int index = indexOf(shard);
     return index < 0 ? Optional.empty() : Optional.of(entries.get(index));

@@ -9,41 +9,34 @@ import depot.plan.Assignment;
 import depot.plan.Certificate;
 import depot.plan.PartialCover;
 import depot.plan.Plan;
+import depot.query.NearestDropsQuery;
 import depot.query.PackedQuery;
-import depot.query.PivotCellsQuery;
 import depot.query.TripQuery;
 import depot.search.cells.Openings;
 import depot.search.cells.SiteCapacities;
 import depot.solver.capacity.CellAssignment;
 import depot.spatial.CellBoxes;
-import depot.spatial.KdTree;
 import depot.spatial.Rounding;
-import depot.spatial.Vectors;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /// Turns an assignment of a cut's cells into the figures that a plan publishes, and checks on that
 /// cut that it has every drop and that no depot is over its capacity.
 record CapacityAudit(CapacityCells on, CellAssignment assigned) {
+  /// A query looks strictly within its distance, whose square must be positive.
+  private static final double MIN_WITHIN = 1e-150;
+
   /// With no certificate yet.
   SiteEvaluation run() {
-    return run(Optional.empty());
-  }
-
-  /// @param early is used if it is about the same sites and the same cut
-  SiteEvaluation run(Optional<DropsUnderSites> early) {
     Points sites = assigned.sites();
     double[] exact = sites.coordinates().clone();
-    Map<Integer, double[]> under =
-        early
-            .filter(it -> it.isAbout(on.cut(), sites))
-            .orElseGet(() -> DropsUnderSites.ask(on, on.cut(), sites))
-            .await();
+    Map<Integer, double[]> under = dropsUnderSites();
     under.forEach(
         (site, drop) -> System.arraycopy(drop, 0, exact, sites.offset(site), drop.length));
     CellAssignment joined = assigned.joined();
@@ -53,21 +46,19 @@ record CapacityAudit(CapacityCells on, CellAssignment assigned) {
     return new CapacityAudit(on, moved).evaluation(under.keySet());
   }
 
-  /// Asks the queries of a final cut about any sites, and ignores the answers. The data nodes are
-  /// idle during a search on fine cells, and each would otherwise spend a second of the final cut's
-  /// time on compiling them.
-  static void warmUp(CapacityCells on, Points sites) {
-    CellBoxes boxes = on.cells().boxes().roundedOutwards();
-    var tree = new KdTree(Vectors.of(sites));
-    int[] starts = IntStream.rangeClosed(0, boxes.size()).toArray();
-    int[] nearest =
-        IntStream.range(0, boxes.size())
-            .map(it -> tree.nearest(on.cells().centre(it), 0))
-            .toArray();
-    var trips = new TripAudit(sites, new Points(boxes.space(), boxes.corners()), starts, nearest);
-    Cut cut = on.cut();
-    var _ = cut.ask(PackedQuery.of(new PivotCellsQuery(boxes.lows()), cut.drops()));
-    var _ = cut.ask(PackedQuery.of(new TripQuery(trips), cut.drops()));
+  /// The drop on which the search has put a site, give or take rounding. Another depot may serve
+  /// it, but the site shows it, and the plan must say so for a purge and for later plans.
+  private Map<Integer, double[]> dropsUnderSites() {
+    var under = new HashMap<Integer, double[]>();
+    if (on.places().isAnywhere()) {
+      double rounding = Math.max(MIN_WITHIN, on.context().space().embeddingError());
+      on.cut().ask(new NearestDropsQuery(assigned.sites(), rounding)).findings().stream()
+          .filter(found -> found.site() >= on.context().fixed().size())
+          // The nearest drop has the greatest figure, and so comes last.
+          .sorted(Comparator.comparingDouble(AuditResult.Finding::distance))
+          .forEachOrdered(found -> under.put(found.site(), found.drop()));
+    }
+    return under;
   }
 
   private SiteEvaluation evaluation(Set<Integer> onDrops) {

@@ -15,7 +15,6 @@ import depot.search.cells.Allowance;
 import depot.search.cells.AllowedPlaces;
 import depot.search.cells.CellBalls;
 import depot.search.cells.CellRefiner;
-import depot.search.cells.FineCells;
 import depot.search.cells.SiteCapacities;
 import depot.search.schedule.ParallelLoop;
 import depot.solver.capacity.BottleneckAssignment;
@@ -49,6 +48,9 @@ record CapacityCells(
   private static final int PRICED_CELLS_PER_SITE = 20;
   private static final int MIN_CELLS = 2_048;
 
+  /// With less time, annealing gets half the cells. It takes a quarter of this for each site.
+  private static final double MIN_THREAD_SECONDS_PER_SITE = 0.02;
+
   /// An assignment of so many cells, and a certificate of as many rows and a quarter as many
   /// prices, fit in one message beside the most candidates.
   private static final int MAX_CELLS = 400_000;
@@ -59,15 +61,6 @@ record CapacityCells(
   /// Only cells with this share of a capacity within the radius get a price. Rows serve the others
   /// better.
   private static final double MIN_CAPACITIES_IN_REACH = 0.3;
-
-  /// A flow begins with no more than so many times the annealer's chord.
-  private static final double MAX_FIRST_GROWTH = 1.03;
-
-  /// Among even drops, a site's ball holds under two capacities however tight those are.
-  private static final double CROWDED_CAPACITIES = 3;
-
-  private static final double MIN_CROWDED_SHARE = 0.1;
-  private static final int BALLS_SAMPLED = 200;
 
   /// A few cells with all the drops.
   ///
@@ -113,7 +106,8 @@ record CapacityCells(
 
   CapacityCells forSites(int newSites) {
     int sites = newSites + context.fixed().size();
-    int budget = budget(sites, EVEN_CELLS_PER_SITE * drops.cellShare());
+    int budget =
+        budget(sites, isShortOfTime(sites) ? EVEN_CELLS_PER_SITE / 2 : EVEN_CELLS_PER_SITE);
     CellBalls even = refiner().evenly(cells, allowance.stake(), sites, budget);
     int all = budget * CELLS_PER_SITE / EVEN_CELLS_PER_SITE;
     return of(
@@ -125,6 +119,12 @@ record CapacityCells(
         places);
   }
 
+  private boolean isShortOfTime(int sites) {
+    Question question = context.question();
+    return drops.fine().isPresent()
+        && question.seconds() * question.effectiveThreads() < MIN_THREAD_SECONDS_PER_SITE * sites;
+  }
+
   CapacityCells forChord(double chord) {
     CellBalls small = refiner().toReach(cells, chord / 3, allowance.stake(), MAX_CELLS / 4);
     return of(context, cut, drops, small, limits, places);
@@ -133,17 +133,6 @@ record CapacityCells(
   /// @param same has the same drops, and its own time
   CapacityCells withCut(Cut same) {
     return new CapacityCells(context, same, drops, cells, allowance, limits, places);
-  }
-
-  /// Whether much of the weight lies where a site with this chord reaches several capacities. Sites
-  /// that ignore the capacities are then of no use.
-  boolean areCrowdedWithin(double chord) {
-    double crowded = CROWDED_CAPACITIES * limits.capacities().greatest();
-    long found =
-        cells.ballsByWeight(BALLS_SAMPLED, chord).stream()
-            .filter(ball -> IntStream.of(ball).mapToLong(cells::weight).sum() > crowded)
-            .count();
-    return found > MIN_CROWDED_SHARE * BALLS_SAMPLED;
   }
 
   /// A flow over so few takes milliseconds.
@@ -169,14 +158,15 @@ record CapacityCells(
     return new BottleneckAssignment(problem(), finer, newSites, chord, loop);
   }
 
-  /// For sites that annealing has made for a chord above 0. Whole fine cells need about their reach
-  /// more than that. Under a cover they need half of it, and no exact flow.
+  /// For sites that annealing has made for a chord above 0. Under a cover, whole fine cells need
+  /// about half of their reach more than that, and no exact flow.
   BottleneckAssignment assignmentOfAnnealed(
       CellBalls finer, Points newSites, double chord, ParallelLoop loop) {
-    double reach = drops.fine().map(FineCells::usualReach).orElse(0.0);
-    return drops.fine().isPresent() && allowance.uncovered() > 0
-        ? assignment(finer, newSites, chord + reach / 2, loop).roughly()
-        : assignment(finer, newSites, Math.min(chord + reach, MAX_FIRST_GROWTH * chord), loop);
+    return drops
+        .fine()
+        .filter(_ -> allowance.uncovered() > 0)
+        .map(fine -> assignment(finer, newSites, chord + fine.usualReach() / 2, loop).roughly())
+        .orElseGet(() -> assignment(finer, newSites, chord, loop));
   }
 
   /// An assignment that takes no flow, to k sites that begin as some given ones.
@@ -202,12 +192,7 @@ record CapacityCells(
             context.model().problem(k),
             laterAllowance(),
             refiner(),
-            refiner()
-                .evenly(
-                    start,
-                    allowance.stake(),
-                    sites,
-                    budget(budgeted, ROWS_PER_SITE * drops.cellShare())),
+            refiner().evenly(start, allowance.stake(), sites, budget(budgeted, ROWS_PER_SITE)),
             MAX_CELLS,
             found)
         .withPrices(limits.forBound(), pricedCells(start, budgeted, chord, loop));
@@ -259,12 +244,12 @@ record CapacityCells(
         .bySpread(
             new CellBalls(cells.boxes().filter(cell -> dense[cell])),
             capacities.greatest() * MAX_PRICED_SHARE,
-            budget(sites, PRICED_CELLS_PER_SITE * drops.cellShare()));
+            budget(sites, PRICED_CELLS_PER_SITE));
   }
 
-  private static int budget(int sites, double cellsPerSite) {
+  private static int budget(int sites, int cellsPerSite) {
     return Math.clamp(
-        (long) (sites * cellsPerSite),
+        (long) sites * cellsPerSite,
         MIN_CELLS,
         Math.max(MAX_CELLS / 4, Math.min(2 * sites, MAX_CELLS / 2)));
   }
@@ -276,7 +261,7 @@ record CapacityCells(
         places,
         limits.capacities(),
         allowance,
-        drops.fine().map(FineCells::auditor).orElse(cut),
+        cut,
         refiner(),
         MAX_CELLS,
         cut::isCancelled);

@@ -17,8 +17,6 @@ import depot.solver.partial.PartialCoverSearch;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.concurrent.Executors;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,12 +52,6 @@ final class CapacityRadiusEngine implements Engine {
   /// Warm annealing mends no radius beyond this many times both the earlier and the greedy one.
   private static final double MAX_GROWTH_OF_WARM_START = 1.5;
 
-  /// On fine cells, the flow for earlier sites begins a little below their radius, so that this
-  /// does not grow from plan to plan. It grows less exact after a share of the time.
-  private static final double FIRST_SHARE_OF_KNOWN_RADIUS = 0.96;
-
-  private static final double FIRST_FLOW_SHARE = 0.15;
-
   /// Sites that ignore the capacities are assigned only within this factor of their own radius.
   private static final double MAX_CHANGE_OF_PLAIN_RADIUS = 1.25;
 
@@ -72,9 +64,6 @@ final class CapacityRadiusEngine implements Engine {
   /// The final cut's queries take about this share of the time of the first cells.
   private static final double FINAL_SHARE_OF_SUMMARY = 0.7;
 
-  /// After a shorter search, the final cut's queries would wait behind those of the warm-up.
-  private static final double MIN_SECONDS_TO_WARM_UP = 1.5;
-
   private static final double PUBLISHING_SHARE = 0.03;
 
   private final SearchContext context;
@@ -83,10 +72,6 @@ final class CapacityRadiusEngine implements Engine {
 
   /// That of the best sites.
   private volatile @Nullable AssignedCut assignment;
-
-  /// The last search's, if that was on fine cells. A further try at a final cut begins from it too,
-  /// and so repeats a query whose results the nodes have kept.
-  private @Nullable AssignedCut beforeFinalCuts;
 
   private final CapacityRadiusBound bound;
   private final FinalSteps finalSteps;
@@ -106,7 +91,6 @@ final class CapacityRadiusEngine implements Engine {
   /// Whether annealing has had time for all its rounds.
   private boolean hadFullRun;
 
-  private Optional<DropsUnderSites> underSites = Optional.empty();
   private boolean warm;
   private Scheduler overtime;
 
@@ -116,7 +100,7 @@ final class CapacityRadiusEngine implements Engine {
     this.overtime = context.untimedScheduler();
     this.k = context.question().k();
     this.bound = new CapacityRadiusBound(context);
-    this.finalSteps = new FinalSteps(context, FinalSteps.Kind.CAPACITY);
+    this.finalSteps = new FinalSteps(context, "capacity");
     this.firstSites = Points.of(context.space());
   }
 
@@ -126,18 +110,15 @@ final class CapacityRadiusEngine implements Engine {
   }
 
   private SearchTerms start(SearchStart start, CountedDrops drops) {
-    beforeFinalCuts = null;
     CapacityLimits earlier = provedOn == null ? null : provedOn.limits();
     CapacityCells on = CapacityCells.coarsest(context, start.cut(), drops, earlier).forSites(k);
     SearchTerms terms =
         start.isFinal()
             ? SearchTerms.NO_SEARCH
             : SearchTerms.reserving(
-                finalSteps.reserve(
-                    start,
-                    drops,
-                    FINAL_SHARE_OF_SUMMARY * context.timer().charge("summarise"),
-                    context.secondsToPublish(start, PUBLISHING_SHARE)));
+                finalSteps.expectedSeconds(
+                        drops, FINAL_SHARE_OF_SUMMARY * context.timer().charge("summarise"))
+                    + context.secondsToPublish(start, PUBLISHING_SHARE));
     overtime =
         start.isFinal() ? CapacityOvertime.onFinalCut(context) : CapacityOvertime.forSites(context);
     firstSites = startOn(on, start);
@@ -156,16 +137,8 @@ final class CapacityRadiusEngine implements Engine {
   /// Keeps as much of the best assignment as still fits.
   @Override
   public Fit absorb(Cut cut, boolean inHaste) {
-    AssignedCut searched = Objects.requireNonNullElse(beforeFinalCuts, assignment);
-    beforeFinalCuts = searched.on().drops().fine().isPresent() ? searched : null;
+    AssignedCut searched = Objects.requireNonNull(assignment);
     finalSteps.begin();
-    // Late drops seldom change the sites, so the audit's first query can go beside the recount.
-    underSites =
-        searched
-            .on()
-            .drops()
-            .fine()
-            .map(_ -> DropsUnderSites.ask(searched.on(), cut, searched.assigned().sites()));
     AssignedCut moved = moved(searched, cut).orElse(null);
     if (moved == null || !moved.on().limits().equals(searched.on().limits())) {
       return Fit.NONE;
@@ -180,7 +153,7 @@ final class CapacityRadiusEngine implements Engine {
   public SiteEvaluation audit(Cut cut, boolean inHaste) {
     // A repair on this cut may have searched the fine cells of an earlier one.
     AssignedCut found = moved(Objects.requireNonNull(assignment), cut).orElseThrow();
-    SiteEvaluation evaluation = new CapacityAudit(found.on(), found.assigned()).run(underSites);
+    SiteEvaluation evaluation = new CapacityAudit(found.on(), found.assigned()).run();
     finalSteps.end();
     if (evaluation.radius() > 0) {
       requireBound(found.on());
@@ -239,7 +212,10 @@ final class CapacityRadiusEngine implements Engine {
             .filledUp(cover.sites(), k - k / CapacitySearch.SITES_PER_SPARE, loop.random());
     Optional<CellAssignment> assigned = withRadiusZero(on, loop);
     if (assigned.isEmpty() && (warm || guess == 0 || k <= MAX_SITES_FOR_SEVERAL_RUNS)) {
-      assigned = Optional.of(assignFirst(on, warm ? cover.sites() : start, known).assigned());
+      assigned =
+          Optional.of(
+              assign(on, on.cells(), warm ? cover.sites() : start, 0, overtime.share(0.5))
+                  .assigned());
       guess = assigned.orElseThrow().chord() * (warm ? 1 : GREEDY_SHARE);
     }
     AssignedCut own = assigned.map(it -> new AssignedCut(on, it)).orElse(null);
@@ -253,20 +229,6 @@ final class CapacityRadiusEngine implements Engine {
       restarts = true;
     }
     return fresh;
-  }
-
-  /// Among millions of fine cells, a flow that begins at a chord of 0 takes all of a question's
-  /// time.
-  private AssignedCut assignFirst(CapacityCells on, Points sites, double known) {
-    if (on.drops().fine().isEmpty() || k <= MAX_SITES_FOR_SEVERAL_RUNS) {
-      return assign(on, on.cells(), sites, 0, overtime.share(0.5));
-    }
-    return assign(
-        on,
-        on.cells(),
-        sites,
-        FIRST_SHARE_OF_KNOWN_RADIUS * context.space().toChord(known),
-        context.scheduler(FIRST_FLOW_SHARE * context.deadline().secondsLeft()));
   }
 
   /// A new town may have a site near, and still lack the depots that its weight takes.
@@ -304,20 +266,7 @@ final class CapacityRadiusEngine implements Engine {
     Points start = firstSites;
     Allowance later = on.laterAllowance();
     hadFullRun = false;
-    if (on.drops().fine().isPresent()
-        && finalSteps.areUntried()
-        && scheduler.shareOfTimeLeft(MIN_SECONDS_TO_WARM_UP) < 1) {
-      Points sites = context.fixed().concat(start);
-      // A failure shows again on the final cut, if it matters.
-      var _ = scheduler.start(Executors.callable(() -> CapacityAudit.warmUp(on, sites)));
-    }
-    // On a large cluster, a trial of the plain searches takes seconds of queries.
-    boolean triesPlain = on.drops().fine().isEmpty() || !on.areCrowdedWithin(guess);
-    Consumer<Scheduler> ownSites = sites -> shrinkRadius(on, start, sites);
-    Consumer<Scheduler> ownBound = proof -> bound.search(on, this::likelyRadius, proof);
-    if (!scheduler.isOver() && !triesPlain) {
-      scheduler.runSideBySide(BOUND_THREAD_SHARE, ownSites, ownBound);
-    } else if (!scheduler.isOver()) {
+    if (!scheduler.isOver()) {
       PlainSearches.runBefore(
           context,
           on.cut(),
@@ -326,12 +275,12 @@ final class CapacityRadiusEngine implements Engine {
           (found, sites) -> offerPlain(found, on, sites),
           scheduler,
           BOUND_THREAD_SHARE,
-          ownSites,
-          ownBound);
+          sites -> shrinkRadius(on, start, sites),
+          proof -> bound.search(on, this::likelyRadius, proof));
     }
     boolean untimed = context.question().seconds() == 0;
     boolean unproved = !bound.holdsOn(on);
-    if (isFarFromBound() && triesPlain) {
+    if (isFarFromBound()) {
       PlainSearches.quickBound(context, on.cut(), later)
           .ifPresent(proved -> bound.offer(proved, on));
     }

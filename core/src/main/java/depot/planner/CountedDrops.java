@@ -15,14 +15,12 @@ import java.util.Optional;
 ///
 /// @param counted the versions whose drops the cells hold: those of the cut, or slightly earlier
 /// @param weight of the cut's own drops
-/// @param cellShare of their usual numbers of cells, what the searches have time for
 record CountedDrops(
     CellRefiner refiner,
     CellBalls coarsest,
     Optional<FineCells> fine,
     Coverage counted,
-    long weight,
-    double cellShare) {
+    long weight) {
   /// A search sends some 25 queries of megabytes to every node, and its cells are then finer. That
   /// pays from so many seconds on, and from more where there are many shards.
   private static final double MIN_SECONDS_FOR_QUERIES = 20;
@@ -33,15 +31,6 @@ record CountedDrops(
   private static final int CELLS_PER_SECOND = 60_000;
 
   private static final int MIN_CELLS = 150_000;
-
-  /// The share of a question's time that it may spend on fetching them.
-  private static final double FETCHING_SHARE = 0.4;
-
-  /// With less time left, fewer cells give more rounds, which gain more than the cells lose. See
-  /// journal/decisions/rules-in-ten-seconds.md.
-  private static final double THREAD_SECONDS_PER_SITE_FOR_ALL_CELLS = 0.07;
-
-  private static final double MIN_CELL_SHARE = 0.25;
 
   static CountedDrops byQueries(Cut cut) {
     var refiner = new CellRefiner(new BoxFetcher(cut));
@@ -55,8 +44,7 @@ record CountedDrops(
         cells,
         Optional.empty(),
         cut.coverage(),
-        cells.boxes().totalWeight(),
-        1);
+        cells.boxes().totalWeight());
   }
 
   /// Fine cells, if the queries of a large cluster would take much of the question's time. They
@@ -77,22 +65,14 @@ record CountedDrops(
             .planner()
             .cache()
             .fineCells()
-            .cellsFor(
-                cut,
-                exact.coarsest,
-                Math.max(MIN_CELLS, (int) (CELLS_PER_SECOND * seconds)),
-                context.deadline().endingAfter(FETCHING_SHARE * seconds));
-    double threadSeconds = context.deadline().secondsLeft() * context.question().effectiveThreads();
-    int sites = context.question().k() + context.fixed().size();
+            .cellsFor(cut, exact.weight, Math.max(MIN_CELLS, (int) (CELLS_PER_SECOND * seconds)));
     var refiner = new CellRefiner(kept.cells());
     return new CountedDrops(
         refiner,
         refiner.coarsest(context.space()),
         Optional.of(kept.cells()),
         kept.coverage(),
-        exact.weight,
-        Math.clamp(
-            threadSeconds / (THREAD_SECONDS_PER_SITE_FOR_ALL_CELLS * sites), MIN_CELL_SHARE, 1));
+        exact.weight);
   }
 
   /// What the cut lets be left out, of the weight that the cells hold.

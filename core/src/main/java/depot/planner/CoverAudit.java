@@ -9,40 +9,30 @@ import depot.geometry.Weights;
 import depot.plan.Certificate;
 import depot.plan.PartialCover;
 import depot.search.cells.Allowance;
+import depot.spatial.Rounding;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 
 /// The published figures of some sites on a cut under a [PartialCover], with no certificate yet.
 ///
 /// @param allowance on that cut
 record CoverAudit(SiteEvaluation evaluation, Allowance allowance) {
-  /// @param guess at the radius, or infinity
+  /// @param guess at the radius
   static CoverAudit of(Model model, Cut cut, Points newSites, double guess) {
     Points fixed = model.fixed();
     Points none = Points.of(fixed.space());
     Points all = fixed.concat(newSites);
-    Optional<CompletableFuture<DistanceQuantile.Band>> besideTally =
-        Double.isFinite(guess)
-            ? Optional.of(
-                CompletableFuture.supplyAsync(
-                    () -> DistanceQuantile.around(cut, all, guess), Thread::startVirtualThread))
-            : Optional.empty();
     SiteEvaluation served =
         SiteEvaluation.exact(cut, all, Certificate.none(fixed.space()), cut.tally(all))
             .withoutUselessSites(fixed.size(), none);
     Allowance allowance =
         model.allowance(Arrays.stream(served.statistics().weightsInThousandths()).sum());
-    DistanceQuantile.Band first =
-        besideTally
-            .map(CompletableFuture::join)
-            .filter(band -> band.low() <= served.radius())
-            .orElseGet(() -> DistanceQuantile.around(cut, served.sites(), served.radius()));
-    DistanceQuantile.Radius found =
-        DistanceQuantile.published(cut, served.sites(), allowance.uncovered(), first);
-    List<DistanceBins.Bin> bins = found.beyond().bins();
+    double radius =
+        Rounding.radiusUp(
+            DistanceQuantile.of(
+                cut, served.sites(), allowance.uncovered(), Math.min(guess, served.radius())));
+    List<DistanceBins.Bin> bins = DistanceQuantile.beyond(cut, served.sites(), radius).bins();
     var beyond =
         new PartialCover.Beyond(
             bins.stream().mapToLong(DistanceBins.Bin::drops).sum(),
@@ -54,7 +44,6 @@ record CoverAudit(SiteEvaluation evaluation, Allowance allowance) {
                         bin.key() - BandAudit.BINS, bin.drops(), Weights.decimal(bin.weight())))
                 .toList());
     return new CoverAudit(
-        served.withRadius(found.radius()).withDetails(new PartialCover.Outcome(false, beyond)),
-        allowance);
+        served.withRadius(radius).withDetails(new PartialCover.Outcome(false, beyond)), allowance);
   }
 }

@@ -30,9 +30,7 @@ record CoverCells(
   /// @param sites with the fixed depots
   /// @param fineness 1 for the usual number of cells
   CoverCells forSites(int sites, int fineness) {
-    // The bound would gain from fewer still, but the radius would lose.
-    double cellsPerSite = CELLS_PER_SITE * Math.sqrt(drops.cellShare());
-    long budget = fineness * Math.max(MIN_CELLS, (long) (cellsPerSite * sites));
+    long budget = (long) fineness * Math.max(MIN_CELLS, CELLS_PER_SITE * sites);
     CellBalls even =
         refiner().evenly(cells, allowance.stake(), sites, (int) Math.min(budget, maxCells()));
     // The more may stay uncovered, the more the sites keep to the densest places, with a small
@@ -86,18 +84,19 @@ record CoverCells(
 
   /// Some new sites, with their radius on this cut. Fine cells overstate it by about their reach,
   /// and take no audit.
-  ///
-  /// @param likelyRadius the best guess at the exact one
-  record Measured(Solution solution, double likelyRadius) {}
+  Solution audited(Points sites, double guess) {
+    return new Solution(
+        sites,
+        onFineCells(sites)
+            .map(FineCells.Radius::atMost)
+            .orElseGet(() ->
+                DistanceQuantile.of(
+                    cut, context.fixed().concat(sites), allowance.uncovered(), guess)));
+  }
 
-  Measured measured(Points sites, double guess) {
-    return onFineCells(sites)
-        .map(radius -> new Measured(new Solution(sites, radius.atMost()), radius.likely()))
-        .orElseGet(() -> {
-          double exact =
-              DistanceQuantile.of(cut, context.fixed().concat(sites), allowance.uncovered(), guess);
-          return new Measured(new Solution(sites, exact), exact);
-        });
+  /// The best guess at the exact radius of some sites that were [#audited].
+  double likelyRadius(Solution audited) {
+    return onFineCells(audited.sites()).map(FineCells.Radius::likely).orElse(audited.radius());
   }
 
   private Optional<FineCells.Radius> onFineCells(Points sites) {

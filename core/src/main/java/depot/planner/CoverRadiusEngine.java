@@ -13,10 +13,8 @@ import depot.search.schedule.GrowingRuns;
 import depot.search.schedule.Scheduler;
 import depot.solver.partial.PartialCoverSearch;
 import java.util.ArrayList;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /// Finds the smallest radius at which k sites cover enough, under [PartialCover].
@@ -61,9 +59,6 @@ final class CoverRadiusEngine implements Engine {
   /// Repaired sites, if they are worse than the best only until they have been annealed.
   private @Nullable Solution firstRun;
 
-  /// By the radius that some sites have on the cells, a guess at their exact one.
-  private final Map<Double, Double> likelyRadii = new ConcurrentHashMap<>();
-
   private boolean warm;
   private double reserveSeconds;
 
@@ -71,7 +66,7 @@ final class CoverRadiusEngine implements Engine {
     this.context = context;
     this.k = context.question().k();
     this.best = context.best();
-    this.finalSteps = new FinalSteps(context, FinalSteps.Kind.COVER);
+    this.finalSteps = new FinalSteps(context, "cover");
   }
 
   @Override
@@ -90,11 +85,8 @@ final class CoverRadiusEngine implements Engine {
       return SearchTerms.NO_SEARCH;
     }
     reserveSeconds =
-        finalSteps.reserve(
-            start,
-            on.drops(),
-            AUDITS_RESERVED * context.timer().charge("audit"),
-            context.secondsToPublish(start, PUBLISHING_SHARE));
+        finalSteps.expectedSeconds(on.drops(), AUDITS_RESERVED * context.timer().charge("audit"))
+            + context.secondsToPublish(start, PUBLISHING_SHARE);
     return SearchTerms.reserving(reserveSeconds)
         .handingOver(on.withRoomForArrivals().allowance().uncovered());
   }
@@ -161,14 +153,8 @@ final class CoverRadiusEngine implements Engine {
   }
 
   private CoverAudit measure(Cut cut) {
-    double guess = likelyRadii.getOrDefault(best.radius(), best.radius());
+    double guess = Objects.requireNonNull(cells).likelyRadius(best.solution());
     return CoverAudit.of(context.model(), cut, best.sites(), guess);
-  }
-
-  private Solution measured(CoverCells on, Points sites, double guess) {
-    CoverCells.Measured found = on.measured(sites, guess);
-    likelyRadii.put(found.solution().radius(), found.likelyRadius());
-    return found.solution();
   }
 
   /// Fetches a cut's cells, and carries over to it some sites and whatever bound there is.
@@ -207,8 +193,8 @@ final class CoverRadiusEngine implements Engine {
       return startOn(cut, CountedDrops.byQueries(cut), given, known);
     }
     // Nothing changes until the last query has been answered, since an attempt may fail at any.
-    Solution found = measured(on, start.best().sites(), start.best().radius());
-    Solution asGiven = standOnDrops(given, cut) ? measured(on, given, found.radius()) : found;
+    Solution found = on.audited(start.best().sites(), start.best().radius());
+    Solution asGiven = standOnDrops(given, cut) ? on.audited(given, found.radius()) : found;
     best.replace(
         asGiven.radius() <= MAX_GAIN_BY_SNAPPING * found.radius() ? asGiven : found,
         cut.coverage());
@@ -230,7 +216,7 @@ final class CoverRadiusEngine implements Engine {
   }
 
   private double offerPlain(Solution found, CoverCells on) {
-    Solution measured = measured(on, found.sites(), found.radius());
+    Solution measured = on.audited(found.sites(), found.radius());
     best.offer(measured);
     return measured.radius();
   }
@@ -254,7 +240,7 @@ final class CoverRadiusEngine implements Engine {
     Solution guess =
         search.anneal(firstRun == null ? best.solution() : firstRun, k, warm, rounds, scheduler);
     firstRun = null;
-    best.offer(measured(on, guess.sites(), guess.radius()));
+    best.offer(on.audited(guess.sites(), guess.radius()));
   }
 
   private void raiseBound(CoverCells on, Scheduler scheduler) {
@@ -312,7 +298,7 @@ final class CoverRadiusEngine implements Engine {
           GREEDY_BOUND_SHARE * best.radius(), best::radius, QUICK_BOUND_ROUNDS, untimed, loop);
       if (lacksBound()) {
         Solution greedy = on.siteSearch().resized(Points.of(context.space()), k, loop);
-        best.offer(measured(on, greedy.sites(), greedy.radius()));
+        best.offer(on.audited(greedy.sites(), greedy.radius()));
       }
       if (lacksBound()) {
         search.proveAnyRadius(best.radius(), loop);

@@ -210,7 +210,7 @@ final class CoverSitesEngine implements Engine {
                   warm,
                   rounds,
                   scheduler.share(RUN_TIME_SHARE));
-      last = on.measured(guess.sites(), guess.radius()).solution();
+      last = on.audited(guess.sites(), guess.radius());
       warm = rounds == GrowingRuns.UNLIMITED;
       if (last.radius() <= radius) {
         offer(last.sites());

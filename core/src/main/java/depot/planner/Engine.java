@@ -33,9 +33,6 @@ interface Engine {
     throw new UnsupportedOperationException("this engine helps no other");
   }
 
-  /// Other planners have been asked to run the search that is about to [#start].
-  default void helpedBy(HelperResults helpers) {}
-
   /// For an engine that can [#adopt]: the seconds that it expects to need after a search on a cut.
   default OptionalDouble reserveWhenHelped(Cut cut, double pinSeconds) {
     return OptionalDouble.empty();

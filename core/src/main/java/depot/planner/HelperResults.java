@@ -7,10 +7,10 @@ import depot.planner.HelpingPlanners.Times;
 import depot.search.Deadline;
 import depot.spatial.Rounding;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
@@ -33,7 +33,7 @@ final class HelperResults implements HelpingPlanners.Listener {
   private final Deadline due;
   private final Deadline boundDue;
   private final SortedMap<String, Result> results = new TreeMap<>();
-  private final Map<String, SearchFocus> working = new HashMap<>();
+  private final Set<String> working = new HashSet<>();
   private volatile boolean anyFinished;
   private volatile double radius = Double.POSITIVE_INFINITY;
   private volatile double bound;
@@ -54,8 +54,8 @@ final class HelperResults implements HelpingPlanners.Listener {
   }
 
   @Override
-  public synchronized void asked(String planner, SearchFocus focus) {
-    working.put(planner, focus);
+  public synchronized void asked(String planner) {
+    working.add(planner);
   }
 
   @Override
@@ -89,11 +89,6 @@ final class HelperResults implements HelpingPlanners.Listener {
   /// Until the sites are needed; 0 if no helper is at work.
   synchronized double secondsLeft() {
     return working.isEmpty() ? 0 : due.secondsLeft();
-  }
-
-  /// Whether a helper is at work with all its threads on this.
-  synchronized boolean isAnyFocusedOn(SearchFocus focus) {
-    return working.containsValue(focus);
   }
 
   /// Whether some helper's search has run to its end.

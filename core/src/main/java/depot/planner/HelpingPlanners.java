@@ -11,7 +11,7 @@ public interface HelpingPlanners {
   /// Takes what the helpers find. Is called from several threads, and must not block.
   interface Listener {
     /// A helper has been asked, and [#ended] will follow.
-    void asked(String planner, SearchFocus focus);
+    void asked(String planner);
 
     /// @param latest its best sites. The certificate may be an older one, if no newer was wanted
     void found(String planner, SearchDraft latest);

@@ -53,9 +53,6 @@ final class LateDropRepair {
   /// journal/bugs/gaps-left-open.md.
   private static final double MIN_GROWTH_TO_WAIT_FOR_QUERIES = 1.1;
 
-  /// Two longer tallies would outlast their cut, and the plan would need a third on the next.
-  private static final double MAX_SECONDS_TO_TALLY_AGAIN = PlanExecution.MAX_CUT_AGE_SECONDS / 3;
-
   private static final int TALLIES_PER_REPAIR = 8;
   private static final double MAX_QUERY_WAIT_SECONDS = 2;
   private static final double MAX_QUERY_WAIT_SHARE = 0.2;
@@ -341,10 +338,7 @@ final class LateDropRepair {
     context.timer().note("tally", best.radius());
     // After a slow tally no audit would end in time, and the next tally would queue behind it.
     boolean quickAudits = !repairWindow.passed();
-    boolean talliesAgain =
-        repairWindow.secondsElapsed() < MAX_SECONDS_TO_TALLY_AGAIN
-            || best.radius() > MIN_GROWTH_TO_WAIT_FOR_QUERIES * searchedRadius;
-    for (int round = 0; talliesAgain && round < MAX_ABSORBING_ROUNDS && hasGrown(best); round++) {
+    for (int round = 0; round < MAX_ABSORBING_ROUNDS && hasGrown(best); round++) {
       late = late.concat(best.tally().drops(problem.space()));
       last = absorbing(late, best.draft(), cut);
       if (!mayBeat(last, best.radius(), late, cut)) {

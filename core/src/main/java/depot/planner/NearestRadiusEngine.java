@@ -49,8 +49,6 @@ final class NearestRadiusEngine implements Engine {
   /// A warm start with less time than this would spend most of it on bringing nets up to date.
   private static final double MIN_SECONDS_TO_UPDATE_NETS = 3;
 
-  private static final double MIN_SECONDS_TO_UPDATE_SOLID_NETS = 20;
-
   /// A quick audit looks beyond the radius over one in this many drops of the coarse net.
   private static final int QUICK_AUDIT_STRIDE = 16;
 
@@ -80,12 +78,6 @@ final class NearestRadiusEngine implements Engine {
   /// After a pin that took more of the question's time, the data nodes are probably too busy for
   /// other planners' audits.
   private static final double MAX_PIN_SHARE_FOR_HELP = 0.3;
-
-  /// A final audit that nobody has timed is reckoned at so many pins, within a limit. Both wait for
-  /// the busiest machine.
-  private static final double PINS_PER_UNTIMED_TALLY = 3;
-
-  private static final double MAX_UNTIMED_TALLY_SECONDS = 1.5;
 
   private static final double PUBLISHED_ROWS_PER_SECOND = 2e6;
   private static final double CERTIFICATE_SHARE = 0.01;
@@ -125,7 +117,6 @@ final class NearestRadiusEngine implements Engine {
   private boolean isHelping;
 
   private SearchFocus focus = SearchFocus.BOTH;
-  private Optional<HelperResults> helpers = Optional.empty();
 
   /// The end of that run, or of other planners' searches.
   ///
@@ -187,8 +178,7 @@ final class NearestRadiusEngine implements Engine {
     }
     DraftPlan start = drafts.on(cut);
     if (skipsAudit && !start.searched()) {
-      NetFetcher cached =
-          hurried ? context.cachedNets(cut).noFinerThanCached() : netsForSearch(start, cut);
+      NetFetcher cached = hurried ? context.cachedNets(cut).noFinerThanCached() : context.nets(cut);
       AuditFindings estimate = estimatedAudit(start, context.cachedNets(cut));
       var greedy = new Solution(start.sites(), estimate.radius());
       if (RadiusSearch.canStartAtOnce(
@@ -222,38 +212,18 @@ final class NearestRadiusEngine implements Engine {
           pinSeconds,
           Optional.empty());
     }
-    NetFetcher nets = netsForSearch(start, cut);
+    boolean brief = start.searched() && deadline.secondsLeft() < MIN_SECONDS_TO_UPDATE_NETS;
+    NetFetcher nets = brief ? context.coarselyUpdatedNets(cut) : context.nets(cut);
     DraftPlan first = withFirstSites(lateDrops.withRoomForNewPlaces(start, cut, nets), nets);
-    // The summaries of all the planners would wait for this audit.
+    // A helper has no final audit to time, and its summaries would wait for this one.
     boolean estimates =
-        isOneOfSeveral() && !first.searched() && problem.siting() instanceof Siting.Anywhere;
+        isHelping && !first.searched() && problem.siting() instanceof Siting.Anywhere;
     return prepare(
         first,
         cut,
         nets,
         pinSeconds,
         estimates ? Optional.of(estimatedAudit(first, nets)) : Optional.empty());
-  }
-
-  /// The end of such a search was set before it began, so it has no use for a trial of the final
-  /// audit.
-  private boolean isOneOfSeveral() {
-    return isHelping || helpers.filter(it -> it.secondsLeft() > 0).isPresent();
-  }
-
-  /// Where drops fill areas, more of them add few cells to a fine net, and a search of some seconds
-  /// would wait for half of its time to get those.
-  private NetFetcher netsForSearch(DraftPlan start, Cut cut) {
-    boolean brief = start.searched() && deadline.secondsLeft() < MIN_SECONDS_TO_UPDATE_NETS;
-    boolean solid =
-        deadline.secondsLeft() < MIN_SECONDS_TO_UPDATE_SOLID_NETS
-            && context.cachedNets(cut).hulls().isCached(RadiusSearch.MIN_FULL_SHARE);
-    return brief || solid ? context.coarselyUpdatedNets(cut) : context.nets(cut);
-  }
-
-  private static double untimedTallySeconds(double pinSeconds) {
-    return Math.max(
-        pinSeconds, Math.min(PINS_PER_UNTIMED_TALLY * pinSeconds, MAX_UNTIMED_TALLY_SECONDS));
   }
 
   private boolean isShort() {
@@ -268,7 +238,7 @@ final class NearestRadiusEngine implements Engine {
         && question.factor() <= 1
         && !trips.wasAskedFor()
         && problem.siting() instanceof Siting.Anywhere
-        && (isOneOfSeveral()
+        && (isHelping
             || context
                 .planner()
                 .cache()
@@ -319,8 +289,7 @@ final class NearestRadiusEngine implements Engine {
             timed.isPresent() || isHelping ? quickAudit(start, cut, nets) : trialTally(start, cut));
     double auditSeconds = timer.charge("audit");
     double tallySeconds =
-        Math.max(
-            auditSeconds, timed.orElse(estimate.isPresent() ? untimedTallySeconds(pinSeconds) : 0));
+        Math.max(auditSeconds, timed.orElse(estimate.isPresent() ? pinSeconds : 0));
     double reserve =
         isHelping
             ? 0
@@ -374,11 +343,6 @@ final class NearestRadiusEngine implements Engine {
     }
     searches.startSitesFrom(lateDrops.unchangedSites());
     searches.focusOn(focus);
-    helpers.ifPresent(others ->
-        searches
-            .workingSet()
-            .order()
-            .leaveBoundWhile(() -> others.isAnyFocusedOn(SearchFocus.BOUND)));
     siteCount = problem.k() - lateDrops.spareSites();
     try {
       searches.run(siteCount, scheduler);
@@ -411,11 +375,6 @@ final class NearestRadiusEngine implements Engine {
     focus = asked;
   }
 
-  @Override
-  public void helpedBy(HelperResults others) {
-    helpers = Optional.of(others);
-  }
-
   /// Shorter trips take half of the time, and are this planner's work alone.
   @Override
   public OptionalDouble reserveWhenHelped(Cut cut, double pinSeconds) {
@@ -424,7 +383,7 @@ final class NearestRadiusEngine implements Engine {
             .planner()
             .cache()
             .tallySeconds(problem.k() + problem.fixed().size())
-            .orElse(untimedTallySeconds(pinSeconds));
+            .orElse(pinSeconds);
     return trips.wasAskedFor() || pinSeconds > MAX_PIN_SHARE_FOR_HELP * question.seconds()
         ? OptionalDouble.empty()
         : OptionalDouble.of(reserveSeconds(tallySeconds, pinSeconds, 0, cut));

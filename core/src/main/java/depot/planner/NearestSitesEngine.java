@@ -54,9 +54,9 @@ final class NearestSitesEngine implements Engine {
       return SearchTerms.NO_SEARCH;
     }
     // A trial of the final audits tells how much time to leave for them.
-    AuditResult greedy = cut.tally(context.fixed().concat(best.sites()));
+    cut.tally(context.fixed().concat(best.sites()));
     double tallySeconds = context.timer().charge("audit");
-    search = new SiteCountSearch(question, best, cut, context.nets(cut), greedy, tallySeconds);
+    search = new SiteCountSearch(question, best, cut, context.nets(cut), tallySeconds);
     return SearchTerms.reserving(
         2 * (Math.min(start.pinSeconds(), MAX_FINAL_PIN_SECONDS) + tallySeconds));
   }

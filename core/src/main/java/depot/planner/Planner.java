@@ -18,7 +18,6 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -122,25 +121,6 @@ public record Planner(
           focus, new Cut(scoped.drops, task.cut(), limit, HELPERS_QUERY_TIMEOUT_SECONDS));
     } finally {
       timeline.accept(timer.timeline());
-    }
-  }
-
-  /// Fetches the summaries that a plain question is likely to need, with no limit but this.
-  ///
-  /// @return the cut that they are of; empty if a partition did not answer, or the limit has ended
-  public Optional<Coverage> prefetch(Question asked, Deadline pinLimit, Deadline limit) {
-    Question question = asked.askedOn(LocalDate.ofInstant(wallClock.instant(), ZoneOffset.UTC));
-    Planner scoped = within(question.scope());
-    var cut =
-        new Cut(scoped.drops, scoped.drops.pin(pinLimit), limit, HELPERS_QUERY_TIMEOUT_SECONDS);
-    if (!cut.missing().isEmpty() || limit.passed()) {
-      return Optional.empty();
-    }
-    try {
-      SummaryForecast.fetch(question, cut, scoped);
-      return Optional.of(cut.coverage());
-    } catch (Cut.UnreachableException | CancellationException _) {
-      return Optional.empty();
     }
   }
 

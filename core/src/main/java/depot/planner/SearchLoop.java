@@ -47,7 +47,6 @@ final class SearchLoop implements PlanSearch {
     }
     SearchStart start = firstStart(newest, pinSeconds);
     help = askForHelp(start, listener);
-    help.ifPresent(engine::helpedBy);
     SearchTerms terms = engine.start(start);
     double seconds = terms.searchSeconds(context.deadline());
     double helpedSeconds = help.map(HelperResults::secondsLeft).orElse(0.0);

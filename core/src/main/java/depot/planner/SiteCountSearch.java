@@ -1,12 +1,10 @@
 package depot.planner;
 
-import depot.audit.AuditResult;
 import depot.cut.Cut;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.plan.Certificate;
 import depot.plan.Question;
-import depot.plan.Siting;
 import depot.search.NetSource;
 import depot.search.Problem;
 import depot.search.Solution;
@@ -22,9 +20,6 @@ import java.util.OptionalInt;
 /// question's. A round that misses by a little is worth nothing. So each is longer than the last,
 /// and can expect to do better than the one that its estimate came from. See
 /// journal/decisions/fewest-sites.md.
-///
-/// Among drops and candidates on a coarse grid the radius is a staircase in k, and says nothing of
-/// the next k. There the search for sites bisects.
 final class SiteCountSearch {
   /// Each round's share of the time left. Few sites need little time and more tries.
   private static final List<Double> ROUND_SHARES = List.of(0.15, 0.35, 1.0);
@@ -75,18 +70,6 @@ final class SiteCountSearch {
 
   private static final double TYPICAL_SEARCH_GAIN_IN_VOLUME = 1.15;
 
-  /// Radii within this ratio are one step of a staircase, as the distances of a grid in degrees
-  /// are.
-  private static final double STEP_WIDTH_RATIO = 1.002;
-
-  /// More steps are so low that they mislead the estimate no more than its own noise does.
-  private static final int MAX_STEPS = 8;
-
-  private static final int MIN_SITES_PER_STEP = 3;
-
-  /// The share of the time left after which a bisection takes a k for too small.
-  private static final double BISECTION_SHARE = 0.15;
-
   private final Question question;
   private final BestSoFar best;
   private final Cut cut;
@@ -95,16 +78,8 @@ final class SiteCountSearch {
   private final GreedyRadiusCover cover;
   private final double tallySeconds;
   private final double dimension;
-  private final boolean staircase;
 
-  /// @param greedy the tally of the sites from which it starts
-  SiteCountSearch(
-      Question question,
-      BestSoFar best,
-      Cut cut,
-      NetSource nets,
-      AuditResult greedy,
-      double tallySeconds) {
+  SiteCountSearch(Question question, BestSoFar best, Cut cut, NetSource nets, double tallySeconds) {
     this.question = question;
     this.best = best;
     this.cut = cut;
@@ -115,71 +90,10 @@ final class SiteCountSearch {
     // The bounds start as a greedy cover at the radius, and a packing at twice that.
     double doubling = (double) best.sites().size() / Math.max(1, best.leastSites());
     this.dimension = Math.clamp(StrictMath.log(doubling) / StrictMath.log(2), 1, space.axes());
-    this.staircase = !(question.siting() instanceof Siting.Anywhere) && hasFewRadii(greedy);
-  }
-
-  /// Whether the greater half of the sites' radii take only a few values. All are 0 on a grid whose
-  /// side is the radius, since the greedy cover stays just inside that.
-  private static boolean hasFewRadii(AuditResult tally) {
-    double[] radii =
-        tally.findings().stream()
-            .mapToDouble(AuditResult.Finding::distance)
-            .filter(radius -> radius > 0)
-            .sorted()
-            .toArray();
-    int median = radii.length / 2;
-    int steps = 0;
-    double step = 0;
-    for (int at = median; at < radii.length; at++) {
-      if (radii[at] > step * STEP_WIDTH_RATIO) {
-        step = radii[at];
-        steps++;
-      }
-    }
-    return steps <= Math.min(MAX_STEPS, (radii.length - median) / MIN_SITES_PER_STEP);
   }
 
   void run(Scheduler scheduler) {
-    scheduler.runSideBySide(
-        0.5, staircase ? this::bisectSiteCount : this::lowerSiteCount, this::raiseLowerBound);
-  }
-
-  /// A round ends as soon as it meets the radius, so only a miss costs time, and each k is taken
-  /// nearer to the end that is enough. A short miss proves nothing: once the ends meet, the rest of
-  /// the time goes to one site fewer at a time.
-  private void bisectSiteCount(Scheduler scheduler) {
-    int missed = 0;
-    while (true) {
-      int enough = best.sites().size();
-      int gap = enough - Math.max(missed, best.leastSites() - 1);
-      OptionalInt k = nearestUndecided(enough - gap / 3, scheduler);
-      if (k.isEmpty()) {
-        return;
-      }
-      int sites = k.getAsInt();
-      boolean isLast = sites <= missed;
-      double share =
-          Math.max(
-              BISECTION_SHARE, scheduler.shareOfTimeLeft(MIN_TALLIES_PER_ROUND * tallySeconds));
-      Searches searches = searches(fresh(sites));
-      searches.shrinkRadius(
-          sites,
-          scheduler
-              .share(isLast ? 1 : Math.min(1, share))
-              .until(() -> cover.isMetBy(searches.radius())));
-      if (cover.isMetBy(searches.radius())) {
-        offer(searches.best().sites());
-      } else if (isLast) {
-        return;
-      } else {
-        missed = sites;
-      }
-    }
-  }
-
-  /// A search leaves the sites that it has no use for on top of others.
-  private void offer(Points reaching) {
-    best.offer(new Solution(FarthestFirst.traverse(reaching, reaching.size()), question.radius()));
+    scheduler.runSideBySide(0.5, this::lowerSiteCount, this::raiseLowerBound);
   }
 
   private void lowerSiteCount(Scheduler scheduler) {
@@ -208,7 +122,10 @@ final class SiteCountSearch {
       double patchable =
           round == 1 && isVolume() ? MAX_PATCHABLE_RATIO_IN_VOLUME : MAX_PATCHABLE_RATIO;
       if (met || cover.isMetBy(searches.radius() / patchable)) {
-        offer(met ? last.sites() : cover.completed(last.sites()));
+        Points reaching = met ? last.sites() : cover.completed(last.sites());
+        // A search leaves the sites that it has no use for on top of others.
+        best.offer(
+            new Solution(FarthestFirst.traverse(reaching, reaching.size()), question.radius()));
       }
       double exponent =
           met || !isVolume()

@@ -20,7 +20,6 @@ import depot.query.QueryType;
 import depot.search.Deadline;
 import depot.search.Problem;
 import depot.search.schedule.Scheduler;
-import depot.search.workingset.NetSizes;
 import depot.solver.RadiusSearch;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,7 +28,8 @@ import java.util.SortedSet;
 
 /// Tells the data nodes which hulls and bitmap a question is likely to need, so that they make them
 /// beforehand. A cold plan mostly waits for those, and their scales follow from a coarse net alone.
-/// A wrong forecast costs only time. See journal/decisions/summaries-during-a-backfill.md.
+/// Nothing that is read here is remembered, so a wrong forecast costs only time. See
+/// journal/decisions/summaries-during-a-backfill.md.
 public final class SummaryForecast {
   /// The busiest machines' shards are not waited for longer than this.
   private static final double QUERY_TIMEOUT_SECONDS = 10;
@@ -39,7 +39,7 @@ public final class SummaryForecast {
   private SummaryForecast() {}
 
   /// Asks some shards for an empty part of each likely summary. A data node then keeps that kind
-  /// for all its replicas. Nothing that is read here is remembered.
+  /// for all its replicas.
   ///
   /// @param partitionShare the share of the partitions that `shards` have drops of. The others may
   ///   lie in the same area or add as much each, so there may be two scales
@@ -61,8 +61,10 @@ public final class SummaryForecast {
     var cut = new Cut(new MostShards(drops), shards, limit, QUERY_TIMEOUT_SECONDS);
     Problem problem = Problem.of(question, space, question.k());
     Points net = DraftPlan.coarseNet(problem, new NetFetcher(cut));
-    double bound = greedyBound(problem, net, cut);
-    OptionalDouble diagonal = cellDiagonal(problem, net, bound);
+    double bound = GreedySolution.on(net, problem, cut::isCancelled).certificate().lowerBound();
+    OptionalDouble diagonal =
+        Scheduler.unlimited(1, 0)
+            .compute(loop -> BoundSearch.expectedCellDiagonal(problem, net, bound, loop));
     if (diagonal.isEmpty()) {
       return List.of();
     }
@@ -86,42 +88,6 @@ public final class SummaryForecast {
       var _ = cut.ask(query);
     }
     return List.copyOf(queries.keySet());
-  }
-
-  /// Fetches the same summaries into a planner's cache, the costliest first, however long that
-  /// takes. A search gives up those that come after its end, so while the data nodes are busy no
-  /// rehearsal would ever get them.
-  ///
-  /// @throws Cut.UnreachableException if a shard does not answer, or the cut is cancelled
-  static void fetch(Question question, Cut cut, Planner planner) {
-    Space space = cut.drops().space();
-    Problem problem = Problem.of(question, space, question.k());
-    var nets = new NetFetcher(cut, planner.cache(), planner.maxCells());
-    Points net = DraftPlan.coarseNet(problem, nets);
-    double bound = greedyBound(problem, net, cut);
-    OptionalDouble diagonal = cellDiagonal(problem, net, bound);
-    if (diagonal.isEmpty()) {
-      return;
-    }
-    var _ =
-        new HoleFetcher(cut, planner.cache(), planner.heapBytes())
-            .fetch(net, diagonal.getAsDouble(), cut::isCancelled);
-    int depots = problem.k() + problem.fixed().size();
-    for (double radius :
-        RadiusSearch.expectedRadiusOnHulls(problem, 2 * bound).stream().toArray()) {
-      var _ = nets.hulls().fetch(radius, depots, RadiusSearch.MIN_FULL_SHARE, false);
-    }
-    var _ = nets.outermost(nets.fetch(0, NetSizes.forRim(problem.k())));
-  }
-
-  private static double greedyBound(Problem problem, Points net, Cut cut) {
-    return GreedySolution.on(net, problem, cut::isCancelled).certificate().lowerBound();
-  }
-
-  /// Empty unless the drops fill areas.
-  private static OptionalDouble cellDiagonal(Problem problem, Points net, double greedyBound) {
-    return Scheduler.unlimited(1, 0)
-        .compute(loop -> BoundSearch.expectedCellDiagonal(problem, net, greedyBound, loop));
   }
 
   /// Passes the answer of nearly all shards off as that of all. No plan or cache may see one.

@@ -30,11 +30,6 @@ public record AuditQuery(AuditRequest audit) implements PerSiteQuery {
   }
 
   @Override
-  public boolean isHeavy() {
-    return audit.counts();
-  }
-
-  @Override
   public QueryType type() {
     return QueryType.AUDIT;
   }

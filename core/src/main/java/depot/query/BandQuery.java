@@ -32,12 +32,6 @@ public record BandQuery(BandAudit audit) implements PartitionQuery<DistanceBins>
     return 3L * BIN_BYTES * keys();
   }
 
-  /// A final audit that has outlasted its cut begins again with the same band.
-  @Override
-  public boolean mayRepeat() {
-    return true;
-  }
-
   @Override
   public QueryType type() {
     return QueryType.BAND;
@@ -46,12 +40,8 @@ public record BandQuery(BandAudit audit) implements PartitionQuery<DistanceBins>
   /// `low:8 high:8 points`
   @Override
   public byte[] encode() {
-    return encode(type(), audit);
-  }
-
-  static byte[] encode(QueryType type, BandAudit audit) {
     Points sites = audit.sites();
-    ByteBuffer bytes = type.header(sites.space(), 2 * Double.BYTES + QueryFields.size(sites));
+    ByteBuffer bytes = type().header(sites.space(), 2 * Double.BYTES + QueryFields.size(sites));
     return QueryFields.endWith(bytes.putDouble(audit.low()).putDouble(audit.high()), sites);
   }
 

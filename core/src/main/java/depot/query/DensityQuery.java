@@ -44,15 +44,10 @@ public record DensityQuery(Space space, double side, int budget)
     return drops.pin(patience(deadline));
   }
 
-  /// The squares of a partition's shards cannot be taken out again, so if only some of them answer,
-  /// the other partitions are asked anew.
   static CoveredResult<DensityGrid> ask(
       DropSource drops, Coverage cut, PartitionQuery<DensityGrid> query, Deadline deadline) {
     CoveredResult<DensityGrid> found = drops.ask(cut, query, patience(deadline), deadline);
-    Coverage whole = found.coverage().wholePartitionsOf(cut);
-    return whole.shards().equals(found.coverage().shards())
-        ? found
-        : ask(drops, cut.restrictedTo(whole.partitions()), query, deadline);
+    return new CoveredResult<>(found.coverage().wholePartitionsOf(cut), found.result());
   }
 
   private static Deadline patience(Deadline deadline) {

@@ -33,11 +33,6 @@ public record FilteredQuery<R>(DropFilter filter, PartitionQuery<R> inner)
   }
 
   @Override
-  public boolean isHeavy() {
-    return inner.isHeavy();
-  }
-
-  @Override
   public boolean mayRepeat() {
     return inner.mayRepeat();
   }

@@ -59,11 +59,6 @@ public record PackedQuery<R>(Space space, PartitionQuery<R> inner) implements Pa
   }
 
   @Override
-  public boolean mayRepeat() {
-    return inner.mayRepeat();
-  }
-
-  @Override
   public QueryType type() {
     return QueryType.PACKED;
   }

@@ -65,11 +65,6 @@ public interface PartitionQuery<R> {
     return false;
   }
 
-  /// Whether it reads much of every shard, so that it is worth a trip to a replica in another zone.
-  default boolean isHeavy() {
-    return isBulk();
-  }
-
   /// Whether it is likely to be repeated on a slightly later cut, so that its result is worth
   /// caching.
   default boolean mayRepeat() {

@@ -48,12 +48,6 @@ public record PivotCellsQuery(Points pivots) implements BoxQuery {
     return false;
   }
 
-  /// A final audit that has outlasted its cut begins again with the same pivots.
-  @Override
-  public boolean mayRepeat() {
-    return true;
-  }
-
   @Override
   public QueryType type() {
     return QueryType.PIVOT_CELLS;

@@ -38,8 +38,7 @@ public enum QueryType {
   TRIPS(31, FormatLevel.RELEASE_0_2, TripQuery::decode),
   STOP_DEMAND(25, FormatLevel.RELEASE_0_2, StopDemandQuery::decode),
   WEIGHTED(26, FormatLevel.RELEASE_0_4, (_, space) -> new WeightedQuery(space)),
-  PACKED(32, FormatLevel.RELEASE_0_4, PackedQuery::decode),
-  BAND_DROPS(33, FormatLevel.RELEASE_0_5, BandDropsQuery::decode);
+  PACKED(32, FormatLevel.RELEASE_0_4, PackedQuery::decode);
 
   /// The types of [FilteredQuery], from the innermost to the outermost.
   static final List<QueryType> FILTERS = List.of(AREA, DAYS);

@@ -10,11 +10,6 @@ public interface BoxSource {
   /// For some of the boxes, a smaller one inside it that holds at least the wanted weight.
   CellBoxes shrink(CellBoxes boxes, long[] wanted);
 
-  /// Whether it is known without a query that a box would come back whole from a [#split].
-  default boolean isIndivisible(CellBoxes boxes, int box) {
-    return false;
-  }
-
   /// Those of the boxes that hold drops, drawn tight and with their present weights.
   default CellBoxes recount(CellBoxes boxes) {
     return split(boxes, new byte[boxes.size()]);

@@ -22,8 +22,6 @@ public final class NestedGrid {
   /// The split level of a point and itself.
   public static final int NEVER = FINEST + 1;
 
-  private static final int EXPONENT_BITS = 11;
-
   private NestedGrid() {}
 
   /// The coarsest level at which two points lie in different cells.
@@ -69,46 +67,6 @@ public final class NestedGrid {
       ascending &= first;
     }
     return ascending == 1;
-  }
-
-  /// The same for points that are known to lie in a box, and for most boxes several times as fast.
-  ///
-  /// @param box the least coordinate on each axis, then the greatest
-  public static boolean ascendWithin(double[] box, double[] coordinates, int points) {
-    int axes = box.length / 2;
-    int shift = Math.getExponent(box[0]) - Math.getExponent(box[1]);
-    if (axes != 2
-        || !shareSignAndExponent(box[0], box[2])
-        || !shareSignAndExponent(box[1], box[3])
-        || Math.abs(shift) > EXPONENT_BITS) {
-      return ascend(coordinates, points, axes);
-    }
-    // Only fractions differ here. Shifted, their bits on both axes have the same weights.
-    int xShift = Math.max(0, shift);
-    int yShift = Math.max(0, -shift);
-    long xSign = box[0] < 0 ? -1 : 1;
-    long ySign = box[1] < 0 ? -1 : 1;
-    long lastX = Double.doubleToRawLongBits(coordinates[0]);
-    long lastY = Double.doubleToRawLongBits(coordinates[1]);
-    long faults = 0;
-    for (int point = 1; point < points; point++) {
-      long x = Double.doubleToRawLongBits(coordinates[2 * point]);
-      long y = Double.doubleToRawLongBits(coordinates[2 * point + 1]);
-      long xDigits = (x ^ lastX) << xShift;
-      long yDigits = (y ^ lastY) << yShift;
-      long yIsFirst = (xDigits - (yDigits & ~xDigits)) >> 63;
-      long rise = ((y - lastY) * ySign & yIsFirst) | ((x - lastX) * xSign & ~yIsFirst);
-      faults |= rise - 1;
-      lastX = x;
-      lastY = y;
-    }
-    return faults >= 0;
-  }
-
-  /// False for zeros, between which the other zero may lie.
-  private static boolean shareSignAndExponent(double a, double b) {
-    long differing = Double.doubleToRawLongBits(a) ^ Double.doubleToRawLongBits(b);
-    return a != 0 && Long.numberOfLeadingZeros(differing) > EXPONENT_BITS;
   }
 
   /// Twice the level at which one axis separates a point from the one before, plus one if it rises.

@@ -8,7 +8,6 @@ import depot.geometry.Polygon;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
-import depot.plan.ShardId;
 import depot.query.FilteredQuery;
 import depot.query.QueryType;
 import depot.search.Deadline;
@@ -33,8 +32,7 @@ class ChangedShardsTest {
             drops.save(1, Points.of(ChangingDrops.PLANE, 0.3, 0.3, 0.3, 0.9));
             drops.onQuery =
                 (query, cut) -> {
-                  if (cut.entryOf(ShardId.root(0)).isPresent()
-                      && query instanceof FilteredQuery<?> filtered) {
+                  if (cut.entryOf(0).isPresent() && query instanceof FilteredQuery<?> filtered) {
                     askedOfAll.add(filtered.inner().type());
                   }
                 };

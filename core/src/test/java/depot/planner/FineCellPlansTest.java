@@ -12,16 +12,12 @@ import depot.index.Segment;
 import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
-import depot.query.AuditQuery;
 import depot.query.BandQuery;
-import depot.query.NetQuery;
 import depot.query.PartitionQuery;
-import depot.query.QueryType;
 import depot.query.ShrinkBoxesQuery;
 import depot.query.SplitBoxesQuery;
 import depot.search.Deadline;
 import depot.verify.Verifier;
-import java.nio.ByteBuffer;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
@@ -71,66 +67,6 @@ class FineCellPlansTest {
     assertVerifies(plan);
     assertThat(plan.radius()).isLessThan(13_500);
     assertThat(drops.queries).filteredOn(FineCellPlansTest::asksForCells).isEmpty();
-  }
-
-  /// ZR3.
-  @Test
-  void aCapacityThatClearlyBindsIsSearchedWithoutAQuery() {
-    prepare();
-
-    assertVerifies(plan(Question.of(120, 1).withCapacity("1.5x")));
-
-    assertThat(drops.queries).noneMatch(it -> it instanceof AuditQuery || it instanceof NetQuery);
-  }
-
-  /// ZR3.
-  @ParameterizedTest
-  @CsvSource({"0.99,", "1,2x"})
-  void aSearchLeavesTheTimeThatSlowPinsAndQueriesTook(double cover, String capacity) {
-    var slow = new GrowingDrops(first.places(), Segment.of(first), 0.2);
-    slow.pinSeconds = 0.8;
-    Question question = Question.of(20, 6).withThreads(1);
-    question = capacity == null ? question.withCover(cover) : question.withCapacity(capacity);
-    var planner =
-        new Planner(slow, PlanPublisher.ALONE, cache, 1L << 30, InstantSource.system(), 1);
-
-    for (int plan = 0; plan < 2; plan++) {
-      slow.saveDuringNextSearch(scattered(50, plan));
-      Deadline deadline = Deadline.after(question.seconds(), slow.clock);
-      var _ = Plans.issued(planner.answer(question, deadline, null, _ -> {}));
-
-      assertThat(deadline.secondsElapsed()).isBetween(plan * 5.0, question.seconds());
-    }
-  }
-
-  /// ZR3. The nodes keep the results of such queries for the runs that have not changed.
-  @ParameterizedTest
-  @CsvSource({"0.99,,BAND", "1,2x,PACKED"})
-  void aFinalAuditThatOutlastsItsCutRepeatsItsFirstQuery(
-      double cover, String capacity, QueryType type) {
-    prepare();
-    Question question = Question.of(20, 1).withThreads(1);
-    question = capacity == null ? question.withCover(cover) : question.withCapacity(capacity);
-    drops.saveDuringNextSearch(scattered(50, 3));
-    PlanAttempts attempts =
-        new Planner(drops, PlanPublisher.ALONE, cache, 1L << 30, InstantSource.system(), 1)
-            .begin(
-                question,
-                Deadline.after(question.seconds(), drops.clock),
-                null,
-                _ -> drops.slowDownAfterFirstCut(1.3),
-                DraftHandover.NONE);
-    assertThat(attempts.next()).isEmpty();
-    drops.slowDownAfterFirstCut(0);
-    drops.save(scattered(50, 4));
-
-    assertVerifies(Plans.issued(attempts.next().orElseThrow()));
-
-    assertThat(drops.queries)
-        .filteredOn(query -> query.type() == type && query.mayRepeat())
-        .map(query -> ByteBuffer.wrap(query.encode()))
-        .hasSizeGreaterThan(1)
-        .satisfies(asked -> assertThat(Set.copyOf(asked)).hasSizeLessThan(asked.size()));
   }
 
   @Test

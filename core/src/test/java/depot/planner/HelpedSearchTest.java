@@ -70,7 +70,7 @@ class HelpedSearchTest {
       for (int seed = 2; seed < 5; seed++) {
         String name = "n" + seed;
         var drafts = new ArrayList<SearchDraft>();
-        listener.asked(name, SearchFocus.values()[seed - 2]);
+        listener.asked(name);
         Ending ending =
             giveUp
                 ? Ending.GIVEN_UP

@@ -17,7 +17,6 @@ import depot.plan.Coverage;
 import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.Scope;
-import depot.plan.ShardId;
 import depot.plan.Siting;
 import depot.query.CoveredResult;
 import depot.query.DropSource;
@@ -319,7 +318,7 @@ class SolidDiscPlansTest {
 
     Plan plan = plan(QUESTION, null);
 
-    assertThat(plan.coverage().entryOf(ShardId.root(1)).orElseThrow().drops()).isZero();
+    assertThat(plan.coverage().entryOf(1).orElseThrow().drops()).isZero();
     assertThat(plan.certificate().discs().count()).isZero();
   }
 

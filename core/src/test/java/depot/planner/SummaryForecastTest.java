@@ -9,7 +9,6 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
 import depot.plan.Coverage;
-import depot.plan.Plan;
 import depot.plan.Question;
 import depot.plan.ShardId;
 import depot.query.CoveredResult;
@@ -24,16 +23,11 @@ import depot.search.schedule.WorkClock;
 import java.time.InstantSource;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.DoubleSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -49,8 +43,6 @@ class SummaryForecastTest {
 
   private final Set<Kind> asked = ConcurrentHashMap.newKeySet();
   private final Set<Integer> silent = new HashSet<>();
-  private final Queue<QueryType> heavyBesideHelper = new ConcurrentLinkedQueue<>();
-  private final AtomicReference<Runnable> endHelper = new AtomicReference<>();
 
   /// The sides are half a level of the bitmap apart.
   @ParameterizedTest
@@ -64,7 +56,17 @@ class SummaryForecastTest {
     silent.clear();
     asked.clear();
 
-    var _ = answer(plannerOn(drops), DraftHandover.NONE);
+    var _ =
+        Plans.issued(
+            new Planner(
+                    drops,
+                    PlanPublisher.ALONE,
+                    new NetCache(),
+                    HEAP_BYTES,
+                    InstantSource.system(),
+                    1)
+                .answer(
+                    QUESTION, Deadline.after(QUESTION.seconds(), new WorkClock()), null, _ -> {}));
 
     asked.removeIf(kind -> kind.type() == QueryType.NET);
     assertThat(asked)
@@ -90,72 +92,6 @@ class SummaryForecastTest {
   @Test
   void dropsAtOnePlaceNeedNoSummary() {
     assertThat(announce(square(0), PARTITIONS)).isEmpty();
-  }
-
-  @Test
-  void afterAPrefetchAFreshPlanAsksForNeither() {
-    var planner = plannerOn(square(1));
-    Deadline never = Deadline.after(1, () -> 0);
-    assertThat(planner.prefetch(QUESTION, never, never)).isPresent();
-    asked.clear();
-
-    var _ = answer(planner, DraftHandover.NONE);
-
-    assertThat(asked).map(Kind::type).doesNotContain(QueryType.HULLS, QueryType.OCCUPANCY);
-  }
-
-  @Test
-  void aPrefetchFailsIfAPartitionIsSilent() {
-    silent.add(0);
-    Deadline never = Deadline.after(1, () -> 0);
-
-    assertThat(plannerOn(square(1)).prefetch(QUESTION, never, never)).isEmpty();
-  }
-
-  @Test
-  void aColdPlannerLeavesTheBitmapToAHelperAndTalliesNoGreedySites() {
-    var _ = answer(plannerOn(square(1)), new BoundHelper());
-
-    assertThat(heavyBesideHelper)
-        .contains(QueryType.HULLS)
-        .doesNotContain(QueryType.OCCUPANCY, QueryType.AUDIT);
-  }
-
-  /// It is at work until the first audit that follows the hulls, and finds nothing.
-  private final class BoundHelper implements DraftHandover, HelpingPlanners {
-    @Override
-    public Optional<SearchDraft> inherited() {
-      return Optional.empty();
-    }
-
-    @Override
-    public void offer(SearchDraft draft) {}
-
-    @Override
-    public Optional<HelpingPlanners> helpers() {
-      return Optional.of(this);
-    }
-
-    @Override
-    public Optional<OwnSearch> ownSearch(Question question, long earlierId) {
-      return Optional.empty();
-    }
-
-    @Override
-    public void ask(SearchTask task, Times times, DoubleSupplier known, Listener listener) {
-      listener.asked("n2", SearchFocus.BOUND);
-      endHelper.set(() -> listener.ended("n2", Ending.GIVEN_UP));
-    }
-  }
-
-  private static Planner plannerOn(DropSource drops) {
-    return new Planner(
-        drops, PlanPublisher.ALONE, new NetCache(), HEAP_BYTES, InstantSource.system(), 1);
-  }
-
-  private static Plan answer(Planner planner, DraftHandover handover) {
-    Deadline deadline = Deadline.after(QUESTION.seconds(), new WorkClock());
-    return Plans.issued(planner.answer(QUESTION, deadline, null, _ -> {}, handover));
   }
 
   private List<Kind> announce(DropSource drops, int partitions) {
@@ -209,11 +145,6 @@ class SummaryForecastTest {
       @Override
       public <R> CoveredResult<R> ask(Coverage cut, PartitionQuery<R> query, Deadline deadline) {
         Kind.askedBy(query, ShardId.root(1)).ifPresent(asked::add);
-        if (query.type() == QueryType.AUDIT && heavyBesideHelper.contains(QueryType.HULLS)) {
-          Optional.ofNullable(endHelper.getAndSet(null)).ifPresent(Runnable::run);
-        } else if (query.isHeavy() && endHelper.get() != null) {
-          heavyBesideHelper.add(query.type());
-        }
         SortedSet<Integer> answering = cut.partitions();
         answering.removeAll(silent);
         return local.ask(cut.restrictedTo(answering), query, deadline);

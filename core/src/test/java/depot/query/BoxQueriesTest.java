@@ -43,14 +43,6 @@ class BoxQueriesTest {
   }
 
   @Test
-  void theBytesOfABandsDropsDoNotChange() {
-    assertBytes(
-        new BandDropsQuery(new BandAudit(Points.of(PLANE, 1, 0), 2, 3)),
-        "012101" + "0000000000000040" + "0000000000000840" + "000000000000f03f" + "0".repeat(16),
-        "0000000000000040" + "00000000" + "0100000000000000" + "e803000000000000");
-  }
-
-  @Test
   void theBytesForAnAssignmentDoNotChange() {
     assertBytes(new PivotCellsQuery(BOX), "011e01" + BOX_BYTES, DROP_BYTES);
     assertBytes(

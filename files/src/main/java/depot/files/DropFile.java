@@ -3,7 +3,6 @@ package depot.files;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import depot.formats.BadInputException;
 import depot.formats.OutputFile;
 import java.io.EOFException;
 import java.io.IOException;
@@ -18,7 +17,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipException;
 
@@ -34,10 +32,6 @@ public record DropFile(Path path, Path content) {
   private static final Pattern SUPPORTED_NAME = Pattern.compile("(.*)" + EXTENSION);
   private static final Pattern NUMBERED_NAME = Pattern.compile("(\\d{1,9})" + EXTENSION);
   private static final Pattern PADDED_PART = Pattern.compile("0\\d{7}" + EXTENSION);
-
-  /// A directory for a day or an hour, in which a nightly export has a file for each partition.
-  private static final Pattern DIRECTORY_OF_A_TIME =
-      Pattern.compile("(?is)(.*_)?(year|month|week|day|hour|date|dt|ds)=.*|.*=\\d{4}-?\\d\\d.*");
 
   /// As Redshift names them, and Athena with gzip.
   private static final Pattern TEXT_PART = Pattern.compile("[^.]*_part_\\d+|[^.]+\\.gz");
@@ -67,29 +61,6 @@ public record DropFile(Path path, Path content) {
     }
     return Stream.of(Objects.requireNonNullElse(directory.toFile().list(), new String[0]))
         .noneMatch(other -> !other.equals(name) && NUMBERED_NAME.matcher(other).matches());
-  }
-
-  /// For whoever acts on its [#partitionInName], and does not only count by it.
-  ///
-  /// @throws BadInputException if that number may as well be a part's
-  public void requireUnambiguousPartition() {
-    Path directory = path.toAbsolutePath().normalize().getParent();
-    while (directory != null
-        && DIRECTORY_OF_A_TIME.matcher(String.valueOf(directory.getFileName())).matches()) {
-      directory = directory.getParent();
-    }
-    String column = directory == null ? "" : String.valueOf(directory.getFileName());
-    int number = numberIn(path).orElse(-1);
-    if (column.contains("=")
-        && path.endsWith(number + ".parquet")
-        && Files.exists(path.resolveSibling("1.parquet"))
-        && IntStream.rangeClosed(0, number)
-            .allMatch(part -> Files.exists(path.resolveSibling(part + ".parquet")))) {
-      throw new BadInputException(
-          toString(),
-          "it may be partition %1$s, or part %1$s of %2$s; give --partition-column, or if the files' numbers are partitions, a directory with no '=' in its name"
-              .formatted(number, BadInputException.quote(column)));
-    }
   }
 
   /// Whether it is named for one partition, and is part of a table that is named for another.

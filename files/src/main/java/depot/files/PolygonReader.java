@@ -4,8 +4,11 @@ import depot.formats.BadInputException;
 import depot.formats.GeoJsonPolygons;
 import depot.formats.PositionResolver;
 import depot.formats.Reprojection;
+import depot.geometry.Points;
 import depot.geometry.Polygon;
 import depot.geometry.Space;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -28,7 +31,7 @@ public record PolygonReader(BooleanSupplier planar, ReferenceSystemCheck planes)
         json,
         (polygon, system) -> {
           if (system.isEmpty()) {
-            Polygon onEarth = polygon.withoutNoiseOnEarth();
+            Polygon onEarth = withoutNoise(polygon);
             if ((!onEarth.equals(polygon) || onEarth.ambiguityOnEarth().isPresent())
                 && !planar.getAsBoolean()) {
               onEarth.requireUnambiguousIn(Space.GEO);
@@ -55,10 +58,26 @@ public record PolygonReader(BooleanSupplier planar, ReferenceSystemCheck planes)
             .orElseThrow(
                 () -> new IllegalArgumentException(PositionResolver.cannotConvert(system)));
     return reprojection.equals(Reprojection.NONE)
-        ? polygon.withoutNoiseOnEarth()
+        ? withoutNoise(polygon)
         : new Polygon(
             polygon.rings().stream()
                 .map(ring -> ProjectedRing.toLonLat(ring, reprojection))
                 .toList());
+  }
+
+  /// Borders that were cut at the 180th meridian, or at a pole, may lie a rounding error beyond it.
+  private static Polygon withoutNoise(Polygon polygon) {
+    var rings = new ArrayList<Points>();
+    for (Points ring : polygon.rings()) {
+      double[] lonLat = ring.coordinates().clone();
+      for (int at = 0; at < lonLat.length; at++) {
+        double limit = at % 2 == 0 ? 180 : 90;
+        if (Math.abs(lonLat[at]) <= limit + ProjectedRing.NOISE_DEGREES) {
+          lonLat[at] = Math.clamp(lonLat[at], -limit, limit);
+        }
+      }
+      rings.add(Arrays.equals(lonLat, ring.coordinates()) ? ring : Points.of(ring.space(), lonLat));
+    }
+    return rings.equals(polygon.rings()) ? polygon : new Polygon(rings);
   }
 }

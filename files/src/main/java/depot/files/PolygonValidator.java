@@ -49,11 +49,6 @@ public final class PolygonValidator implements GeoJsonPolygons.Validator {
     this.space = space;
   }
 
-  @Override
-  public Polygon meantBy(Polygon written) {
-    return space == Space.GEO ? written.withoutNoiseOnEarth() : written;
-  }
-
   /// @throws IllegalArgumentException if it is not valid, or the budget does not suffice to tell
   ///   For a polygon that is used as it stands. One in metres is refused for its range if the space
   ///   is `geo`, but grads or an old datum would pass for WGS 84.

@@ -2,7 +2,6 @@ package depot.files;
 
 import depot.formats.Reprojection;
 import depot.geometry.Points;
-import depot.geometry.Polygon;
 import depot.geometry.Space;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +11,9 @@ import java.util.List;
 ///
 /// Python's `_polygons.py` does the same.
 final class ProjectedRing {
+  /// About 2 cm. A vertex so near the 180th meridian is on it.
+  static final double NOISE_DEGREES = 2e-7;
+
   private static final double EDGE_TOLERANCE_DEGREES = 1e-6;
   private static final double MAX_STEP_DEGREES = 45;
   private static final int MAX_HALVINGS = 12;
@@ -75,6 +77,6 @@ final class ProjectedRing {
   }
 
   private static boolean isOnMeridian(double[] lonLat) {
-    return Math.abs(Math.abs(lonLat[0]) - 180) <= Polygon.NOISE_DEGREES;
+    return Math.abs(Math.abs(lonLat[0]) - 180) <= NOISE_DEGREES;
   }
 }

@@ -61,40 +61,6 @@ class AmbiguousFilesTest {
   }
 
   @Test
-  void numbersThatCouldBeEitherAreRefused() throws IOException {
-    for (String column : List.of("region=2", "city=Oslo")) {
-      var _ = partitionsInNames(column + "/0.parquet", column + "/1.parquet");
-      for (String part : List.of("0.parquet", "1.parquet")) {
-        DropFile file = DropFile.of(directory.resolve(column).resolve(part));
-        assertThatThrownBy(file::requireUnambiguousPartition)
-            .hasMessageContainingAll(column, "--partition-column");
-      }
-    }
-    for (String pair :
-        List.of(
-            "day=4/0.parquet day=4/1.parquet",
-            "night=2026-03-04/0.parquet night=2026-03-04/1.parquet",
-            "zone=1/0.parquet zone=1/17.parquet",
-            "zone=2/0.csv zone=2/1.csv",
-            "plain/0.parquet plain/1.parquet")) {
-      String[] names = pair.split(" ", -1);
-      assertThat(partitionsInNames(names)).doesNotContain(-1);
-      Stream.of(names)
-          .forEach(name -> DropFile.of(directory.resolve(name)).requireUnambiguousPartition());
-    }
-  }
-
-  @Test
-  void soAreThoseOfADayBelowSuchADirectory() throws IOException {
-    String day = "region=2/year=2026/day=2026-03-04/";
-    var _ = partitionsInNames(day + "0.parquet", day + "1.parquet");
-
-    assertThatThrownBy(
-            DropFile.of(directory.resolve(day + "1.parquet"))::requireUnambiguousPartition)
-        .hasMessageContainingAll("region=2", "--partition-column");
-  }
-
-  @Test
   void twoNamesForOneNumberAreTwins() throws IOException {
     var _ = partitionsInNames("region=2/0.parquet", "region=2/00000000.parquet");
 

@@ -78,13 +78,6 @@ public record ReplicaStatus(
         .toList();
   }
 
-  /// Whether it is starting, or runs and knows of no leader.
-  public boolean awaitsLeader() {
-    return phase == Phase.WAITING
-        || phase == Phase.COPYING
-        || (phase == Phase.FOLLOWING && leader.isEmpty());
-  }
-
   public ReplicaStatus withDetail(String text) {
     return new ReplicaStatus(phase, text, leader, members, term, appliedIndex, followers);
   }

@@ -54,9 +54,8 @@ public final class Timing {
     public static final Duration HEARTBEAT_PERIOD = MIN_ELECTION_TIMEOUT.dividedBy(2);
 
     /// The period between two nodes while one sends the other entries, of any group. Traffic and
-    /// plans then wait less for a takeover, and an idle node does not pay for it. Every third is
-    /// the ordinary one: in a large cluster, heartbeats outnumber all other messages.
-    public static final Duration BUSY_HEARTBEAT_PERIOD = HEARTBEAT_PERIOD.dividedBy(3);
+    /// plans then wait less for a takeover, and an idle node does not pay for it.
+    public static final Duration BUSY_HEARTBEAT_PERIOD = Duration.ofMillis(100);
 
     /// How long that lasts after the latest entry. A follower counts on half of it, which spans a
     /// ten-second plan from its first pin to its last.
@@ -187,10 +186,6 @@ public final class Timing {
     /// A follower that is silent for this long is fenced or, in the catalog, dropped. That is two
     /// missed heartbeats, and a mistake costs only a few small commits.
     public static final Duration FENCE_AFTER = Duration.ofSeconds(1);
-
-    /// For this long after a node's start, work that can wait does, while one of its replicas has
-    /// no leader. The limit is for a replica whose peers stay down.
-    public static final Duration MAX_YIELDING_TO_START = Duration.ofMinutes(3);
 
     /// How long a peer's request for data waits for other copies. The other half of the call is
     /// left for reading and sending.

@@ -7,7 +7,6 @@ import depot.cluster.catalog.Topology;
 import depot.cluster.jobs.IdlePlanners;
 import depot.cluster.jobs.PlanJobServer;
 import depot.cluster.partition.PartitionHost;
-import depot.cluster.rpc.Timeouts;
 import depot.cut.NetCache;
 import depot.files.PolygonValidator;
 import depot.formats.QuestionJson;
@@ -18,7 +17,6 @@ import depot.planner.PlanPublisher;
 import depot.planner.Planner;
 import depot.query.WarmUpDropSource;
 import depot.runtime.Threads;
-import depot.runtime.Timing;
 import depot.search.Deadline;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -91,7 +89,6 @@ final class JitWarmUp implements AutoCloseable {
               && Runtime.getRuntime().availableProcessors() >= MIN_CORES_TO_START_AT_ONCE;
       if (!hasCoresToSpare) {
         awaitDrops();
-        awaitLeaders();
       }
       WarmUpDropSource drops = whileIdle(_ -> new WarmUpDropSource(topology.map().space()));
       PlanOutcome sample =
@@ -146,14 +143,19 @@ final class JitWarmUp implements AutoCloseable {
     return partitions.dropsHeld() >= MIN_DROPS;
   }
 
-  /// Searches on drops that fill an area, and says whether it got to the end.
+  /// Searches on drops that fill an area, and says whether it got through them all. They share a
+  /// cache: each would otherwise spend its time on fetching hulls, and never anneal.
   private boolean rehearseSolid(BooleanSupplier stop) throws IOException, InterruptedException {
-    return !stop.getAsBoolean()
-        && whileIdle(asked -> {
-          BooleanSupplier cancelled = () -> asked.getAsBoolean() || stop.getAsBoolean();
-          var _ = SolidRehearsal.run(topology.map().space(), cancelled);
-          return !cancelled.getAsBoolean();
-        });
+    if (stop.getAsBoolean()) {
+      return false;
+    }
+    var solid = WarmUpDropSource.solid(topology.map().space());
+    var cache = new NetCache();
+    for (int search = 0; search < SEARCHES && !stop.getAsBoolean(); search++) {
+      whileIdle(
+          asked -> rehearse(solid, WarmUpDropSource.SOLID_SITES, cache, SEARCH_SECONDS, asked));
+    }
+    return !stop.getAsBoolean();
   }
 
   /// Returns once a backfill has been over for long enough to have had its first plans.
@@ -167,14 +169,6 @@ final class JitWarmUp implements AutoCloseable {
 
   private void awaitDrops() throws InterruptedException {
     while (topology.self().has(NodeRole.DATA) && !holdsDrops()) {
-      Thread.sleep(POLL_INTERVAL);
-    }
-  }
-
-  /// After a power cut, the replicas need the cores first.
-  private void awaitLeaders() throws InterruptedException {
-    Deadline limit = Timeouts.after(Timing.Replicas.MAX_YIELDING_TO_START);
-    while (partitions.awaitsLeaders() && !limit.passed()) {
       Thread.sleep(POLL_INTERVAL);
     }
   }

@@ -92,7 +92,6 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
   private final PeriodicTask opening;
   private final PeriodicTask migration;
   private final PeriodicTask walks;
-  private final PeriodicTask closings;
   private final Backups backups;
   private final JitWarmUp warmUp;
   private final String allowedAreaDigest;
@@ -178,15 +177,6 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     walks =
         new PeriodicTask(
             "finishing-walks", Timing.Membership.RECONCILE_PERIOD, partitions.walkKeeper()::run);
-    closings =
-        new PeriodicTask(
-            "finding-lost-closings",
-            Timing.Archive.RECORD_PERIOD,
-            topology.onceServed(() -> {
-              for (ShardId shard : partitions.lostClosings().find()) {
-                var _ = recordLoss(shard, WitnessRecord.FIRST);
-              }
-            }));
     var lostErasureIds = new LostErasureIds(planning.records(), partitions);
     migration =
         new PeriodicTask(
@@ -328,7 +318,6 @@ final class NodeServices implements PartitionLifecycle, AutoCloseable {
     opening.close();
     migration.close();
     walks.close();
-    closings.close();
     planning.close();
     roads.close();
     partitions.close();

@@ -26,27 +26,12 @@ public record BackupReceipt(BatchKey batch, int drops) {
     return Expiry.monthOf(Digest.read(ByteBuffer.wrap(encoded)));
   }
 
-  public boolean isExpiry() {
-    return Expiry.monthOf(batch.id()) != Days.NONE;
-  }
-
-  public boolean isTombstone() {
-    return drops == Tombstone.NOMINAL_DROPS;
-  }
-
-  /// False for the receipts that each shard of a partition makes for itself, under the same ids,
-  /// and for a [Tombstone].
+  /// False for the receipts that each shard of a partition makes for itself, under the same ids.
   public boolean mayBeOfBatch() {
     Digest id = batch.id();
     return Expiry.monthOf(id) == Days.NONE
         && id.high() != Remover.EXEMPTION_ID_PREFIX
-        && !id.equals(ErasureHistory.MARK)
-        && !isTombstone();
-  }
-
-  /// The id of the receipt that a retraction of this batch leaves, in the same shard.
-  public Digest idOfRetraction() {
-    return Remover.retractionId(batch.id());
+        && !id.equals(ErasureHistory.MARK);
   }
 
   public static byte[] encode(List<BackupReceipt> page) {

@@ -46,16 +46,6 @@ record BatchReceipt(BatchKey batch, long version, int drops, boolean restored, b
     bytes.putLong(masked ? -version : version).putInt(restored ? -drops : drops);
   }
 
-  /// See [Tombstone]. The first of format level 8 were stored as small batches of no drops.
-  boolean isTombstone() {
-    return drops == Tombstone.NOMINAL_DROPS || (drops == 0 && masked);
-  }
-
-  /// 0 if backups leave it out.
-  int dropsInBackups() {
-    return isTombstone() ? Tombstone.NOMINAL_DROPS : drops;
-  }
-
   Digest id() {
     return batch.id();
   }
@@ -70,14 +60,13 @@ record BatchReceipt(BatchKey batch, long version, int drops, boolean restored, b
   /// The answer to a batch with this receipt's id, or one that [collides][OffsetSpan#collide] with
   /// it.
   SaveResult answer(BatchKey offered) {
-    int saved = isTombstone() ? 0 : drops;
     if (!offered.id().equals(id())) {
-      return new SaveResult.Overlap(id(), version, saved);
+      return new SaveResult.Overlap(id(), version, drops);
     } else if (batch.matches(offered)) {
-      return new SaveResult.Saved(version, saved);
+      return new SaveResult.Saved(version, drops);
     }
     return batch.isForgotten()
-        ? new SaveResult.Forgotten(version, saved)
-        : new SaveResult.Conflict(version, saved);
+        ? new SaveResult.Forgotten(version, drops)
+        : new SaveResult.Conflict(version, drops);
   }
 }

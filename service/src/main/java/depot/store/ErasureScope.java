@@ -1,7 +1,5 @@
 package depot.store;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import depot.geometry.Polygon;
 import java.util.List;
 import java.util.UUID;
@@ -34,20 +32,8 @@ public record ErasureScope(int partitions, boolean exact) {
   }
 
   public static String newId(String clusterIdentity) {
-    return idOf(clusterIdentity, UUID.randomUUID());
-  }
-
-  /// The same for the same arguments. It tells no more of the polygons than their receipt does.
-  public static String derivedId(
-      String clusterIdentity, List<Polygon> polygons, long drops, int earlier) {
-    Digest area = keyOf(new Digest(0, 0), polygons).content();
-    String text = "%s %s %s %s".formatted(clusterIdentity, area, drops, earlier);
-    Digest hash = Digest.of(List.of(text.getBytes(UTF_8)));
-    return idOf(clusterIdentity, new UUID(hash.high(), hash.low()));
-  }
-
-  private static String idOf(String clusterIdentity, UUID unique) {
-    return newIdPrefix(clusterIdentity) + unique.toString().substring(NEW_ID_PREFIX_CHARS);
+    return newIdPrefix(clusterIdentity)
+        + UUID.randomUUID().toString().substring(NEW_ID_PREFIX_CHARS);
   }
 
   /// The key of an erasure's receipt.

@@ -12,9 +12,6 @@ final class Expiry {
   /// The first half of the id: "EXPIRIES" in ASCII.
   private static final long ID_PREFIX = 0x4558504952494553L;
 
-  /// The same for a [floor][#floorId]: "REFUSALS".
-  private static final long FLOOR_ID_PREFIX = 0x5245465553414C53L;
-
   /// The id after each is left to the [ErasureHistory].
   private static final int IDS_PER_MONTH = 2;
 
@@ -40,22 +37,6 @@ final class Expiry {
     return id.high() == ID_PREFIX
         ? Math.clamp(id.low() / IDS_PER_MONTH, Days.NONE, Days.monthOf(Days.LAST))
         : Days.NONE;
-  }
-
-  /// That of the empty version from which on a shard takes no new batch with a drop before a month,
-  /// because an ancestor has expired those. Its own such drops stay until the expiry reaches it.
-  static Digest floorId(int before) {
-    return new Digest(FLOOR_ID_PREFIX, before);
-  }
-
-  /// The month of the highest floor in a run, or [Days#NONE].
-  static int floorIn(SortedRun run) {
-    return run.receipts()
-        .from(floorId(Days.NONE))
-        .takeWhile(it -> it.id().high() == FLOOR_ID_PREFIX)
-        .mapToInt(it -> Math.clamp(it.id().low(), Days.NONE, Days.monthOf(Days.LAST)))
-        .max()
-        .orElse(Days.NONE);
   }
 
   static int latestIn(SortedRun run) {

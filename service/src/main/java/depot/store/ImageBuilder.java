@@ -78,7 +78,6 @@ public final class ImageBuilder implements AutoCloseable {
   /// The last step for a shard that has children, from format level 8. See [Remover#passesOn].
   public void noteChildren() throws IOException {
     store.restores().noteRestoredSplit();
-    store.restores().limitRestoredExpiry();
   }
 
   /// The caller closes it.

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /// What the manifest of a [PartitionImage] says of its removals, for a copy that is not on this
-/// disk. An *empty* removal is an erasure or an expiry that took no drop, or a [Tombstone].
+/// disk. An *empty* removal is an erasure or an expiry that took no drop.
 public final class ImageManifest {
   /// Can be read more than once.
   public interface Changes {
@@ -48,9 +48,9 @@ public final class ImageManifest {
     return state.state();
   }
 
-  /// Whether an erasure or an expiry may not have reached every leaf.
-  public boolean hasUnfinishedRemoval() {
-    return !state.walks().equals(UnfinishedWalks.NONE);
+  /// Whether an erasure may not have reached every leaf.
+  public boolean hasUnfinishedErasure() {
+    return state.walks().erasure().isPresent();
   }
 
   /// Whether a [RunRewrite] has taken drops from its runs.
@@ -156,8 +156,7 @@ public final class ImageManifest {
     var drops = new AtomicLong(earlierDrops);
     since.forEach(change -> {
       if (erasedAreas.contains(change.key().content().low())
-          || change.isExpiry()
-          || change.drops() == Tombstone.NOMINAL_DROPS) {
+          || Expiry.monthOf(change.key().id()) != Days.NONE) {
         byVersion.put(change.version(), new BackupReceipt(change.key(), change.drops()));
       } else {
         drops.addAndGet(change.drops());

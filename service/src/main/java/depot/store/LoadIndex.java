@@ -147,15 +147,6 @@ final class LoadIndex {
         .toList();
   }
 
-  /// In order of id.
-  List<Load> withHash(String sha256) {
-    int start = HexFormat.fromHexDigits(sha256, 0, 8);
-    return merged(index -> filed.hashes[index] == start)
-        .filter(load -> load.manifest().sha256().equals(sha256))
-        .sorted(BY_ID)
-        .toList();
-  }
-
   /// Those that an opening may clash with, at least. One with [StoredFingerprints] is compared with
   /// all, and an old log has hundreds of those, so all stay on the heap until another kind comes.
   List<Load> rivalsOf(LoadManifest opening) {

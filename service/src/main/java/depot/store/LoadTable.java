@@ -101,7 +101,7 @@ final class LoadTable {
   /// Begins a load, or resumes the one with this id.
   ///
   /// @param version the partition's
-  Load open(LoadManifest manifest, long version, RepeatCheck check, EntryRules rules) {
+  Load open(LoadManifest manifest, long version, EntryRules rules) {
     Load known = all.find(manifest.id()).orElse(null);
     requireNotRetracted(manifest.id());
     if (known != null
@@ -140,9 +140,6 @@ final class LoadTable {
       Load.objectionToUnnamed(manifest.id(), all()).ifPresent(LoadTable::refuse);
     }
     requireNoOverlap(known == null ? manifest : known.manifest());
-    if (check != RepeatCheck.NONE && (known == null || !known.claimsRows())) {
-      requireNoRepeat(known == null ? manifest : known.manifest(), check);
-    }
     if (open.size() >= MAX_OPEN_LOADS) {
       throw new RefusedException(
           "partition %s has %s open loads; finish or close some first"
@@ -185,20 +182,6 @@ final class LoadTable {
                 .formatted(other.id(), partition));
       }
       other.overlapWith(manifest).ifPresent(LoadTable::refuse);
-    }
-  }
-
-  private void requireNoRepeat(LoadManifest manifest, RepeatCheck check) {
-    // All the hashes that purges have forgotten are alike.
-    if (!manifest.lacksHashes()) {
-      for (Load other : all.withHash(manifest.sha256())) {
-        other.repeatBy(manifest).ifPresent(LoadTable::refuse);
-      }
-    }
-    if (check == RepeatCheck.DAYS_HAVE_DROPS && manifest.period().isPresent()) {
-      refuse(
-          "partition %s has drops of %s already, from plain batches, late rows or a load with no period, so these rows might count twice. If none of them is among those drops, as when they are further deliveries or replace a retracted load, give --repeats (in other clients, repeats). Otherwise leave out the rows that are, and give a new id as well"
-              .formatted(partition, manifest.period().get()));
     }
   }
 

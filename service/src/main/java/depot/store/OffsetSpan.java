@@ -1,6 +1,5 @@
 package depot.store;
 
-import java.util.BitSet;
 import java.util.NavigableSet;
 
 /// The offsets that a stream's batch accounts for: its rows have them, or no row does.
@@ -60,21 +59,6 @@ public record OffsetSpan(long first, long last) {
     return a.equals(b)
         || (groupOf(a).equals(groupOf(b))
             && (((a.low() ^ b.low()) & INVERTED_BIT) != 0 || overlap(a, b)));
-  }
-
-  /// Whether two receipts have different spans of one range, which overlap.
-  static boolean areOtherPortions(Digest a, Digest b) {
-    return !a.equals(b)
-        && groupOf(a).equals(groupOf(b))
-        && ((a.low() ^ b.low()) & INVERTED_BIT) == 0
-        && overlap(a, b);
-  }
-
-  /// Within its range. Of no meaning unless the receipt has a span.
-  static BitSet offsetsIn(Digest id) {
-    var offsets = new BitSet();
-    offsets.set((int) firstIn(id), (int) Math.max(firstIn(id), lastIn(id) + 1));
-    return offsets;
   }
 
   private static boolean overlap(Digest a, Digest b) {

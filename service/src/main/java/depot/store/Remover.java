@@ -71,7 +71,7 @@ final class Remover {
       BatchPart part, Optional<LoadBatch> inLoad, Drops drops, boolean dryRun, EntryRules rules)
       throws IOException {
     contents.loads.requireNoRestore();
-    Optional<BatchReceipt> saved = contents.find(part.batch().id()).filter(it -> !it.isTombstone());
+    Optional<BatchReceipt> saved = contents.find(part.batch().id());
     if (inLoad.isPresent() && !contents.loads.isSplit()) {
       requireRetractable(inLoad.get(), dryRun, rules);
     } else if (inLoad.isPresent() && !dryRun) {

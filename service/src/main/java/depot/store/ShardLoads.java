@@ -203,10 +203,7 @@ final class ShardLoads {
     } else if (load.isRetracted() && manifest.rows() <= ReceiptMasks.MAX_GUESSABLE_PLACES) {
       return true;
     }
-    boolean allSmall = manifest.rowsOfBatch(0) <= ReceiptMasks.MAX_GUESSABLE_PLACES;
     return remover.receiptsOf(load).allMatch(saved -> contents.masks.isClosedBy(saved, purged))
-        && remover
-            .receiptsOf(load)
-            .anyMatch(it -> allSmall || it.drops() == manifest.rowsOfBatch(0));
+        && remover.receiptsOf(load).anyMatch(saved -> saved.drops() == manifest.rowsOfBatch(0));
   }
 }

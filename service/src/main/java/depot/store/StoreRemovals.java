@@ -7,12 +7,10 @@ import depot.index.Segment;
 import depot.plan.ShardId;
 import depot.spatial.Area;
 import java.io.IOException;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /// Makes and counts a shard's retractions, erasures and expiries; see [Remover]. Safe for threads:
 /// it takes the lock of its [PartitionStore].
@@ -127,20 +125,6 @@ public final class StoreRemovals {
 
   public RemovalResult expire(int before, boolean dryRun) throws IOException {
     return expire(before, dryRun, EntryRules.STRICT);
-  }
-
-  /// Whether an erasure, or a purge that may have forgotten one, came after a version. Unlike
-  /// [PartitionStore#lastErasure], it is the same in every replica.
-  public boolean mayHaveErasedAfter(long version) {
-    synchronized (store) {
-      UnpurgedPlaces unpurged = contents.unpurged.orElse(UnpurgedPlaces.NONE);
-      return Stream.of(
-              contents.removals.lastErased().values(),
-              unpurged.all().erased().values(),
-              List.of(contents.removals.forgottenErasure(), unpurged.forgottenUpTo()))
-          .flatMap(Collection::stream)
-          .anyMatch(it -> it > version && it <= contents.version());
-    }
   }
 
   /// Whether an erasure, or its repeat, goes on to the children.

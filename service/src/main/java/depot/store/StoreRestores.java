@@ -1,6 +1,5 @@
 package depot.store;
 
-import depot.geometry.Days;
 import depot.geometry.Space;
 import depot.load.Load;
 import depot.plan.ShardId;
@@ -77,16 +76,6 @@ public final class StoreRestores {
     synchronized (store) {
       if (!shard.isRoot()) {
         contents.noteRestoredSplit();
-      }
-    }
-  }
-
-  /// For an [ImageBuilder] of a sealed shard 0. Files do not say whether its latest expiry had
-  /// stopped at its limit, so that may take nothing more until it is asked for again.
-  void limitRestoredExpiry() {
-    synchronized (store) {
-      if (shard.isRoot() && contents.expiredBefore != Days.NONE) {
-        contents.walks = contents.walks.withExpiry(contents.expiredBefore, 0);
       }
     }
   }

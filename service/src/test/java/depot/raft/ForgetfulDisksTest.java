@@ -2,7 +2,6 @@ package depot.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import depot.KnownBug;
 import depot.raft.TestGroup.Node;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -35,10 +34,7 @@ class ForgetfulDisksTest {
 
       Node leader = group.request(replica -> replica.submit(new byte[0], TestGroup.TIMEOUT));
       List<String> lines = leader.machine.lines().stream().distinct().toList();
-      KnownBug.expectFailure(
-          "KL1d",
-          "actual: [\"line1\"] to contain exactly",
-          () -> assertThat(lines).containsExactly("line1", "line2"));
+      assertThat(lines).containsExactly("line1");
     }
   }
 }

@@ -135,11 +135,11 @@ class ReturningHolderTest {
     // As if no member were late from now on.
     FenceRecord unmarked = registry.record();
     group.assertNothingLost(List.of(a, b, c));
-    Callable<Path> oldDiskOfA = a.backUp(), oldDiskOfB = b.backUp();
+    Callable<Path> oldDisk = b.backUp();
     saveAndStop(c);
     Stalls.write(registry, "record", unmarked);
-    oldDiskOfA.call();
-    oldDiskOfB.call();
+    a.wipe();
+    oldDisk.call();
     goOnWith(List.of(a, b));
   }
 

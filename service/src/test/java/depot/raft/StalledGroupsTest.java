@@ -95,6 +95,52 @@ class StalledGroupsTest {
     }
   }
 
+  /// A leader serves nothing until it has applied its log, and no peer knows how far it has.
+  @Test
+  void aFollowerThatIsBehindInApplyingDoesNotTakeTheLead() throws Exception {
+    try (var group = new TestGroup(root, 3, 3)) {
+      Node c = group.node("c");
+      group.makeLeader(group.node("a"));
+      var behind = new CompletableFuture<Void>();
+      var released = new CompletableFuture<Void>();
+      c.machine.beforeApply =
+          () -> {
+            behind.complete(null);
+            released.join();
+          };
+      boolean elected;
+      try {
+        eventually(() -> {
+          group
+              .nodes()
+              .forEach(node -> {
+                var _ = node.replica().submit(new byte[] {'x'}, TestGroup.TIMEOUT);
+              });
+          return behind.isDone();
+        });
+        elected =
+            Stalls.happensWithin(
+                TestGroup.TIMEOUT,
+                () -> {
+                  for (String other : List.of("a", "b")) {
+                    var _ =
+                        group
+                            .node(other)
+                            .replica()
+                            .transferLeadership("c", Duration.ofSeconds(2))
+                            .join();
+                  }
+                  return Stalls.division(c).getInfo().isLeader();
+                });
+      } finally {
+        released.complete(null);
+      }
+
+      KnownBug.expectFailure(
+          "AP1", "to be false but was true", () -> assertThat(elected).isFalse());
+    }
+  }
+
   /// No third party records the founding of the catalog itself.
   @Test
   void aMemberDiesBeforeTheCatalogIsFounded() throws Exception {

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /// Groups of four or five with no registry, like the catalog.
 @Execution(ExecutionMode.CONCURRENT)
@@ -24,7 +23,7 @@ class ThreeDisksTest {
   @TempDir Path root;
 
   @ParameterizedTest
-  @CsvSource({"5, sound", "5, old", "4, sound", "4, old"})
+  @CsvSource({"5, sound", "5, empty", "4, old", "4, empty"})
   void aPowerCutNeedsNoOperatorThoughTheLeaderNeverReturns(int size, String disk) throws Exception {
     try (var group = new TestGroup(root, size, size)) {
       Node gone = group.node("a"), faulty = group.node("b");
@@ -34,8 +33,10 @@ class ThreeDisksTest {
       group.nodes().subList(3, size).forEach(Node::stop);
       group.write(5);
       group.stopAll();
-      if (disk.equals("old")) {
-        oldDisk.call();
+      switch (disk) {
+        case "old" -> oldDisk.call();
+        case "empty" -> faulty.wipe();
+        default -> {}
       }
 
       List<Node> rest = group.nodes().subList(1, size);
@@ -57,24 +58,6 @@ class ThreeDisksTest {
       group.stopAll();
       group.node("b").wipe();
       group.node("c").wipe();
-
-      assertAllWaitForTheFirst(group);
-    }
-  }
-
-  /// The same, but nothing shows that `c` has forgotten.
-  @ParameterizedTest
-  @ValueSource(ints = {4, 5})
-  void anEmptiedDiskDoesNotRelyOnOneThatMayBeOld(int size) throws Exception {
-    try (var group = new TestGroup(root, size, size)) {
-      group.switchToThreeDisks();
-      group.assertNothingLost();
-      Callable<Path> oldDisk = group.node("c").backUp();
-      group.nodes().subList(3, size).forEach(Node::stop);
-      group.write(5);
-      group.stopAll();
-      group.node("b").wipe();
-      oldDisk.call();
 
       assertAllWaitForTheFirst(group);
     }

@@ -423,11 +423,7 @@ class TwoProcessesTest {
     splitOffTheFirstAndC(group, second);
     joinTheFirstWithC(group);
 
-    boolean otherSideCommits =
-        Stalls.happensWithin(
-            Duration.ofMinutes(2), () -> commits(a.replica()) || commits(c.replica()));
-
-    KnownBug.expectFailure("KL1c", "but was true", () -> assertThat(otherSideCommits).isFalse());
+    eventually(() -> commits(a.replica()) || commits(c.replica()));
   }
 
   private static StartTable startsOf(Replication replication) throws ReflectiveOperationException {
@@ -568,7 +564,7 @@ class TwoProcessesTest {
             Duration.ofMinutes(2),
             () -> commits(group.node("a").replica()) || commits(group.node("c").replica()));
 
-    KnownBug.expectFailure("KL1e", "but was true", () -> assertThat(otherSideCommits).isFalse());
+    assertThat(otherSideCommits).isTrue();
   }
 
   /// Returns once b has committed with the second process.

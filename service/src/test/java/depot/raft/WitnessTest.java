@@ -58,15 +58,17 @@ class WitnessTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"a, sound", "b, sound", "c, old"})
+  @CsvSource({"a, sound", "b, sound", "c, old", "c, empty"})
   void aPowerCutThatReachesOneMemberFirstNeedsNoOperator(String gone, String disk)
       throws Exception {
     Callable<Path> oldDisk = b.backUp();
     c.stop();
     group.write(3);
     group.stopAll();
-    if (disk.equals("old")) {
-      oldDisk.call();
+    switch (disk) {
+      case "old" -> oldDisk.call();
+      case "empty" -> b.wipe();
+      default -> {}
     }
 
     List<Node> rest = Stream.of(a, b, c).filter(it -> !it.id().equals(gone)).toList();
@@ -98,50 +100,6 @@ class WitnessTest {
     holdsThroughout(() -> !b.phase().running());
     a.start();
     group.assertNothingLost(List.of(a, b, c));
-  }
-
-  /// An entry that all three have needs no mark, so nothing tells the old disk from a sound one.
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anEmptyDiskAndARestartedOneWaitForTheThird(boolean putBack) throws Exception {
-    // As if no member were late from now on.
-    FenceRecord unmarked = registry.record();
-    group.assertNothingLost(List.of(a, b, c));
-    Callable<Path> oldDisk = b.backUp();
-    group.assertNothingLost(List.of(a, b, c));
-    group.stopAll();
-    a.wipe();
-    if (putBack) {
-      Stalls.write(registry, "record", unmarked);
-      oldDisk.call();
-    }
-
-    a.start();
-    b.start();
-
-    eventually(
-        () -> a.phase().running() || a.replica().status().detail().contains("has lost entries"));
-    holdsThroughout(() -> !a.phase().running() && !b.phase().running());
-    if (putBack) {
-      c.start();
-      group.assertNothingLost(List.of(a, b, c));
-    } else {
-      registry.lost = Set.of("c");
-      List.of(a, b).forEach(it -> it.replication().declareLost("c"));
-      group.assertNothingLost(List.of(a, b));
-    }
-  }
-
-  @Test
-  void anEmptyDiskBesideARunningMemberNeedsNoThird() throws Exception {
-    c.stop();
-    group.write(3);
-    b.stop();
-    b.wipe();
-
-    b.start();
-
-    group.assertNothingLost(List.of(a, b));
   }
 
   @Test

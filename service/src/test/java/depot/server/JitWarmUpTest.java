@@ -8,7 +8,6 @@ import depot.cut.NetCache;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.index.Segment;
-import depot.plan.Plan;
 import depot.planner.PlanOutcome;
 import depot.query.PartitionSnapshot;
 import depot.query.QueryWarmUp;
@@ -33,16 +32,6 @@ class JitWarmUpTest {
       assertThat(JitWarmUp.rehearse(drops, sites, new NetCache(), 0, () -> false))
           .isInstanceOf(PlanOutcome.Issued.class);
     }
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"GEO", "EUCLIDEAN_2"})
-  void theRehearsalOnSolidDropsAnnealsAndProvesABoundWithDiscs(Space space) {
-    Plan plan = ((PlanOutcome.Issued) SolidRehearsal.run(space, () -> false)).plan();
-
-    assertThat(plan.steps())
-        .extracting(Plan.Step::name)
-        .contains("sites by hull annealing", "bound by solid discs");
   }
 
   @ParameterizedTest

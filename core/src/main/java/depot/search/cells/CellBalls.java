@@ -10,9 +10,7 @@ import depot.spatial.KdTree;
 import depot.spatial.NestedGrid;
 import depot.spatial.Slack;
 import depot.spatial.Vectors;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// A ball around each of some [CellBoxes], and a tree over those. All lengths are chords, and all
@@ -145,21 +143,6 @@ public final class CellBalls {
     near(root, vector[0], vector[1], vector[2], chord, maxReach, found);
   }
 
-  /// The cells within a chord of each of about `count` places, which are spread as the weight is.
-  public List<int[]> ballsByWeight(int count, double chord) {
-    double step = (double) boxes.totalWeight() / count;
-    var near = new IntList();
-    var found = new ArrayList<int[]>();
-    double weight = step / 2;
-    for (int cell = 0; cell < size(); cell++) {
-      for (weight += (double) weight(cell); weight >= step; weight -= step) {
-        near(centre(cell), chord, 0, near);
-        found.add(near.toArray());
-      }
-    }
-    return found;
-  }
-
   private void near(
       @Nullable Node node,
       double x,
@@ -189,47 +172,6 @@ public final class CellBalls {
         found.add(cell);
       }
     }
-  }
-
-  /// Takes a cell, and the site that is nearest to its middle.
-  interface CellAndSite {
-    void accept(int cell, int site);
-  }
-
-  /// Finds the cells whose balls are not wholly within a chord of one site.
-  ///
-  /// @param tree over the sites
-  void forEachReachingBeyond(Vectors sites, KdTree tree, double chord, CellAndSite found) {
-    forEachReachingBeyond(root, sites, tree, chord, found);
-  }
-
-  private void forEachReachingBeyond(
-      @Nullable Node node, Vectors sites, KdTree tree, double chord, CellAndSite found) {
-    if (node == null) {
-      return;
-    }
-    double[] centre = {node.x, node.y, node.z};
-    int near = tree.nearest(centre, 0);
-    if (Math.sqrt(sites.squaredChord(near, centre, 0)) + node.spread + node.maxReach <= chord) {
-      return;
-    }
-    if (node.left != null) {
-      forEachReachingBeyond(node.left, sites, tree, chord, found);
-      forEachReachingBeyond(node.right, sites, tree, chord, found);
-      return;
-    }
-    for (int cell = node.from; cell < node.to; cell++) {
-      if (reachesBeyond(cell, sites, near, chord)) {
-        near = tree.nearest(balls, 4 * cell);
-        if (reachesBeyond(cell, sites, near, chord)) {
-          found.accept(cell, near);
-        }
-      }
-    }
-  }
-
-  private boolean reachesBeyond(int cell, Vectors sites, int site, double chord) {
-    return Math.sqrt(sites.squaredChord(site, balls, 4 * cell)) + reach(cell) > chord;
   }
 
   private Node build(int from, int to) {

@@ -3,12 +3,12 @@ package depot.search.cells;
 import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.search.BoxSource;
+import depot.search.IntList;
 import depot.search.schedule.ParallelLoop;
 import depot.spatial.CellBoxes;
 import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.IntToLongFunction;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /// Makes counted cells finer where it matters most, within a budget.
@@ -63,16 +63,14 @@ public record CellRefiner(BoxSource source) {
 
   /// All the drops, as cells that suit any cover or capacity: a thousand times the density has ten
   /// times the cells. It takes few queries, which ask about few boxes.
-  ///
-  /// @param goesOn is asked before each
-  public CellBalls finely(CellBalls start, int budget, Predicate<CellBalls> goesOn) {
+  public CellBalls finely(Space space, int budget) {
     return repeatedly(
-        start,
+        coarsest(space),
         (cells, cell) ->
             StrictMath.cbrt(cells.weight(cell) * cells.reach(cell)) * cells.reach(cell),
         budget,
         FINE_GROWTH_PER_QUERY,
-        cells -> cells.size() < FINE_FULL_SHARE * budget && goesOn.test(cells));
+        FINE_FULL_SHARE);
   }
 
   /// Splits the cells that weigh more than a limit, the heaviest most.
@@ -139,8 +137,17 @@ public record CellRefiner(BoxSource source) {
 
   /// The mean over some balls that are spread as the weight is.
   private static long cellsInABall(CellBalls cells, double chord) {
-    return cells.ballsByWeight(BALLS_SAMPLED, chord).stream().mapToLong(ball -> ball.length).sum()
-        / BALLS_SAMPLED;
+    double step = (double) cells.boxes().totalWeight() / BALLS_SAMPLED;
+    var near = new IntList();
+    long found = 0;
+    double weight = step / 2;
+    for (int cell = 0; cell < cells.size(); cell++) {
+      for (weight += (double) cells.weight(cell); weight >= step; weight -= step) {
+        cells.near(cells.centre(cell), chord, 0, near);
+        found += near.size();
+      }
+    }
+    return found / BALLS_SAMPLED;
   }
 
   private interface Priority {
@@ -148,14 +155,13 @@ public record CellRefiner(BoxSource source) {
   }
 
   private CellBalls repeatedly(CellBalls start, Priority priority, int budget) {
-    return repeatedly(
-        start, priority, budget, MAX_GROWTH_PER_QUERY, cells -> cells.size() < FULL_SHARE * budget);
+    return repeatedly(start, priority, budget, MAX_GROWTH_PER_QUERY, FULL_SHARE);
   }
 
   private CellBalls repeatedly(
-      CellBalls start, Priority priority, int budget, int maxGrowth, Predicate<CellBalls> goesOn) {
+      CellBalls start, Priority priority, int budget, int maxGrowth, double fullShare) {
     CellBalls cells = start;
-    for (int query = 0; query < MAX_QUERIES && goesOn.test(cells); query++) {
+    for (int query = 0; query < MAX_QUERIES && cells.size() < fullShare * budget; query++) {
       CellBalls coarse = cells;
       CellBoxes finer =
           split(

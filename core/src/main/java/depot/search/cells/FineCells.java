@@ -2,7 +2,6 @@ package depot.search.cells;
 
 import depot.geometry.Points;
 import depot.geometry.Space;
-import depot.search.Auditor;
 import depot.search.BoxSource;
 import depot.search.schedule.ParallelLoop;
 import depot.spatial.CellBoxes;
@@ -20,9 +19,6 @@ public final class FineCells implements BoxSource {
   /// The cells resolve a radius if few of them reach farther than this share of it.
   private static final double MAX_REACH_RADII = 0.25;
 
-  /// The same where there was no time for finer ones, and so is none for a search by queries.
-  private static final double MAX_HURRIED_REACH_RADII = 0.6;
-
   private static final int REACHES_SAMPLED = 1_000;
 
   private final CellBalls cells;
@@ -31,11 +27,7 @@ public final class FineCells implements BoxSource {
   /// For each cell and for the end, the weight of all before it.
   private final long[] weightBefore;
 
-  private final double maxReachRadii;
-
-  /// @param wereHurried whether the time ended before they were as fine as was wanted
-  public FineCells(CellBalls cells, boolean wereHurried) {
-    this.maxReachRadii = wereHurried ? MAX_HURRIED_REACH_RADII : MAX_REACH_RADII;
+  public FineCells(CellBalls cells) {
     this.cells = cells;
     this.corners = cells.boxes().corners();
     this.weightBefore = new long[cells.size() + 1];
@@ -65,7 +57,7 @@ public final class FineCells implements BoxSource {
 
   /// Whether the cells that are large beside a radius weigh too little to decide a question.
   public boolean resolve(double radius, Allowance allowance) {
-    double limit = maxReachRadii * space().toChord(radius);
+    double limit = MAX_REACH_RADII * space().toChord(radius);
     return IntStream.range(0, cells.size())
             .filter(cell -> cells.reach(cell) > limit)
             .mapToLong(cells::weight)
@@ -84,10 +76,6 @@ public final class FineCells implements BoxSource {
     return new Radius(
         quantile(cell -> chords[cell], uncovered),
         quantile(cell -> chords[cell] + cells.reach(cell), uncovered));
-  }
-
-  public Auditor auditor() {
-    return new FineCellAuditor(cells);
   }
 
   private double quantile(IntToDoubleFunction chord, long uncovered) {
@@ -125,13 +113,6 @@ public final class FineCells implements BoxSource {
       split(from, middle, level, parent, parts);
       split(middle, to, level, parent, parts);
     }
-  }
-
-  @Override
-  public boolean isIndivisible(CellBoxes boxes, int box) {
-    int at = CellBoxes.STRIDE * box;
-    int first = CellBoxes.firstEndingAtOrAfter(corners, boxes.corners(), at, 0, size());
-    return first + 1 >= size() || order(first + 1, boxes.corners(), at + CellBoxes.HIGH) > 0;
   }
 
   @Override

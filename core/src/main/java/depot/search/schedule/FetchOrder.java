@@ -3,7 +3,6 @@ package depot.search.schedule;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
-import java.util.function.BooleanSupplier;
 
 /// Makes the searches of one plan fetch their large summaries one after another. The same cores
 /// read them all, so side by side they would all arrive late. Safe to share between threads. See
@@ -22,8 +21,6 @@ public final class FetchOrder {
 
   private final Set<Summary> awaited = EnumSet.noneOf(Summary.class);
   private boolean lifted;
-  private boolean hasHulls;
-  private BooleanSupplier isBoundElsewhere = () -> false;
 
   /// The later summaries wait from now on, until this one is [#settled].
   public synchronized void expect(Summary summary) {
@@ -36,44 +33,18 @@ public final class FetchOrder {
     notifyAll();
   }
 
-  /// The hulls have arrived, so the search for sites has no use for fine nets unless it [#lift]s.
-  public synchronized void settledWithHulls() {
-    hasHulls = true;
-    settled(Summary.HULLS);
-  }
-
-  /// The search for a bound fetches nothing large while another planner does so for the same plan.
-  /// Both would read from the same cores, and both would come too late.
-  public synchronized void leaveBoundWhile(BooleanSupplier isElsewhere) {
-    isBoundElsewhere = isElsewhere;
-  }
-
-  /// No summary waits for another any more. A search for sites that has no hulls needs fine nets at
-  /// once.
+  /// Nothing waits any more. A search for sites that has no hulls needs fine nets at once.
   public synchronized void lift() {
     lifted = true;
     notifyAll();
   }
 
-  /// For the search for a bound. Returns once no earlier summary is awaited.
+  /// Returns once no earlier summary is awaited.
   ///
   /// @return false if the span ended first
   public synchronized boolean awaitTurn(Summary summary, Scheduler span) {
-    return awaitWhile(() -> isBoundElsewhere.getAsBoolean() || isBehind(summary), span);
-  }
-
-  /// The same for a fine net of the search for sites, whose turn never comes while it has hulls.
-  public synchronized boolean awaitTurnOfSites(Scheduler span) {
-    return awaitWhile(() -> (hasHulls && !lifted) || isBehind(Summary.FINE_NET), span);
-  }
-
-  private boolean isBehind(Summary summary) {
-    return !lifted && awaited.stream().anyMatch(other -> other.compareTo(summary) < 0);
-  }
-
-  private boolean awaitWhile(BooleanSupplier mustWait, Scheduler span) {
     try {
-      while (mustWait.getAsBoolean()) {
+      while (!lifted && awaited.stream().anyMatch(other -> other.compareTo(summary) < 0)) {
         if (span.isOver()) {
           return false;
         }

@@ -13,7 +13,6 @@ import java.util.NavigableMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.DoublePredicate;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// Gives a search ever finer nets of a [WorkingSet]. It fetches and indexes them in the background,
@@ -157,10 +156,7 @@ public final class NetRefiner<T> {
     requests.put(
         cells,
         scheduler.start(() -> {
-          int allowed =
-              first
-                  ? cells
-                  : inTurn(cells, order -> order.awaitTurn(FetchOrder.Summary.FINE_NET, scheduler));
+          int allowed = first ? cells : inTurn(cells);
           return indexer.index(workingSet.fetch(error, allowed, scheduler).points(), radius);
         }));
   }
@@ -168,9 +164,10 @@ public final class NetRefiner<T> {
   /// Waits for a net's turn in the [FetchOrder], unless a cached one is nearly as fine.
   ///
   /// @return the budget, or that of the cached net if the search has ended meanwhile
-  private int inTurn(int cells, Predicate<FetchOrder> awaitTurn) {
+  private int inTurn(int cells) {
     int cached = workingSet.cachedCells();
-    return !NetSizes.isMuchFiner(cells, cached) || awaitTurn.test(workingSet.order())
+    return !NetSizes.isMuchFiner(cells, cached)
+            || workingSet.order().awaitTurn(FetchOrder.Summary.FINE_NET, scheduler)
         ? cells
         : Math.max(1, cached);
   }
@@ -180,10 +177,7 @@ public final class NetRefiner<T> {
       int cells, int maxCells, int depots, double radius, SiteSchedule schedule) {
     Callable<T> fetch =
         () -> {
-          int allowed =
-              cells == NetSizes.coarse(depots)
-                  ? cells
-                  : inTurn(cells, order -> order.awaitTurnOfSites(scheduler));
+          int allowed = cells == NetSizes.coarse(depots) ? cells : inTurn(cells);
           DoublePredicate arrivesInTime = schedule.timeFetch();
           NetSource.Coreset net = workingSet.fetch(0, allowed, scheduler);
           double limit = maxCells * NetSizes.usefulShare(net.points(), depots, scheduler);

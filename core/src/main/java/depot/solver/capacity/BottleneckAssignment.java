@@ -255,13 +255,8 @@ public final class BottleneckAssignment {
       for (int rank = members.size() - 1;
           rank >= 0 && wanted > 0 && gains[members.get(rank)] > 0;
           rank--) {
-        Cell cell = blockage.cells.get(members.get(rank));
-        cell.isIndivisible =
-            problem.refiner().source().isIndivisible(cell.source.boxes(), cell.index);
-        if (!cell.isIndivisible) {
-          chosen.add(cell);
-          wanted -= gains[members.get(rank)];
-        }
+        chosen.add(blockage.cells.get(members.get(rank)));
+        wanted -= gains[members.get(rank)];
       }
     }
     return split(chosen);

@@ -232,11 +232,6 @@ public final class HullAnnealer {
     radius = Math.max(radius, byFarthest.get(rank).farthest);
   }
 
-  /// Has the vector loops compiled in the background, while the hulls are being fetched.
-  public static void prepareLoops() {
-    var _ = CellLoops.FASTEST;
-  }
-
   /// The radius that is aimed at. Before any cooling, it is an estimate of what will be reached.
   public double targetRadius() {
     return region.surface().toDistance(radius);

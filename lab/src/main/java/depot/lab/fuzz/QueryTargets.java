@@ -13,7 +13,6 @@ import depot.plan.Coverage;
 import depot.query.AncestryQuery;
 import depot.query.AreaFilter;
 import depot.query.AuditQuery;
-import depot.query.BandDropsQuery;
 import depot.query.BandQuery;
 import depot.query.CountQuery;
 import depot.query.CountedCellsQuery;
@@ -119,7 +118,6 @@ public final class QueryTargets {
               new TripAudit(
                   FuzzSeeds.drops(space, 3), boxes, new int[] {0, 1, 3}, new int[] {2, 0, 1})));
       queries.add(new BandQuery(new BandAudit(FuzzSeeds.drops(space, 3), 0, 0.5)));
-      queries.add(new BandDropsQuery(new BandAudit(FuzzSeeds.drops(space, 3), 0, 0.5)));
     }
     return queries;
   }

@@ -49,9 +49,8 @@ final class Outages {
   }
 
   /// After any schedule the group commits again: a sound partition with no omitted member even if
-  /// power fails at that moment, and a member stays away. It then outlives a power cut or a restart
-  /// beside a death, unless it is a catalog of three or a list of two. The state of the log picks
-  /// the victims.
+  /// power fails at that moment, and a member stays away. It then outlives a power cut, unless it
+  /// is a catalog of three or a list of two. The state of the log picks the victims.
   void checkProgress() {
     model.delayed.clear();
     // A first member that has missed the founding is as good as emptied.
@@ -90,28 +89,11 @@ final class Outages {
     int pick = model.acknowledged().length;
     int first = pick % members.size();
     int second = (first + 1 + pick / members.size() % (members.size() - 1)) % members.size();
-    if (members.size() <= (model.kind == Kind.CATALOG ? 3 : 2)) {
-      return;
-    }
-    QuorumNode gone = members.get(first);
-    QuorumNode victim = members.get(second);
-    boolean empty = pick % 2 == 1 || victim.backup.log().length == 0;
     Action restart = pick % 2 == 0 ? Action.CRASH_TO_OLD_DISK : Action.CRASH_TO_EMPTY_DISK;
     require(
-        outlives(Outage.POWER_CUT, gone, victim, restart) || empty,
+        members.size() <= (model.kind == Kind.CATALOG ? 3 : 2)
+            || outlives(Outage.POWER_CUT, members.get(first), members.get(second), restart),
         "a power cut stopped the group");
-    if (empty) {
-      // An emptied disk misses a member only beside peers that have kept running.
-      require(commitsOnceAllStart(), "an emptied disk still waited when every member was back");
-      require(
-          outlives(Outage.RESTART_BESIDE_A_DEATH, gone, victim, restart),
-          "a restart beside a dead member stopped the group");
-    }
-  }
-
-  boolean commitsOnceAllStart() {
-    all(Action.START);
-    return recover().isPresent();
   }
 
   /// Switches to the new rule, and omits nobody. Returns the members.
@@ -217,10 +199,6 @@ final class Outages {
       // Replicas that have no leader restart, and so copy the most advanced log.
       model.nodes.forEach(node -> take(Action.RESTART_IN_PROCESS, node, node));
       passStarts();
-      if (model.nodes.stream().anyMatch(it -> it.up() && !it.running() && it.incomplete)) {
-        // An emptied disk may have waited for its peers to run.
-        passStarts();
-      }
       leader = model.nodes.stream().filter(this::elect).findFirst();
     }
     return leader;

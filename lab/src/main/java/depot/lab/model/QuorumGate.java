@@ -43,10 +43,6 @@ final class QuorumGate {
     if (hear(x, y.starts)) {
       y.starts = y.starts.merged(x.starts.only(x.name));
       x.answers.put(y.name, y.disk());
-      x.ranWhenAsked.remove(y.name);
-      if (y.running()) {
-        x.ranWhenAsked.add(y.name);
-      }
     }
     return true;
   }
@@ -152,16 +148,8 @@ final class QuorumGate {
   private boolean heardItsList(QuorumNode x, Disk best) {
     return silent(x, best.voters()).isEmpty()
         || (best.voters().contains(x.name)
-            ? mayMissOne(x, best) && !doubtsRestartedPeers(x, best)
+            ? mayMissOne(x, best)
             : best.log().isMajority(x.answers.keySet()));
-  }
-
-  /// See `RestartGate.doubtsRestartedPeers`.
-  private boolean doubtsRestartedPeers(QuorumNode x, Disk best) {
-    Set<NodeName> doubted = best.voters();
-    doubted.removeIf(
-        it -> it == x.name || (x.answers.containsKey(it) && x.ranWhenAsked.contains(it)));
-    return x.incomplete && doubted.size() > 1 && !model.is(Weakening.EMPTIED_DISK_TRUSTS_A_RESTART);
   }
 
   /// See `RestartGate.awaitedAmongRecorded`.
@@ -193,9 +181,7 @@ final class QuorumGate {
                 && record.adopted()
                 && (shortestList > 2 || model.is(Weakening.START_MISSES_ONE_OF_TWO));
     return threeDisks
-        && (!model.allowsTwoFaultyDisks()
-            || model.names(it -> it.owed != null && !it.incomplete).size() <= 1
-            || model.is(Weakening.ONLY_SOUND_DISK_IS_SILENT))
+        && (!model.allowsTwoFaultyDisks() || model.is(Weakening.ONLY_SOUND_DISK_IS_SILENT))
         && missed.size() <= (model.is(Weakening.START_MISSES_TWO) ? 2 : 1)
         && (!x.lostFiles || model.is(Weakening.REPAIR_IN_PROCESS_MISSES_ONE));
   }

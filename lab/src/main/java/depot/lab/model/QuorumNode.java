@@ -4,7 +4,6 @@ import static depot.lab.model.ModelViolation.require;
 
 import depot.lab.model.ModelNode.Role;
 import java.util.EnumMap;
-import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -99,7 +98,6 @@ final class QuorumNode {
 
   // While it waits.
   final Map<NodeName, Disk> answers = new EnumMap<>(NodeName.class);
-  final Set<NodeName> ranWhenAsked = EnumSet.noneOf(NodeName.class);
   @Nullable QuorumRecord record;
 
   /// The group had not been founded when it read that record.

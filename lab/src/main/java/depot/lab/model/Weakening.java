@@ -116,17 +116,14 @@ enum Weakening {
 
   /// [#THREE_DISKS] beyond the fault model: two disks of a witnessed group may be faulty at once.
   /// Entries may then be lost, but not in silence. No leader uses a permit, as none does after
-  /// release 0.3.0. It assumes that every member answers each start while two disks are old.
+  /// release 0.3.0. It assumes that every member answers each start.
   TWO_FAULTY_DISKS,
 
   /// As release 0.2.0 always did beside an omitted member, and 0.3.0 did while its catalog was
   /// down.
   ACKNOWLEDGES_BEFORE_THE_MARK,
 
-  /// As in release 0.4.0: an emptied member misses one though its other peer has restarted.
-  EMPTIED_DISK_TRUSTS_A_RESTART,
-
-  /// Not a change: no start can tell that two disks are old.
+  /// Not a change: no start can tell that two disks are faulty.
   ONLY_SOUND_DISK_IS_SILENT;
 
   /// The protocol that this changes.

@@ -24,7 +24,7 @@ class QuorumModelTest {
   }
 
   @Test
-  void twoFaultyDisksLoseNothingSilentlyUnlessBothAreOldAndTheThirdIsSilent() {
+  void twoFaultyDisksLoseNothingSilentlyWhileTheCatalogAndEveryMemberAnswer() {
     GroupModelTest.assertNoViolation(Weakening.TWO_FAULTY_DISKS, RUNS);
   }
 
@@ -96,8 +96,7 @@ class QuorumModelTest {
   }
 
   /// The table of `journal/decisions/three-disks.md`, for every choice of victims and disks. To a
-  /// partition the catalog is always up, so a cluster outlives only what both of them do. After a
-  /// power cut, an emptied disk waits for every member.
+  /// partition the catalog is always up, so a cluster outlives only what both of them do.
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -118,30 +117,17 @@ class QuorumModelTest {
           for (Action restart :
               List.of(Action.CRASH, Action.CRASH_TO_OLD_DISK, Action.CRASH_TO_EMPTY_DISK)) {
             QuorumModel model = scenario.beginQuorumModel(protocol);
-            var outages = new Outages(model);
-            assertThat(outages.outlives(outage, model.node(first), model.node(second), restart))
+            assertThat(
+                    new Outages(model)
+                        .outlives(outage, model.node(first), model.node(second), restart))
                 .as("%s of %s and %s, with %s", outage, first, second, restart)
                 .isEqualTo(
                     waits.equals("all but a return")
                         ? outage == Outage.RETURN_AND_THEN_A_DEATH
-                        : !List.of(waits.split(" ")).contains(outage.name())
-                            && !(restart == Action.CRASH_TO_EMPTY_DISK
-                                && emptiedMemberWaits(scenario, outage)));
-            if (restart == Action.CRASH_TO_EMPTY_DISK && emptiedMemberWaits(scenario, outage)) {
-              assertThat(outages.commitsOnceAllStart())
-                  .as("the end of %s of %s and %s", outage, first, second)
-                  .isTrue();
-            }
+                        : !List.of(waits.split(" ")).contains(outage.name()));
           }
         }
       }
     }
-  }
-
-  /// A catalog of five has dropped the emptied one, if it went on without it.
-  private static boolean emptiedMemberWaits(ModelScenario scenario, Outage outage) {
-    return scenario == ModelScenario.CATALOG_OF_FIVE
-        ? outage == Outage.POWER_CUT
-        : outage.name().contains("POWER_CUT");
   }
 }

@@ -3,7 +3,6 @@ package depot.cli.common;
 import depot.files.DropFile;
 import depot.files.DropFiles;
 import java.io.IOException;
-import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,8 +12,6 @@ import java.util.TreeMap;
 
 /// Copies of pipes, so that they can be read twice. They are deleted on closing, and on Ctrl-C.
 public final class PipeSpool implements AutoCloseable {
-  public static final String DIRECTORY_PREFIX = "depot-ingest";
-
   private final List<Path> made = new ArrayList<>();
 
   public DropFiles withoutPipes(DropFiles files) throws IOException {
@@ -38,17 +35,13 @@ public final class PipeSpool implements AutoCloseable {
   }
 
   private Path newFile() throws IOException {
-    return own(own(Files.createTempDirectory(DIRECTORY_PREFIX)).resolve("pipe"));
+    return own(own(Files.createTempDirectory("depot-ingest")).resolve("pipe"));
   }
 
   @Override
   public void close() throws IOException {
     for (Path path : made.reversed()) {
-      try {
-        Files.deleteIfExists(path);
-      } catch (DirectoryNotEmptyException _) {
-        // Its copy is kept for a later command.
-      }
+      Files.deleteIfExists(path);
     }
   }
 

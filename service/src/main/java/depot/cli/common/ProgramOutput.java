@@ -49,7 +49,7 @@ record ProgramOutput(Path script, Path failures) {
       Optional<String> failure = firstFailure(programs);
       if (failure.isPresent()) {
         throw new IOException(
-            "a program of --command exited with %s, so its output may be cut short, and nothing was changed. If it may fail, put '|| true' right after it"
+            "a program of --command exited with %s, so its output may be cut short, and nothing was changed"
                 .formatted(failure.get()));
       }
     } catch (InterruptedException _) {

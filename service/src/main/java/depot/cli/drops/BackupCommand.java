@@ -163,7 +163,7 @@ public final class BackupCommand implements Callable<Integer> {
       var warnings = new ArrayList<String>();
       if (unchecked > 0) {
         warnings.add(
-            "this backup was taken without the catalog or the backup store, so %s of its partitions may lack changes"
+            "this backup was taken without the catalog, so %s of its partitions may lack changes"
                 .formatted(unchecked));
       }
       if (!hasMaps) {
@@ -179,7 +179,7 @@ public final class BackupCommand implements Callable<Integer> {
       backup.write(directory);
       if (unchecked > 0) {
         terminal.warn(
-            "the catalog did not answer, or the backup store has not since the cluster started, so %s of %s partitions may lack changes that they have lost, or their latest batches. The backup can be restored, but keep the one before it, and take another once both answer"
+            "the catalog did not answer, so %s of %s partitions may lack changes that they have lost, or their latest batches. The backup can be restored, but keep the one before it, and take another once the catalog has a leader"
                 .formatted(unchecked, copies.size()));
       }
       terminal.result("Backed up %,d drops to %s".formatted(backup.drops(), directory));

@@ -30,15 +30,9 @@ import picocli.CommandLine.Spec;
     mixinStandardHelpOptions = true,
     description = {
       "Removes the drops in an area, from every partition. It needs an administrator's token.",
-      "Drops that arrive there later are kept. If the command is interrupted, run it again."
+      "Drops that arrive there later are kept. If the command is interrupted, run it again with the --id that it printed."
     })
 public final class EraseCommand implements Callable<Integer> {
-  private record Erasure(String id, RemovalEverywhere everywhere) {}
-
-  private interface Erasures {
-    Erasure under(String id) throws IOException;
-  }
-
   @Spec private CommandSpec spec;
   @Mixin private ClusterOptions cluster;
 
@@ -74,31 +68,24 @@ public final class EraseCommand implements Callable<Integer> {
     Optional<ExpectedDrops> expected = expect.parse();
     try (Terminal terminal = Terminal.of(spec);
         ClusterConnection connection = cluster.connect()) {
-      String identity = identityOf(connection);
-      Erasures erasures = id -> new Erasure(id, everywhere(connection, terminal, id, polygons));
-      Optional<Erasure> resumable =
-          givenId.isEmpty() && expected.isPresent() && !dryRun
-              ? resumable(erasures, identity, polygons, expected.get())
-              : Optional.empty();
-      Erasure chosen =
-          resumable.isPresent()
-              ? resumable.get()
-              : erasures.under(givenId.orElseGet(() -> ErasureScope.newId(identity)));
-      String id = chosen.id();
-      RemovalEverywhere erasure = chosen.everywhere();
+      String id = givenId.isPresent() ? givenId.get() : newId(connection);
+      var erasure =
+          new RemovalEverywhere(
+              connection,
+              terminal,
+              new RemovalEverywhere.Request(
+                  "erasure",
+                  "run it again with --id " + id,
+                  PartitionClient.Counts::open,
+                  (client, partition) -> client.erase(partition, id, polygons)));
       if (dryRun) {
         terminal.result("Would erase %s; nothing was changed".formatted(erasure.dryRun()));
         return ExitCode.DONE;
       }
-      terminal.note("To send this erasure again after a restore, give --id " + id);
+      // Only under this id does a second run count what the first has taken.
+      terminal.note(
+          "To send this erasure again, if it is interrupted or after a restore, give --id " + id);
       String erased = erasure.run(expected);
-      // Every run takes what the area has when it begins, also where an earlier one has been.
-      if (resumable.isPresent() && erasure.remaining() > 0) {
-        terminal.note("Erased %s. More have arrived since that began".formatted(erased));
-        Erasure rest = erasures.under(ErasureScope.newId(identity));
-        terminal.note("To send their erasure again after a restore, give --id " + rest.id());
-        erased += ", and then " + rest.everywhere().run(Optional.empty());
-      }
       new BackupJobClient(connection, terminal).storeRemovals(List.of());
       terminal.result("Erased " + erased);
       // Under a new id, only a retry is a repeat, and what it leaves came after the command began.
@@ -112,41 +99,12 @@ public final class EraseCommand implements Callable<Integer> {
     return ExitCode.DONE;
   }
 
-  /// Only under the same id does a run count what an interrupted one has taken. So the ids of a
-  /// confirmed erasure follow from its area and its count, and from how many such have been made.
-  /// Empty if its count is wrong, or if that id has been used in vain.
-  private static Optional<Erasure> resumable(
-      Erasures erasures, String identity, List<Polygon> polygons, ExpectedDrops expected)
-      throws IOException {
-    for (int earlier = 0; ; earlier++) {
-      Erasure erasure =
-          erasures.under(ErasureScope.derivedId(identity, polygons, expected.drops(), earlier));
-      if (erasure.everywhere().wouldGoOnTo(expected)) {
-        return Optional.of(erasure);
-      } else if (erasure.everywhere().takenBefore() == 0) {
-        return Optional.empty();
-      }
-    }
-  }
-
-  private static RemovalEverywhere everywhere(
-      ClusterConnection connection, Terminal terminal, String id, List<Polygon> polygons)
-      throws IOException {
-    return new RemovalEverywhere(
-        connection,
-        terminal,
-        new RemovalEverywhere.Request(
-            "erasure",
-            "run it again with --id " + id,
-            PartitionClient.Counts::open,
-            (client, partition) -> client.erase(partition, id, polygons)));
-  }
-
-  private static String identityOf(ClusterConnection connection) throws IOException {
-    return connection
-        .send(ApiRequest.get("/v1/partitions"))
-        .headers()
-        .firstValue(RequestIntegrity.IDENTITY_HEADER)
-        .orElseThrow();
+  private static String newId(ClusterConnection connection) throws IOException {
+    return ErasureScope.newId(
+        connection
+            .send(ApiRequest.get("/v1/partitions"))
+            .headers()
+            .firstValue(RequestIntegrity.IDENTITY_HEADER)
+            .orElseThrow());
   }
 }

@@ -169,10 +169,6 @@ final class FileLoads {
     return joined ? first() : file;
   }
 
-  boolean hasPartitionColumn() {
-    return files.columns().partition().isPresent();
-  }
-
   LoadTerms terms() {
     return terms;
   }

@@ -28,7 +28,7 @@ import picocli.CommandLine.Spec;
       "Saves the drops of files in a cluster.",
       "Each file is a load, which counts once: if the command is interrupted, run it again. Every"
           + " load but a partition's first needs --load. The same id with other rows is refused,"
-          + " and so are the same rows under a new id."
+          + " and under a new id every row counts."
     })
 public final class IngestCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
@@ -45,33 +45,18 @@ public final class IngestCommand implements Callable<Integer> {
               + " has forgotten that load's hash. Only the missing rows are saved.")
   private boolean sameRows;
 
-  // Gains a way in for deliveries that look like saved ones; there is nothing to measure. Off,
-  // because a retry under a new id would count twice. Turn it on when a refusal names it, and the
-  // rows are new. See journal/decisions/refusing-repeats.md.
-  @Option(
-      names = "--repeats",
-      description =
-          "Saves a file although another load has its very rows, or there are drops on its days.")
-  private boolean repeats;
-
   @Override
   public Integer call() throws IOException {
     DropFiles given = loads.files();
     try (Terminal terminal = Terminal.of(spec);
         ClusterConnection connection = cluster.connect();
         var spool = new PipeSpool()) {
-      var kept = new KeptPipes();
       FileLoads files =
           loads.scan(
-              given,
-              new PartitionClient(connection).allowedArea(),
-              connection,
-              spool,
-              kept,
-              terminal);
+              given, new PartitionClient(connection).allowedArea(), connection, spool, terminal);
       var client = new LoadClient(connection);
       loads.requireFewRejects(files, client);
-      var ingestion = new Ingestion(files, client, terminal, sameRows, repeats);
+      var ingestion = new Ingestion(files, client, terminal, sameRows);
       // Otherwise an empty file is in no partition, and its id may well serve other files.
       if (!loads.hasPartitionColumn()) {
         for (DropFile file : files.empty()) {
@@ -80,14 +65,7 @@ public final class IngestCommand implements Callable<Integer> {
               .forEach(load -> ingestion.refuseEmpty(file, load));
         }
       }
-      kept.keep();
-      Ingestion.Result result = ingestion.run(loads.batchesInFlight());
-      if (result.refusals().isEmpty()) {
-        kept.forgetAll();
-      } else if (result.newRows() == 0) {
-        kept.forgetOwn();
-      }
-      return report(result, terminal);
+      return report(ingestion.run(loads.batchesInFlight()), terminal);
     } catch (UncheckedIOException failure) {
       throw Objects.requireNonNull(failure.getCause());
     }

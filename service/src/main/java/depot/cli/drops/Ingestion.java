@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
@@ -33,27 +32,17 @@ final class Ingestion {
   /// @param refusals one for each file that was at fault
   record Result(int files, long rows, long newRows, List<String> refusals) {}
 
-  /// A region with a few regular customers may have the same rows night after night.
-  private static final int MAX_ROWS_ALIKE_BY_CHANCE = 10;
-
   private final FileLoads files;
   private final LoadClient client;
   private final Terminal terminal;
   private final boolean sameRows;
-  private final boolean repeats;
   private final Map<DropFile, String> refusals = new ConcurrentHashMap<>();
 
   /// Files with a load that was saved, and cannot be compared. Their other loads are still sent.
   private final Map<DropFile, String> forgotten = new ConcurrentHashMap<>();
 
-  /// Loads that have the very rows of another, in a file that is new.
-  private final Set<FilePart> alikeByChance = ConcurrentHashMap.newKeySet();
-
   /// @param sameRows whether the user vouches for the loads that can no longer be compared
-  /// @param repeats whether the user vouches that rows which look like saved ones are new
-  Ingestion(
-      FileLoads files, LoadClient client, Terminal terminal, boolean sameRows, boolean repeats) {
-    this.repeats = repeats;
+  Ingestion(FileLoads files, LoadClient client, Terminal terminal, boolean sameRows) {
     this.sameRows = sameRows;
     this.files = files;
     this.client = client;
@@ -104,12 +93,6 @@ final class Ingestion {
     for (LoadCheck check : checks) {
       check.refusal().ifPresent(reason -> refusals.putIfAbsent(check.part().file(), reason));
     }
-    if (!repeats) {
-      checks.stream()
-          .collect(Collectors.groupingBy(check -> check.part().file()))
-          .values()
-          .forEach(this::refuseSavedRows);
-    }
     // This is another command, or the same after a restore or a loss. Only the user knows which.
     List<Integer> lacking =
         checks.stream()
@@ -123,45 +106,21 @@ final class Ingestion {
           .filter(LoadCheck::isComplete)
           .forEach(check -> refusePartRepeat(check, lacking));
     }
-    if (files.hasPartitionColumn() && files.terms().name().isPresent() && !repeats) {
-      MovedRows.among(checks, files.terms().name().get(), client).forEach(refusals::putIfAbsent);
-    }
     warn(checks.stream().filter(check -> !isRefused(check.part().file())).toList());
     return checks;
-  }
-
-  /// A few undated rows may repeat in one partition, if at least half of their file is new.
-  private void refuseSavedRows(List<LoadCheck> ofFile) {
-    List<LoadCheck> alike = ofFile.stream().filter(check -> check.repeat().isPresent()).toList();
-    boolean isNew = 2 * rowsOf(alike) <= rowsOf(ofFile);
-    for (LoadCheck check : alike) {
-      FilePart part = check.part();
-      if (isNew
-          && check.manifest().rows() <= MAX_ROWS_ALIKE_BY_CHANCE
-          && check.manifest().period().isEmpty()
-          && files.shareOf(part).days().isEmpty()) {
-        alikeByChance.add(part);
-      } else {
-        refusals.putIfAbsent(part.file(), part.file() + ": " + check.repeat().orElseThrow());
-      }
-    }
-  }
-
-  private static long rowsOf(List<LoadCheck> checks) {
-    return checks.stream().mapToLong(check -> check.manifest().rows()).sum();
   }
 
   private void refuseRepeat(FilePart part, Load load) {
     refusals.putIfAbsent(
         part.file(),
-        "%s has the rows of %s. If it is the same file, they are saved already. If they are new deliveries to the same places, give a new id with --load, and --repeats"
+        "%s has the rows of %s. If it is the same file, they are saved already. If they are new deliveries to the same places, give a new id with --load"
             .formatted(part.file(), LoadCheck.describe(load)));
   }
 
   private void refusePartRepeat(LoadCheck check, List<Integer> lacking) {
     refusals.putIfAbsent(
         check.part().file(),
-        "%s has the rows of %s, but %s of these files, such as partition %s, %s no such load. If some of the rows are saved already, as after a restore or a loss, give --load %s to save only the rest. If all are new deliveries to the same places, give a new id with --load, and --repeats"
+        "%s has the rows of %s, but %s of these files, such as partition %s, %s no such load. If some of the rows are saved already, as after a restore or a loss, give --load %s to save only the rest. If all are new deliveries to the same places, give a new id with --load"
             .formatted(
                 check.part().file(),
                 LoadCheck.describe(check.sameId().orElseThrow()),
@@ -172,6 +131,15 @@ final class Ingestion {
   }
 
   private void warn(List<LoadCheck> checks) {
+    checks.stream()
+        .collect(Collectors.groupingBy(check -> check.part().file()))
+        .forEach((file, ofFile) -> {
+          if (ofFile.stream().allMatch(check -> check.sameRows().isPresent())) {
+            terminal.warn(
+                "%s has exactly the rows of load '%s'. They count again, because the id is new"
+                    .formatted(file, ofFile.getFirst().sameRows().orElseThrow().id()));
+          }
+        });
     checks.stream()
         .flatMap(check -> check.otherOpen().stream())
         .map(Load::asOpenLoad)
@@ -202,12 +170,7 @@ final class Ingestion {
           }
           try {
             opened.put(
-                part,
-                client.open(
-                    part.partition(),
-                    manifest,
-                    files.shareOf(part).thousandths(),
-                    repeats || alikeByChance.contains(part)));
+                part, client.open(part.partition(), manifest, files.shareOf(part).thousandths()));
           } catch (ClusterException problem) {
             if (problem.status() != 409 && problem.status() != 410) {
               throw problem;

@@ -15,14 +15,14 @@ import java.util.OptionalInt;
 ///
 /// @param sameId the partition's load with this id
 /// @param objection why the load may not be opened, if it is new
-/// @param repeat the same, if another load has these very rows
+/// @param sameRows a load that has these very rows under another id, if this one is new
 /// @param otherOpen the partition's open loads, if this one is new
 record LoadCheck(
     FilePart part,
     LoadManifest manifest,
     Optional<Load> sameId,
     Optional<String> objection,
-    Optional<String> repeat,
+    Optional<Load> sameRows,
     List<Load> otherOpen) {
 
   static LoadCheck of(FilePart part, FileLoads files, LoadClient client) throws IOException {
@@ -46,16 +46,15 @@ record LoadCheck(
     if (unnamed && objection.isEmpty()) {
       objection = client.objectionToNewUnnamed();
     }
-    if (objection.isEmpty()) {
-      objection = client.objectionToExpired(part.partition(), files.shareOf(part).days());
-    }
     return new LoadCheck(
         part,
         manifest,
         sameId,
-        objection,
+        objection.isPresent()
+            ? objection
+            : client.objectionToExpired(part.partition(), files.shareOf(part).days()),
         client.withHash(part.partition(), manifest.sha256()).stream()
-            .flatMap(load -> load.repeatBy(manifest).stream())
+            .filter(load -> !load.id().equals(manifest.id()) && !load.isRetracted())
             .findFirst(),
         others.stream().filter(Load::isOpen).toList());
   }
@@ -72,10 +71,6 @@ record LoadCheck(
               .formatted(part.file(), load.id(), load.partition()));
     } else if (load.manifest().hasSameRowsAs(manifest) || mayBeForgotten(load)) {
       return Optional.empty();
-    } else if (!load.claimsRows()) {
-      return Optional.of(
-          "%s has other rows than load '%s' of partition %s, which was closed with no rows, as after a refusal, and keeps its id; give a new id with --load. Under a new id every row counts"
-              .formatted(part.file(), load.id(), load.partition()));
     } else if (load.manifest().hasSamePlacesAs(manifest)) {
       return Optional.of(
           "%s has the places of %s, but other weights or dates. To change them, first retract that load with the file and the options that it was ingested with. Then, or if these are new deliveries, give a new id with --load"

@@ -32,7 +32,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -122,7 +121,6 @@ final class LoadOptions {
       Optional<Area> allowed,
       ClusterConnection connection,
       PipeSpool spool,
-      KeptPipes kept,
       Terminal terminal)
       throws IOException {
     PartitionClient.Shape shape = new PartitionClient(connection).shape();
@@ -132,12 +130,6 @@ final class LoadOptions {
     SortedMap<Integer, DropFile> sources =
         command == null ? given.byPartition() : new TreeMap<>(Map.of(0, spool.outputOf(command)));
     DropFiles files = spool.withoutPipes(new DropFiles(sources, given.columns(), true));
-    kept.adoptEarlier(
-        files.byPartition().values(),
-        Stream.of(connection.identity(), loadId, onlyPartition, command)
-            .map(String::valueOf)
-            .toList(),
-        terminal::note);
     var strays = new ConcurrentHashMap<DropFile, BadInputException>();
     var client = new LoadClient(connection);
     reading.readInto(() -> Optional.of(shape.space()));
@@ -270,15 +262,13 @@ final class LoadOptions {
   }
 
   private int partitionOf(DropFile file) {
-    if (onlyPartition != null) {
-      return onlyPartition;
-    }
-    file.requireUnambiguousPartition();
-    return file.partitionInName()
-        .orElseThrow(() ->
-            new BadInputException(
-                file.toString(),
-                "it is not named for a partition, as 17.csv is; give --partition or --partition-column"));
+    return onlyPartition != null
+        ? onlyPartition
+        : file.partitionInName()
+            .orElseThrow(() ->
+                new BadInputException(
+                    file.toString(),
+                    "it is not named for a partition, as 17.csv is; give --partition or --partition-column"));
   }
 
   private static void requireKnown(DropFile file, int partition, PartitionClient.Shape shape) {

@@ -52,25 +52,13 @@ final class RemovalEverywhere {
   /// Says how many drops would go, those included that the same request has taken already.
   String dryRun() throws IOException {
     countUpTo(confirmedPartitions());
-    long before = takenBefore();
+    long before = counts.values().stream().mapToLong(RemovalAcknowledgment::removedBefore).sum();
     if (needsExpect()) {
       terminal.note(
           "So large an %s needs --expect %s".formatted(request.name(), total(counts.values())));
     }
     return describe(counts.values())
         + (before == 0 ? "" : ", of which it has taken %,d already".formatted(before));
-  }
-
-  /// Counts every partition, as [#run] would. Says whether there are drops left to take, which with
-  /// those that it has taken before make this total.
-  boolean wouldGoOnTo(ExpectedDrops expected) throws IOException {
-    countUpTo(confirmedPartitions());
-    return expected.matches(total(counts.values())) && total(counts.values()) > takenBefore();
-  }
-
-  /// By the counts so far.
-  long takenBefore() {
-    return counts.values().stream().mapToLong(RemovalAcknowledgment::removedBefore).sum();
   }
 
   /// Says how many drops went, and from how many partitions.

@@ -63,8 +63,7 @@ public final class RetractCommand implements Callable<Integer> {
     try (Terminal terminal = Terminal.of(spec);
         ClusterConnection connection = cluster.connect();
         var spool = new PipeSpool()) {
-      var kept = new KeptPipes();
-      FileLoads files = loads.scan(given, Optional.empty(), connection, spool, kept, terminal);
+      FileLoads files = loads.scan(given, Optional.empty(), connection, spool, terminal);
       var client = new LoadClient(connection);
       checkEmptyFiles(files, client, terminal);
       Map<FilePart, Load> found = find(files, client);
@@ -79,7 +78,6 @@ public final class RetractCommand implements Callable<Integer> {
       long removed =
           found.isEmpty() ? 0 : retract(files, found, new RemovalClient(connection, dryRun));
       if (!dryRun && !partitions.isEmpty()) {
-        kept.forgetAll();
         new BackupJobClient(connection, terminal).storeRemovals(partitions);
       }
       if (found.isEmpty()) {

@@ -7,8 +7,6 @@ import depot.client.ClusterConnection;
 import depot.client.LoadClient;
 import depot.client.PartitionClient;
 import depot.load.Load;
-import depot.plan.Coverage;
-import depot.plan.ShardId;
 import depot.store.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -41,10 +39,9 @@ final class RestoredDrops {
       Path file = directory.resolve(partition + ".csv");
       try (Writer rows = Files.newBufferedWriter(file, CREATE_NEW)) {
         rows.write(layout.header() + "\n");
-        // A restore that is a load is from before shards, and no batch has followed it.
-        ShardId root = ShardId.root(partition);
-        client.exportPages(
-            new Coverage.Entry(root, client.version(root, 0).currentVersion(), 0, 0),
+        client.export(
+            partition,
+            client.version(partition, 0).currentVersion(),
             page -> {
               try {
                 layout.write(page, rows);

@@ -2,8 +2,6 @@ package depot.cli.nodes;
 
 import depot.cli.common.ExitCode;
 import depot.cli.local.AotCache;
-import depot.geometry.Space;
-import depot.server.SolidRehearsal;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -43,8 +41,6 @@ public final class TrainCommand implements Callable<Integer> {
     if (trainingDirectory == null) {
       spec.commandLine().getOut().println(AotCache.build());
     } else {
-      // The JVM is slow to optimise a method that the training ran only briefly.
-      var _ = SolidRehearsal.run(Space.GEO, () -> false);
       runFileCommands(trainingDirectory);
       TrainingRun.run(trainingDirectory);
     }

@@ -168,12 +168,11 @@ public record ClusterPlanSource(ClusterConnection connection, int threads, Termi
   /// A version above 0 does not tell: an added partition opens with the cluster's removals. One
   /// that has split counts as having some.
   private static boolean hasDrops(PartitionClient client, int partition) throws IOException {
-    ShardId root = ShardId.root(partition);
-    long version = client.version(root, 0).currentVersion();
+    long version = client.version(partition, 0).currentVersion();
     var rows = new AtomicInteger();
     if (version > 0) {
       client.export(
-          new Coverage.Entry(root, version, 0, 0), 0, 1, first -> rows.addAndGet(first.size()));
+          new Coverage.Entry(partition, version, 0), 0, 1, first -> rows.addAndGet(first.size()));
     }
     return rows.get() > 0 || (version > 0 && hasSplit(client, partition));
   }

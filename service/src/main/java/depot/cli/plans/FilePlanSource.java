@@ -96,9 +96,6 @@ record FilePlanSource(DropFiles files, FileOptions reading, int threads, Termina
   /// The other files need not be read.
   private DropFiles within(Scope scope) {
     var wanted = Set.copyOf(scope.only());
-    if (!wanted.isEmpty() && !hasPartitionColumn()) {
-      files.byPartition().values().forEach(DropFile::requireUnambiguousPartition);
-    }
     return hasPartitionColumn() || Collections.disjoint(files.partitions(), wanted)
         ? files
         : files.only(wanted);

@@ -139,7 +139,6 @@ final class PlanRows {
       return;
     }
     for (DropFile file : files.byPartition().values()) {
-      file.requireUnambiguousPartition();
       if (file.partitionInName().isEmpty()) {
         throw new BadInputException(
             file.toString(),

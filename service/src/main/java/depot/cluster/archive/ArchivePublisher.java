@@ -234,11 +234,8 @@ public final class ArchivePublisher implements PlanPublisher {
     Comparison found = drops.comparisonOf(plan.coverage(), commitTimeout()).orElse(null);
     if (found == null) {
       return fail(
-          drops
-              .whyUnread()
-              .orElse(
-                  "its cut could not be compared with the catalog's records in time. See 'depot"
-                      + " status', and ask again"));
+          "its cut could not be compared with the catalog's records in time. See 'depot status',"
+              + " and ask again");
     }
     boolean idIsTaken;
     try {

@@ -42,9 +42,6 @@ public final class CheckedDrops implements DropSource {
   private static final CompletableFuture<Set<Integer>> NONE_OUTDATED =
       CompletableFuture.completedFuture(Set.of());
 
-  private static final Comparison NOTHING =
-      new Comparison(Snapshot.NONE, Coverage.NONE, Marks.NONE);
-
   private final RecordCheck records;
   private final DropSource drops;
 
@@ -57,13 +54,9 @@ public final class CheckedDrops implements DropSource {
   private volatile boolean pinsWait;
   private volatile boolean mustRestart;
   private volatile @Nullable Check last;
-  private volatile Optional<String> unread = Optional.empty();
 
   /// The last for which a pin has waited.
-  private volatile Comparison known = NOTHING;
-
-  /// The last that a [StuckPinWatch] has found.
-  private volatile Comparison broken = NOTHING;
+  private volatile Comparison known = new Comparison(Snapshot.NONE, Coverage.NONE, Marks.NONE);
 
   public CheckedDrops(RecordCheck records, DropSource drops) {
     this.records = records;
@@ -84,7 +77,7 @@ public final class CheckedDrops implements DropSource {
     var open = new TreeSet<>(wanted);
     open.retainAll(drops.partitions());
     int knownSplits = records.knownSplits();
-    Coverage pinned = pinUnlessBroken(open, deadline);
+    Coverage pinned = drops.pin(open, deadline);
     CompletableFuture<Set<Integer>> byOldMap =
         read.thenApplyAsync(
             snapshot ->
@@ -107,22 +100,6 @@ public final class CheckedDrops implements DropSource {
     return cut;
   }
 
-  /// Leaves out the partitions that have lost a seal, as soon as that is known.
-  private Coverage pinUnlessBroken(SortedSet<Integer> open, Deadline deadline) {
-    var watch = new StuckPinWatch(records, open);
-    Coverage pinned = drops.pin(open, deadline.orWhen(watch::hasFoundLoss));
-    Optional<Comparison> losses = watch.losses();
-    if (losses.isPresent()) {
-      broken = losses.get();
-      var rest = new TreeSet<>(open);
-      rest.removeAll(losses.get().lacking().partitions());
-      return pinUnlessBroken(rest, deadline);
-    } else if (!Collections.disjoint(pinned.partitions(), broken.lacking().partitions())) {
-      broken = NOTHING;
-    }
-    return pinned;
-  }
-
   private synchronized void restartIfMissing(Comparison found) {
     if ((!Collections.disjoint(found.missing(), found.compared().partitions())
             || !partitions.containsAll(found.lacking().partitions()))
@@ -137,14 +114,8 @@ public final class CheckedDrops implements DropSource {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            Snapshot read = records.readForPlan(PlanChain.MAX_CUT_AGE);
-            unread = Optional.empty();
-            return Optional.of(read);
-          } catch (OutsideVersions.UnreadException e) {
-            unread = Optional.ofNullable(e.getMessage());
-            return Optional.empty();
+            return Optional.of(records.readForPlan(PlanChain.MAX_CUT_AGE));
           } catch (ArchiveUnavailableException _) {
-            unread = Optional.empty();
             return Optional.empty();
           }
         },
@@ -188,11 +159,6 @@ public final class CheckedDrops implements DropSource {
     Optional<Comparison> found = await(checkOf(cut), timeout);
     found.ifPresent(this::restartIfMissing);
     return found;
-  }
-
-  /// Why the [OutsideVersions] stopped the latest comparison, if they did.
-  Optional<String> whyUnread() {
-    return unread;
   }
 
   private static Optional<Comparison> await(Check check, Duration timeout) {
@@ -244,11 +210,9 @@ public final class CheckedDrops implements DropSource {
     }
     var silent = new TreeSet<>(missing);
     var reasons = new ArrayList<String>();
-    for (Comparison found : List.of(known, broken)) {
-      for (MissingPartitions cause : found.causesAmong(Set.copyOf(silent))) {
-        reasons.add(cause.detail());
-        cause.partitions().forEach(silent::remove);
-      }
+    for (MissingPartitions cause : known.causesAmong(Set.copyOf(missing))) {
+      reasons.add(cause.detail());
+      cause.partitions().forEach(silent::remove);
     }
     if (reasons.isEmpty()) {
       return outcome;
@@ -262,7 +226,6 @@ public final class CheckedDrops implements DropSource {
   public Set<Integer> absentFor(double seconds) {
     var absent = new HashSet<>(drops.absentFor(seconds));
     absent.addAll(known.missing());
-    absent.addAll(broken.missing());
     return absent;
   }
 
@@ -270,7 +233,6 @@ public final class CheckedDrops implements DropSource {
   public Set<Integer> onlySlow() {
     var slow = new HashSet<>(drops.onlySlow());
     slow.removeAll(known.missing());
-    slow.removeAll(broken.missing());
     return slow;
   }
 

@@ -37,6 +37,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// The published plans, from any node: their order is in the catalog, and their bodies are stored
@@ -66,7 +67,7 @@ public final class PlanArchive {
   private final Topology topology;
   private final Peers peers;
   private final PlanChainClient chain;
-  private final AtomicReference<OutsideVersions> unrecordedVersions =
+  private final AtomicReference<Supplier<Marks>> unrecordedVersions =
       new AtomicReference<>(() -> Marks.NONE);
   private final PlanBodyStore store;
   private final PlanBodyClient bodies;

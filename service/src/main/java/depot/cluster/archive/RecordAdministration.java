@@ -171,37 +171,15 @@ public record RecordAdministration(RecordCheck records, PartitionHost partitions
         .contains(partition);
   }
 
-  /// The newest versions that the listed plans cover.
-  public Marks plannedVersions() throws ArchiveUnavailableException {
-    return records.versionsInPlans(records.partitions(_ -> true));
-  }
-
   /// Call it once the partition has closed its restore.
   ///
   /// @return false if that was abandoned
   public boolean finishRestore(int partition) throws ArchiveUnavailableException {
-    return finishRestore(partition, Marks.NONE);
-  }
-
-  /// The same beside restored plans. A removal may have put a shorter history into the backup, and
-  /// the versions of theirs that it does not reach are then recorded as lost.
-  public boolean finishRestore(int partition, Marks planned) throws ArchiveUnavailableException {
     Coverage pinned =
         records
             .pinPartition(partition, Timing.CLIENT_COMMIT)
             .orElseThrow(() -> unavailable("partition " + partition))
             .coverage();
-    List<Mark> lost =
-        planned.list().stream()
-            .filter(it -> it.partition() == partition)
-            .filter(it -> it.version() > pinned.versionOf(it.shard()))
-            .toList();
-    // A repeat must not record again what has been accepted since.
-    if (!lost.isEmpty() && awaitsRestore(partition)) {
-      log.warn("The restored partition {} lacks versions that its backup's plans cover", partition);
-      var _ =
-          records.submit(RecordCommand.AcceptLoss.adding(new Marks(lost)), Timing.CLIENT_COMMIT);
-    }
     var finish = new RecordCommand.FinishRestore(Marks.of(pinned));
     return !records.submit(finish, Timing.CLIENT_COMMIT).abandoned().contains(partition);
   }

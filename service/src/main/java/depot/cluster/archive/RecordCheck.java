@@ -34,6 +34,7 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -48,14 +49,14 @@ public final class RecordCheck implements CompleteCuts {
   private final PlanArchive archive;
   private final PlanChainClient chain;
   private final AggregationTree tree;
-  private final AtomicReference<OutsideVersions> unrecorded;
+  private final AtomicReference<Supplier<Marks>> unrecorded;
 
   RecordCheck(
       Topology topology,
       PlanArchive archive,
       PlanChainClient chain,
       AggregationTree tree,
-      AtomicReference<OutsideVersions> unrecorded) {
+      AtomicReference<Supplier<Marks>> unrecorded) {
     this.unrecorded = unrecorded;
     this.topology = topology;
     this.archive = archive;
@@ -78,19 +79,18 @@ public final class RecordCheck implements CompleteCuts {
 
   /// This node's plans and exports must also descend from these versions, which are known from
   /// outside the cluster.
-  public void alsoHoldPlansTo(OutsideVersions versions) {
+  public void alsoHoldPlansTo(Supplier<Marks> versions) {
     unrecorded.set(versions);
   }
 
-  /// The records, and those versions. They come second: if the catalog has since recorded their
-  /// loss, it refuses the plan.
-  Snapshot readForPlan(Duration timeout)
-      throws ArchiveUnavailableException, OutsideVersions.UnreadException {
+  /// The records, and those versions. A node that lacks a catalog must not use up its look at the
+  /// versions, so they come second; if the catalog has since recorded their loss, it refuses the
+  /// plan.
+  Snapshot readForPlan(Duration timeout) throws ArchiveUnavailableException {
     return withUnrecorded(read(timeout), _ -> true);
   }
 
-  private Snapshot withUnrecorded(Snapshot records, IntPredicate partitions)
-      throws OutsideVersions.UnreadException {
+  private Snapshot withUnrecorded(Snapshot records, IntPredicate partitions) {
     List<Mark> all =
         Stream.concat(
                 records.marks().list().stream(),
@@ -273,31 +273,6 @@ public final class RecordCheck implements CompleteCuts {
   /// answer, and agree. It needs no catalog, and is yet to be [compared][#objectionTo].
   public Optional<CoveredResult<ShardStates>> pinPartition(int partition, Duration timeout) {
     return pinPartition(partition, PinOrder.ROOT_FIRST, timeout);
-  }
-
-  /// A cut whose shards need not agree, so that they can be exported one by one.
-  public Optional<CoveredResult<ShardStates>> pinDespiteLosses(int partition, Duration timeout) {
-    return pinPartition(partition, PinOrder.ROOT_FIRST_DESPITE_LOSSES, timeout);
-  }
-
-  boolean isAnyStuck(Set<Integer> partitions) {
-    return tree.stuckPartitions().stream().anyMatch(partitions::contains);
-  }
-
-  /// Present if any of some partitions cannot be pinned because it has lost changes.
-  public Optional<Comparison> lossesOfStuck(Set<Integer> partitions) {
-    var stuck = new TreeSet<>(tree.stuckPartitions());
-    stuck.retainAll(partitions);
-    if (stuck.isEmpty()) {
-      return Optional.empty();
-    }
-    try {
-      return Optional.of(noted(survey(stuck, Timing.CLIENT_READ)))
-          .filter(found -> !found.lacking().list().isEmpty());
-    } catch (ArchiveUnavailableException e) {
-      log.debug("Partitions {} pass for unavailable: {}", stuck, e.getMessage());
-      return Optional.empty();
-    }
   }
 
   Optional<CoveredResult<ShardStates>> pinPartition(
@@ -483,20 +458,12 @@ public final class RecordCheck implements CompleteCuts {
   /// @param onUnchecked is run if the catalog does not answer
   public Optional<String> objectionTo(Coverage pinned, Runnable onUnchecked)
       throws ArchiveUnavailableException {
-    return objectionTo(pinned, onUnchecked, () -> {});
-  }
-
-  /// @param onUnread is run if the catalog answers, but the [OutsideVersions] are unknown
-  public Optional<String> objectionTo(Coverage pinned, Runnable onUnchecked, Runnable onUnread)
-      throws ArchiveUnavailableException {
     Snapshot records = Snapshot.NONE;
     try {
       int partition = pinned.partitions().first();
-      records = submit(new RecordCommand.Read(partition), Timing.CLIENT_READ);
-      records = withUnrecorded(records, it -> it == partition);
-    } catch (OutsideVersions.UnreadException e) {
-      log.warn("An export was compared only with the catalog's record: {}", e.getMessage());
-      onUnread.run();
+      records =
+          withUnrecorded(
+              submit(new RecordCommand.Read(partition), Timing.CLIENT_READ), it -> it == partition);
     } catch (ArchiveUnavailableException e) {
       log.warn("An export was not compared with the catalog's record: {}", e.getMessage());
       onUnchecked.run();

@@ -58,7 +58,7 @@ record BackupSources(
   /// The store's [last change][BackupIndex#lastChange] that the catalog has recorded. Empty if it
   /// has no record of this store.
   Optional<Long> seenClaim() {
-    return Optional.of(topology.map().backupStore().resumed())
+    return Optional.of(topology.map().backupStore())
         .filter(it -> it.location().equals(store.toString()))
         .map(BackupStoreMark::claim);
   }
@@ -97,11 +97,9 @@ record BackupSources(
   /// From now on, no node concludes from a few others that the cluster keeps no backups. Returns
   /// false if the catalog does not answer.
   boolean recordStore() {
-    BackupStoreMark mark = topology.map().backupStore();
-    BackupStoreMark next =
-        mark.resumed().hasReached(BackupStoreMark.UNREAD) ? mark.resumed() : BackupStoreMark.UNREAD;
-    return mark.hasReached(BackupStoreMark.UNREAD)
-        || catalog.confirmAndRefresh(new MapChange.RecordBackupStore(next), Timing.CLIENT_COMMIT);
+    return topology.map().backupStore().hasReached(BackupStoreMark.UNREAD)
+        || catalog.confirmAndRefresh(
+            new MapChange.RecordBackupStore(BackupStoreMark.UNREAD), Timing.CLIENT_COMMIT);
   }
 
   /// A node that has left may wake with old options, such as fewer backups to keep.

@@ -6,18 +6,21 @@ import depot.cluster.archive.RecordCheck;
 import depot.cluster.catalog.BackupStoreMark;
 import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.ExpectedRevision;
+import depot.cluster.catalog.LeaderTime;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.jobs.ClusterCalendar;
 import depot.cluster.membership.BoundedFanOut;
 import depot.cluster.objectstore.ObjectStore;
+import depot.cluster.partition.Marks;
 import depot.cluster.partition.PartitionHost;
 import depot.cluster.roads.ClusterRoads;
 import depot.cluster.rpc.GroupId;
 import depot.cluster.rpc.JsonCodec;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.RpcMethod;
+import depot.cluster.rpc.Timeouts;
 import depot.runtime.PeriodicTask;
 import depot.runtime.Threads;
 import depot.runtime.Timing;
@@ -26,6 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 
 /// The cluster's backups, from any node. The first member of the catalog that answers, and has a
@@ -37,6 +41,10 @@ public final class Backups implements AutoCloseable {
   /// Whether the node's schedule works.
   private static final RpcMethod<RpcMethod.Empty, TaskState> SCHEDULE =
       RpcMethod.of("backup.schedule", TaskState.class);
+
+  /// See [RollbackCheck#uncompared]. A node without a store has none.
+  private static final RpcMethod<RpcMethod.Empty, Marks> UNCOMPARED =
+      RpcMethod.of("backup.uncompared", Marks.class);
 
   /// @param revision the job does not start unless this is the [highest id][BackupIndex#lastId]
   record Request(String id, BackupJob job, Optional<Long> revision) {
@@ -79,7 +87,6 @@ public final class Backups implements AutoCloseable {
   private final Optional<BackupCoordinator> coordinator;
   private final Optional<BackupSchedule> schedule;
   private final PeriodicTask rounds;
-  private final PeriodicTask vouching;
 
   /// @param identity the cluster's
   /// @param settings empty if this node has no store
@@ -101,6 +108,7 @@ public final class Backups implements AutoCloseable {
     audit = store.map(ImageAudit::new);
     var transfers = new PartitionTransfers(identity, topology, peers, partitions, store);
     var senders = new RemoteFileCheck(topology, peers, store);
+    Callable<Marks> uncompared;
     if (settings.isPresent()) {
       BackupSettings given = settings.get();
       var cluster =
@@ -118,6 +126,7 @@ public final class Backups implements AutoCloseable {
               roads,
               calendar);
       var rollbacks = new RollbackCheck(cluster);
+      uncompared = rollbacks::uncompared;
       var jobs = new BackupCoordinator(cluster, rollbacks, given);
       var own =
           new BackupSchedule(
@@ -136,6 +145,7 @@ public final class Backups implements AutoCloseable {
               BackupTiming.CHECK_DELAY,
               topology.onceServed(() -> keepSchedule(cluster, own)));
     } else {
+      uncompared = this::uncomparedElsewhere;
       coordinator = Optional.empty();
       schedule = Optional.empty();
       rounds =
@@ -145,21 +155,10 @@ public final class Backups implements AutoCloseable {
               BackupTiming.CHECK_DELAY,
               topology.onceServed(() -> recordIfThereIsNoStore(catalog)));
     }
-    VersionsAtStart versions =
-        new StoreEvidence(
-                topology,
-                catalog,
-                peers,
-                coordinator.map(BackupCoordinator::rollbacks),
-                this::lacksStore)
-            .serve();
-    records.alsoHoldPlansTo(versions);
-    vouching =
-        PeriodicTask.withFixedDelay(
-            Threads.virtual("backup-vouching"),
-            BackupTiming.CHECK_DELAY,
-            BackupTiming.CHECK_DELAY,
-            topology.onceServed(versions::prepareToVouch));
+    records.alsoHoldPlansTo(new VersionsAtStart(uncompared, () -> leaderOf(catalog)));
+    peers.serve(
+        UNCOMPARED,
+        (_, _) -> coordinator.isEmpty() ? Marks.NONE : coordinator.get().rollbacks().uncompared());
     peers.serve(
         JOB,
         (request, _) ->
@@ -172,6 +171,27 @@ public final class Backups implements AutoCloseable {
                 : problem()
                     .map(it -> TaskState.of(TaskState.Phase.FAILED, it))
                     .orElse(TaskState.DONE));
+  }
+
+  /// Without a store it does not matter, and is not asked.
+  private Optional<String> leaderOf(CatalogClient catalog) {
+    return store.isPresent() || topology.map().backupStore().hasReached(BackupStoreMark.UNREAD)
+        ? catalog.leaderTime(Timeouts.CALL).map(LeaderTime::process)
+        : Optional.of("");
+  }
+
+  private Marks uncomparedElsewhere() {
+    if (!topology.map().backupStore().hasReached(BackupStoreMark.UNREAD)) {
+      return Marks.NONE;
+    }
+    return BoundedFanOut.map(
+            peers.detector().unsuspected(candidates()),
+            node -> peers.tryCall(node, UNCOMPARED, new RpcMethod.Empty(), Timing.CLIENT_READ))
+        .stream()
+        .flatMap(Optional::stream)
+        .filter(versions -> !versions.list().isEmpty())
+        .findFirst()
+        .orElse(Marks.NONE);
   }
 
   private void recordIfThereIsNoStore(CatalogClient catalog) {
@@ -261,14 +281,13 @@ public final class Backups implements AutoCloseable {
   }
 
   private boolean everyMemberLacksAStore() {
-    return !BoundedFanOut.map(topology.map().members(), node -> lacksStore(node.id()))
+    return !BoundedFanOut.map(
+            topology.map().members(),
+            node ->
+                peers
+                    .tryCall(node.id(), SCHEDULE, new RpcMethod.Empty(), BackupTiming.POLL_TIMEOUT)
+                    .equals(Optional.of(TaskState.noStore())))
         .contains(false);
-  }
-
-  private boolean lacksStore(String node) {
-    return peers
-        .tryCall(node, SCHEDULE, new RpcMethod.Empty(), BackupTiming.POLL_TIMEOUT)
-        .equals(Optional.of(TaskState.noStore()));
   }
 
   private String noCoordinator() {
@@ -300,6 +319,5 @@ public final class Backups implements AutoCloseable {
   @Override
   public void close() {
     rounds.closeNow();
-    vouching.closeNow();
   }
 }

@@ -7,7 +7,6 @@ import depot.cluster.catalog.ClusterMap;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.MapChange;
 import depot.cluster.catalog.Member;
-import depot.cluster.partition.Marks;
 import depot.cluster.partition.PartitionReply;
 import depot.geometry.Days;
 import depot.load.Load;
@@ -109,7 +108,6 @@ final class ClusterRestore {
       warnings.addAll(map.restore(cluster));
     }
     restorePlans();
-    Marks planned = records.plannedVersions();
     Runnable counter = task.counter(restored, "partitions");
     StagingTurns turns = stagingTurns();
     var expiredBefore = new AtomicInteger(Integer.MAX_VALUE);
@@ -123,15 +121,15 @@ final class ClusterRestore {
           expiredBefore.accumulateAndGet((int) expiry.drops(), Math::min);
           // Partition 0 ends last, so the restore counts as unfinished until every step is done.
           if (partition > 0) {
-            requireNotAbandoned(records.finishRestore(partition, planned));
+            requireNotAbandoned(records.finishRestore(partition));
           }
           counter.run();
         });
     expireOtherPartitions(expiredBefore.get());
     InParallel.forEach(
         IntStream.range(restored, count).boxed().toList(),
-        partition -> requireNotAbandoned(records.finishRestore(partition, planned)));
-    requireNotAbandoned(records.finishRestore(0, planned));
+        partition -> requireNotAbandoned(records.finishRestore(partition)));
+    requireNotAbandoned(records.finishRestore(0));
   }
 
   private void openShards(int partition) throws IOException, InterruptedException {

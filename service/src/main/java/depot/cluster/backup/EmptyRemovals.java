@@ -5,9 +5,9 @@ import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
 
-/// The removals that came after a [StoredPartition], and took no drop. A restore adds their
-/// receipts: without those they would take later drops, if they were sent again. From format level
-/// 6.
+/// The erasures and expiries that came after a [StoredPartition], and took no drop. A restore adds
+/// their receipts: without those they would take later drops, if they were sent again. From format
+/// level 6.
 ///
 /// @param version with `digest`, the later image up to which these are all the removals
 /// @param manifest of that image

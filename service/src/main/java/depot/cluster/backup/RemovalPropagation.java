@@ -6,10 +6,8 @@ import depot.shard.ShardTree;
 import depot.store.BatchKey;
 import depot.store.Digest;
 import depot.store.ImageManifest;
-import depot.store.RereadSpans;
 import java.io.IOException;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -87,16 +85,15 @@ final class RemovalPropagation {
   }
 
   /// An erasure's receipt says whether it went on to the children. So receipts are appended only
-  /// under the same seals, and only once the erasure has reached every shard. The same goes for an
-  /// expiry, whose limit they lack.
+  /// under the same seals, and only once the erasure has reached every shard.
   private Outcome outcomeInSameHistory(StoredPartition stored, OnEmptyRemovals onEmpty)
       throws IOException {
     boolean appends =
         onEmpty == OnEmptyRemovals.APPEND
             && stored.tree().equals(image.tree())
-            && !root.hasUnfinishedRemoval();
+            && !root.hasUnfinishedErasure();
     SortedMap<Integer, StoredPartition> shards = stored.shards();
-    var lacking = new TreeMap<Integer, ShardRemovals>();
+    boolean stays = true;
     for (Map.Entry<Integer, ShardRemovals> shard : present.entrySet()) {
       ShardRemovals own = shard.getValue();
       StoredPartition old = shards.get(shard.getKey());
@@ -107,23 +104,17 @@ final class RemovalPropagation {
         continue;
       }
       Gap gap = own.gapIn(old);
-      if (appends && gap == Gap.RECEIPTS) {
-        lacking.put(shard.getKey(), own);
-      } else if (gap != Gap.NONE) {
-        return new Outcome.Becomes(image);
+      if (gap != Gap.NONE) {
+        Optional<StoredPartition> appended =
+            appends && gap == Gap.RECEIPTS ? own.appendedTo(old) : Optional.empty();
+        if (appended.isEmpty()) {
+          return new Outcome.Becomes(image);
+        }
+        shards.put(shard.getKey(), appended.get());
+        stays = false;
       }
     }
-    // A tombstone reaches one leaf, but an expiry must be in all the shards or in none.
-    boolean withExpiries = lacking.size() == shards.size();
-    for (Map.Entry<Integer, ShardRemovals> shard : lacking.entrySet()) {
-      StoredPartition old = Objects.requireNonNull(shards.get(shard.getKey()));
-      Optional<StoredPartition> appended = shard.getValue().appendedTo(old, withExpiries);
-      if (appended.isEmpty()) {
-        return new Outcome.Becomes(image);
-      }
-      shards.put(shard.getKey(), appended.get());
-    }
-    return lacking.isEmpty()
+    return stays
         ? new Outcome.Stays()
         : new Outcome.Becomes(StoredPartition.joining(shards, ShardTree.ROOT));
   }
@@ -173,31 +164,11 @@ final class RemovalPropagation {
           other.getValue().history().strikeOffChangesAfter(0, lacking);
         }
       }
-      if (!lacking.isEmpty() && !hasInOtherPortions(number, old, lacking.keySet())) {
+      if (!lacking.isEmpty()) {
         return false;
       }
     }
     return true;
-  }
-
-  /// Whether some batches of a stored shard are a stream's, and have been read again.
-  private boolean hasInOtherPortions(int number, StoredHistory old, Set<Digest> ids)
-      throws IOException {
-    var spans = new RereadSpans();
-    old.forEachChangeAfter(
-        0,
-        change -> {
-          if (ids.contains(change.key().id())) {
-            spans.addLacking(change);
-          }
-        });
-    for (Map.Entry<Integer, ShardRemovals> other : present.entrySet()) {
-      if (other.getKey() == number
-          || isAbove(Math.min(number, other.getKey()), Math.max(number, other.getKey()))) {
-        other.getValue().history().forEachChangeAfter(0, spans::addPresent);
-      }
-    }
-    return spans.haveEveryRow();
   }
 
   private static boolean isAbove(int ancestor, int shard) {

@@ -62,18 +62,10 @@ final class RollbackCheck implements BackupSchedule.Duty {
   }
 
   /// The stored versions that have yet to be compared. It waits for no partition, unless the map
-  /// has lost some, which no cut would show. Another cluster's store has none.
+  /// has lost some, which no cut would show.
   Marks uncompared() throws IOException {
-    Marks versions;
-    try {
-      versions =
-          unseen(cluster.records()::unrecordedAmong).map(Unseen::versions).orElse(Marks.NONE);
-    } catch (BackupRefusedException e) {
-      if (Claim.readIndex(cluster.store()).isWritableBy(cluster.identity())) {
-        throw new IOException(e.getMessage(), e);
-      }
-      return Marks.NONE;
-    }
+    Marks versions =
+        unseen(cluster.records()::unrecordedAmong).map(Unseen::versions).orElse(Marks.NONE);
     if (!versions.partitions().tailSet(cluster.topology().map().partitions()).isEmpty()) {
       var _ = run();
     }

@@ -91,19 +91,13 @@ final class ShardRemovals {
   }
 
   /// For a gap of [Gap#RECEIPTS]. Empty if they cannot all be found, or are too many.
-  ///
-  /// @param withExpiries if not, it only keeps those that it has gained before
-  Optional<StoredPartition> appendedTo(StoredPartition stored, boolean withExpiries)
-      throws IOException {
-    List<BackupReceipt> known = stored.laterReceipts();
+  Optional<StoredPartition> appendedTo(StoredPartition stored) throws IOException {
     Optional<List<BackupReceipt>> receipts =
         manifest.emptyRemovalsAmong(
-            sink -> history.forEachChangeAfter(stored.version(), sink), stored.drops(), known);
+            sink -> history.forEachChangeAfter(stored.version(), sink),
+            stored.drops(),
+            stored.laterReceipts());
     return receipts
-        .map(all ->
-            all.stream()
-                .filter(it -> withExpiries || !it.isExpiry() || known.contains(it))
-                .toList())
         .filter(all -> all.size() <= EmptyRemovals.MAX_RECEIPTS)
         .map(all -> all.isEmpty() ? stored : stored.withRemovalsOf(image, all));
   }

@@ -191,11 +191,6 @@ public final class CatalogClient implements Catalog {
     return verdict.map(Verdict::reply);
   }
 
-  /// The member that a command would be sent to first.
-  public Optional<Member> likelyLeader() {
-    return likeliestFirst().stream().findFirst().flatMap(cache.map()::member);
-  }
-
   /// Commits a change, then brings this node's map up to it if it can.
   public Outcome change(MapChange change, Duration timeout) {
     Optional<Verdict> verdict = commitAndRefresh(change, timeout);

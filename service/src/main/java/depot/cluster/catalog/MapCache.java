@@ -48,7 +48,6 @@ public final class MapCache implements Topology {
   private final Member self;
   private final RpcTransport transport;
   private final Path file;
-  private final MapForks forks;
   private final AtomicLong exchangesAnswered = new AtomicLong();
   private final AtomicReference<@Nullable CatalogMap> map = new AtomicReference<>();
   private final AtomicBoolean refreshRequested = new AtomicBoolean(true);
@@ -65,13 +64,7 @@ public final class MapCache implements Topology {
     this.self = self;
     this.transport = transport;
     this.file = file;
-    this.forks = new MapForks(file.resolveSibling(DurableFiles.name(file) + "-forks"));
-    read(file)
-        .ifPresent(saved -> {
-          forks.load(saved);
-          forks.pending().stream().findFirst().ifPresent(it -> firstMap.set(it.forgotten()));
-          accept(saved.since(0));
-        });
+    read(file).ifPresent(saved -> accept(saved.since(0)));
     savedEpoch = epoch();
     transport.serve(
         EXCHANGE,
@@ -114,7 +107,6 @@ public final class MapCache implements Topology {
   /// Writes the map to disk if it has changed.
   public synchronized void save() throws IOException {
     CatalogMap current = map.get();
-    forks.save();
     if (current != null && current.epoch() > savedEpoch) {
       DurableFiles.replace(file, JsonCodec.encodeChecked(current.since(0)));
       DurableFiles.sync(file.toAbsolutePath().resolveSibling(""));
@@ -133,12 +125,7 @@ public final class MapCache implements Topology {
     return Objects.requireNonNull(map.get(), "this node has not found its cluster yet");
   }
 
-  public MapForks forks() {
-    return forks;
-  }
-
-  /// The first that this process knew, as from its disk, where it may be that of a [fork][#forks].
-  /// Call it only once a map is [#known].
+  /// The first that this process knew, as from its disk. Call it only once a map is [#known].
   public CatalogMap firstMap() {
     return Objects.requireNonNullElseGet(firstMap.get(), this::map);
   }
@@ -228,14 +215,8 @@ public final class MapCache implements Topology {
   private void accept(CatalogMap.Update update) {
     long before = epoch();
     try {
-      map.updateAndGet(old -> {
-        if (old == null) {
-          return update.since() == 0 ? CatalogMap.of(update) : null;
-        }
-        CatalogMap next = old.updatedBy(update);
-        forks.note(old, next);
-        return next;
-      });
+      map.updateAndGet(old ->
+          old != null ? old.updatedBy(update) : update.since() == 0 ? CatalogMap.of(update) : null);
     } catch (IllegalArgumentException misfit) {
       log.debug(
           "the update to epoch {} follows another map: {}", update.epoch(), misfit.getMessage());

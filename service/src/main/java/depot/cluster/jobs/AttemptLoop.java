@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,10 +25,6 @@ import org.slf4j.LoggerFactory;
 ///   standby. The [PlanJobClient] moves the request, or else the job waits for the data.
 final class AttemptLoop {
   private static final Logger log = LoggerFactory.getLogger(AttemptLoop.class);
-
-  /// Past the question's seconds, and shortly before it is refused.
-  private static final double PROBE_AFTER_SECONDS = RefusalDeadline.PROMISED_GRACE_SECONDS - 1.5;
-
   private static final double QUEUEING_SECONDS_PAST_DEADLINE = 5;
   private static final Duration CUT_OFF_POLL_PAUSE = Duration.ofMillis(50);
 
@@ -66,8 +61,6 @@ final class AttemptLoop {
 
   private boolean mayHavePlan;
 
-  private @Nullable CompletableFuture<Boolean> reachesNoMachine;
-
   AttemptLoop(Context context, PlanJobServer.Job job, Question question, Standby.Key key) {
     this.context = context;
     this.node = context.planners().topology().self().id();
@@ -79,26 +72,16 @@ final class AttemptLoop {
   /// Returns a final state.
   RequestState run() throws InterruptedException {
     RequestState end = attemptUntilFinal();
-    if (end instanceof RequestState.Unavailable refusal && !refusal.missing().isEmpty()) {
-      end = withoutBlameIfAlone(refusal);
+    if (end instanceof RequestState.Unavailable(String reason, List<Integer> missing, _)
+        && !missing.isEmpty()
+        && context.planners().hearsNobody()) {
+      end =
+          new RequestState.Unavailable(
+              "%s. Planner %s hears no other node: either they are all down, or it is cut off and those partitions may be healthy. Ask another node"
+                  .formatted(reason, node),
+              missing);
     }
     return end.withDoubt(mayHavePlan);
-  }
-
-  /// See journal/bugs/planner-that-hears-nobody.md.
-  private RequestState withoutBlameIfAlone(RequestState.Unavailable refusal) {
-    if (probe().join()) {
-      return new RequestState.Unavailable(
-          "planner %s cannot reach partitions %s, nor any other machine: it is cut off, or they are all off. Ask another node"
-              .formatted(node, refusal.missing()),
-          List.of());
-    } else if (context.planners().hearsNobody()) {
-      return new RequestState.Unavailable(
-          "%s. Planner %s hears no other node: either they are all down, or it is cut off and those partitions may be healthy. Ask another node"
-              .formatted(refusal.reason(), node),
-          refusal.missing());
-    }
-    return refusal;
   }
 
   private RequestState attemptUntilFinal() throws InterruptedException {
@@ -140,20 +123,7 @@ final class AttemptLoop {
     }
   }
 
-  private synchronized CompletableFuture<Boolean> probe() {
-    if (reachesNoMachine == null) {
-      reachesNoMachine =
-          CompletableFuture.supplyAsync(
-              context.planners()::reachesNoMachine, Thread::startVirtualThread);
-    }
-    return reachesNoMachine;
-  }
-
   private Reach reach() {
-    // The node that was asked would not wait for a probe that began with the refusal.
-    if (job.deadline.secondsElapsed() > question.seconds() + PROBE_AFTER_SECONDS) {
-      var _ = probe();
-    }
     Reach all = context.work().reach();
     // A search asks this often.
     return all.isCutOff() ? all.within(question.scope()::includes) : all;

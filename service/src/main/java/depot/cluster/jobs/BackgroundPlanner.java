@@ -13,8 +13,6 @@ import depot.planner.PlanAttempts;
 import depot.planner.PlanOutcome;
 import depot.planner.PlanPublisher;
 import depot.planner.Planner;
-import depot.planner.SearchFocus;
-import depot.planner.SearchTask;
 import depot.planner.SummaryForecast;
 import depot.query.DropSource;
 import depot.query.PartitionSummary;
@@ -417,7 +415,6 @@ public final class BackgroundPlanner {
       cluster.endTurn(restSeconds, queues && !failed && rehearsals < URGENT_REHEARSALS);
     }
     if (failed) {
-      memory.summaries().forgetTally();
       log.info("Background work has failed, and rests for {} s", restSeconds);
     }
     if (restSeconds > 0) {
@@ -463,15 +460,6 @@ public final class BackgroundPlanner {
   private void rehearse(BooleanSupplier stop) throws IOException {
     Question likely = likelyQuestion(expected);
     DropSource drops = cluster.drops(turn++);
-    Deadline limit = Deadline.after(REFRESH_TIMEOUT_SECONDS, nanoClock).orWhen(stop);
-    Optional<Coverage> fetched =
-        plannerOn(drops).prefetch(likely, limit.fromNow(PIN_TIMEOUT_SECONDS), limit);
-    failed = fetched.isEmpty() && !stop.getAsBoolean();
-    fetched.ifPresent(cut ->
-        log.info(
-            "The summaries of {} drops came in {} s",
-            cut.drops(),
-            Math.round(limit.secondsElapsed())));
     Deadline full = Deadline.after(sizes.seconds(), nanoClock);
     DoubleFunction<PlanOutcome> planFor =
         share ->
@@ -479,12 +467,8 @@ public final class BackgroundPlanner {
                 likely.withSeconds(share * sizes.seconds()), null, DraftHandover.NONE, drops, stop);
     PlanOutcome outcome;
     try {
-      outcome = fetched.isEmpty() ? FAILED_ATTEMPT : planFor.apply(0);
-      if (failed) {
-        fetched.ifPresent(cut -> searchOnly(likely, cut, drops, stop));
-      } else if (fetched.isPresent()) {
-        outcome = planFor.apply(1);
-      }
+      outcome = planFor.apply(0);
+      outcome = failed ? outcome : planFor.apply(1);
       // The first seldom gets as far as the finest summaries, and those matter most.
       if (rehearsals > 0 && !failed) {
         var _ = planFor.apply(BRIEF_REHEARSAL_SHARE);
@@ -504,23 +488,6 @@ public final class BackgroundPlanner {
     rehearsedKinds = memory.summaries().kinds();
     if (settled) {
       log.info("Ready for a plan of {} sites", likely.k());
-    }
-  }
-
-  /// For when the data nodes are too busy for a whole plan. It compiles the searches all the same.
-  private void searchOnly(Question question, Coverage cut, DropSource drops, BooleanSupplier stop) {
-    try {
-      var _ =
-          plannerOn(drops)
-              .help(
-                  new SearchTask(withOwnThreads(question.withSeconds(sizes.seconds())), 0, cut),
-                  SearchFocus.BOTH,
-                  Deadline.after(sizes.seconds(), nanoClock).orWhen(stop),
-                  null,
-                  DraftHandover.NONE,
-                  timeline -> log.info("Timeline of a background search: {}", timeline));
-    } catch (RuntimeException e) {
-      log.debug("A background search has failed: {}", e.toString());
     }
   }
 
@@ -553,10 +520,23 @@ public final class BackgroundPlanner {
       DraftHandover drafts,
       DropSource drops,
       BooleanSupplier stop) {
+    var planner =
+        new Planner(
+            drops,
+            PlanPublisher.ALONE,
+            memory.summaries(),
+            sizes.heapBytes(),
+            InstantSource.system(),
+            turn);
     Deadline deadline = Deadline.after(question.seconds(), nanoClock).orWhen(stop);
     // A second attempt would only add to the load that has made the first fail.
     PlanAttempts attempts =
-        plannerOn(drops).begin(withOwnThreads(question), deadline, earlier, _ -> {}, drafts);
+        planner.begin(
+            question.withThreads(Math.min(MAX_THREADS, sizes.cores())),
+            deadline,
+            earlier,
+            _ -> {},
+            drafts);
     PlanOutcome outcome = attempts.next().orElse(FAILED_ATTEMPT);
     if (!stop.getAsBoolean()) {
       failed |= outcome instanceof PlanOutcome.Unavailable;
@@ -570,20 +550,6 @@ public final class BackgroundPlanner {
       log.info("A background plan of {} s reached factor {}", question.seconds(), plan.factor());
     }
     return outcome;
-  }
-
-  private Planner plannerOn(DropSource drops) {
-    return new Planner(
-        drops,
-        PlanPublisher.ALONE,
-        memory.summaries(),
-        sizes.heapBytes(),
-        InstantSource.system(),
-        turn);
-  }
-
-  private Question withOwnThreads(Question question) {
-    return question.withThreads(Math.min(MAX_THREADS, sizes.cores()));
   }
 
   private void refresh(BooleanSupplier stop) {

@@ -97,7 +97,7 @@ final class HelpClient implements HelpingPlanners {
               focusOf(helpers.indexOf(helper), helpers.size()),
               Optional.of(zones.add(helper.zone())),
               times);
-      listener.asked(helper.id(), start.focus());
+      listener.asked(helper.id());
       Thread.startVirtualThread(() -> {
         Ending ending = Ending.GIVEN_UP;
         try {

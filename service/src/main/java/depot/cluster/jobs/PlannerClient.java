@@ -4,7 +4,6 @@ import depot.cluster.catalog.Member;
 import depot.cluster.catalog.NodeRole;
 import depot.cluster.catalog.Topology;
 import depot.cluster.catalog.ZoneSpread;
-import depot.cluster.membership.BoundedFanOut;
 import depot.cluster.rpc.Peers;
 import depot.cluster.rpc.ReplicaSelector;
 import depot.cluster.rpc.RpcException;
@@ -34,12 +33,6 @@ import java.util.stream.Stream;
 record PlannerClient(Topology topology, Peers peers) {
   private static final int MAX_CANDIDATES = 8;
   private static final int MAX_SPARE_CANDIDATES = 2;
-
-  /// Two that are off are the ordinary way for a cluster of three to lose its partitions.
-  private static final int MIN_SILENT_MACHINES = 3;
-
-  private static final int MAX_MACHINES_PROBED = 16;
-  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
 
   /// One is no sign that a question ends planners: a process that was killed looks the same, and
   /// must be taken over.
@@ -133,22 +126,6 @@ record PlannerClient(Topology topology, Peers peers) {
     List<String> members = topology.map().members().stream().map(Member::id).toList();
     return members.size() > 1
         && peers.detector().unsuspected(members).equals(List.of(topology.self().id()));
-  }
-
-  /// Whether several other machines are all silent, even to a new connection. That shows nothing
-  /// about them, since one fault here explains it. A process that has ended or is paused leaves a
-  /// machine that answers.
-  boolean reachesNoMachine() {
-    List<Member> others =
-        topology.map().members().stream()
-            .filter(member -> !member.machine().equals(topology.self().machine()))
-            .toList();
-    return others.stream().map(Member::machine).distinct().count() >= MIN_SILENT_MACHINES
-        && others.stream().allMatch(member -> peers.detector().isSuspected(member.id()))
-        && !BoundedFanOut.map(
-                others.stream().limit(MAX_MACHINES_PROBED).toList(),
-                member -> peers.isMachineSilent(member.id(), PROBE_TIMEOUT))
-            .contains(false);
   }
 
   boolean answers(String planner) {

@@ -101,8 +101,7 @@ public record ClusterStatus(
   /// @param missingCopies absent if none is
   /// @param shard present in the entries of `shards`
   /// @param shards present once a partition splits. Its own entry then has their worst state and
-  ///   their sums, and the leader and replicas of shard 0. A draining node that holds another shard
-  ///   is among those too
+  ///   their sums, and the leader and replicas of shard 0
   @JsonInclude(JsonInclude.Include.NON_ABSENT)
   public record Group(
       Optional<Integer> partition,
@@ -288,7 +287,7 @@ public record ClusterStatus(
             .map(record -> record.member().id())
             .toList(),
         groups.getFirst(),
-        ShardStatus.byPartition(groups.subList(1, groups.size()), nodes),
+        ShardStatus.byPartition(groups.subList(1, groups.size())),
         plans);
   }
 

@@ -4,7 +4,6 @@ import depot.cluster.catalog.CatalogClient;
 import depot.cluster.catalog.CatalogMap;
 import depot.cluster.catalog.MapCache;
 import depot.cluster.catalog.MapChange;
-import depot.cluster.catalog.MapForks;
 import depot.cluster.rpc.GroupId;
 import depot.plan.ShardId;
 import depot.raft.ReplicaStatus.Phase;
@@ -24,11 +23,15 @@ final class ForgottenMaps {
   private final LocalReplicas replicas;
   private final PartitionLifecycle partitions;
 
+  /// The latest map whose partitions are all either in a later one, or recorded as lost.
+  private CatalogMap accountedFor;
+
   ForgottenMaps(MembershipTasks.Parts parts, PartitionLifecycle partitions) {
     this.cache = parts.cache();
     this.catalog = parts.catalog();
     this.replicas = parts.replicas();
     this.partitions = partitions;
+    this.accountedFor = cache.firstMap();
   }
 
   /// Call it from one thread. It sends nothing unless there is a sign of a forgotten map.
@@ -38,10 +41,9 @@ final class ForgottenMaps {
       var _ = cache.confirmPartitions();
     }
     cache.forkedAt().ifPresent(this::outrank);
-    for (MapForks.Fork fork : cache.forks().pending()) {
-      if (recordLostPartitions(fork.forgotten(), fork.outranking())) {
-        cache.forks().dismiss(fork);
-      }
+    CatalogMap map = cache.map();
+    if (recordLostPartitions(map)) {
+      accountedFor = map;
     }
   }
 
@@ -60,18 +62,17 @@ final class ForgottenMaps {
 
   /// They were open, and so may have acknowledged batches. They are added again, empty and missing
   /// until an operator accepts that.
-  private boolean recordLostPartitions(CatalogMap forgotten, CatalogMap outranking) {
-    int open = forgotten.partitions();
+  private boolean recordLostPartitions(CatalogMap map) {
+    int open = accountedFor.partitions();
     List<ShardId> lost =
-        outranking.groupsForgottenSince(forgotten).stream()
-            .filter(forgotten::isOpen)
-            .flatMap(group -> forgotten.shardOf(group).stream())
+        map.groupsForgottenSince(accountedFor).stream()
+            .filter(accountedFor::isOpen)
+            .flatMap(group -> accountedFor.shardOf(group).stream())
             .toList();
-    WitnessRecord occasion = WitnessRecord.marking(outranking.generation(), 0);
+    WitnessRecord occasion = WitnessRecord.marking(map.generation(), 0);
     return lost.isEmpty()
         || (lost.stream().allMatch(shard -> partitions.recordLoss(shard, occasion))
-            && (open <= cache.map().plannedPartitions()
-                || commit(new MapChange.PlanPartitions(open))));
+            && (open <= map.plannedPartitions() || commit(new MapChange.PlanPartitions(open))));
   }
 
   private boolean commit(MapChange change) {

@@ -53,7 +53,6 @@ final class LeaderReconciler {
   private final NodeReporter reports;
   private final Function<ReplicaStatus, List<String>> betterLeaders;
   private final ReplacementTimer replacementTimer;
-  private final Duration repairDelay;
   private final LongSupplier nanoClock;
   private final Set<GroupId> busy = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean dropping = new AtomicBoolean();
@@ -78,7 +77,6 @@ final class LeaderReconciler {
     this.reports = reports;
     this.betterLeaders = betterLeaders;
     this.replacementTimer = new ReplacementTimer(repairDelay, nanoClock);
-    this.repairDelay = repairDelay;
     this.nanoClock = nanoClock;
   }
 
@@ -168,9 +166,7 @@ final class LeaderReconciler {
     if (!unfounded.isEmpty()) {
       catalog.change(new MapChange.Founded(unfounded), Timing.Membership.BACKGROUND_COMMIT);
     }
-    Map<String, Duration> silences =
-        reports.slowStarts().withoutSpared(map, silences(led), repairDelay);
-    for (MapChange.MarkAway report : replacementTimer.review(map, silences)) {
+    for (MapChange.MarkAway report : replacementTimer.review(map, silences(led))) {
       log.warn("{} stays silent: asking for its replacement", report.node());
       catalog.change(report, Timing.Membership.BACKGROUND_COMMIT);
     }

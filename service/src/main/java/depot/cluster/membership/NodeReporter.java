@@ -51,7 +51,6 @@ public final class NodeReporter {
   private final Path directory;
   private final StatusCollector collector;
   private final StoredLoadSurvey storedLoads;
-  private final SlowStarts slowStarts = new SlowStarts(System::nanoTime);
   private final Map<GroupId, Long> leaderlessSinceNanos = new HashMap<>();
   private volatile List<GroupId> longLeaderless = List.of();
   private volatile List<String> stuckNewcomers = List.of();
@@ -105,10 +104,6 @@ public final class NodeReporter {
     return status(GroupId.CATALOG)
         .filter(it -> it.phase() == ReplicaStatus.Phase.LEADING)
         .isPresent();
-  }
-
-  SlowStarts slowStarts() {
-    return slowStarts;
   }
 
   /// The node has started the replicas on its disk.

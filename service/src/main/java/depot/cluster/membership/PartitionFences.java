@@ -117,16 +117,11 @@ record PartitionFences(
   }
 
   /// Each call takes one step: it assigns the replacements, or it returns them. It also reports the
-  /// silent nodes, which no leader is left to do, but no sooner than a leader would. A peer that is
-  /// [slow to start][SlowStarts] is waited for.
+  /// silent nodes, which no leader is left to do, but no sooner than a leader would.
   @Override
   public Optional<List<RaftMember>> membersToRebuildWith(List<String> silent, Duration silence) {
     List<NodeRecord> records = silent.stream().map(cache.map()::requireNode).toList();
     boolean removed = records.stream().noneMatch(record -> record.standing().member());
-    List<NodeRecord> gone =
-        records.stream()
-            .filter(record -> !record.standing().member() || !others.spares(record.member().id()))
-            .toList();
     if (!removed && silence.compareTo(repairDelay.dividedBy(LAST_COPY_DELAY_DIVISOR)) < 0) {
       return Optional.empty();
     }
@@ -138,13 +133,10 @@ record PartitionFences(
                 repairDelay.multipliedBy(MAX_DELAYS_IF_STARVED)));
     boolean isEarly = !removed && silence.compareTo(ownDelay) < 0;
     if (removed || silence.compareTo(repairDelay) >= 0) {
-      gone.stream()
+      records.stream()
           .filter(record -> !record.away())
           .filter(record -> !isEarly || others.confirmsGone(List.of(record.member().id()), id))
           .forEach(this::reportSilent);
-    }
-    if (gone.size() < records.size()) {
-      return Optional.empty();
     }
     CatalogMap map = cache.map();
     GroupAssignment group = map.assignment(id).orElseThrow();

@@ -306,8 +306,7 @@ final class PlacementDriver {
       long since = silentSinceNanos.computeIfAbsent(node, _ -> askedNanos);
       silences.put(node, Duration.ofNanos(nanoClock.getAsLong() - since));
     }
-    Map<String, Duration> counted = reports.slowStarts().withoutSpared(map, silences, repairDelay);
-    for (MapChange.MarkAway report : replacementTimer.review(map, counted)) {
+    for (MapChange.MarkAway report : replacementTimer.review(map, silences)) {
       log.warn("{} stays silent: placing replicas without it", report.node());
       catalog.change(report, Timing.Membership.BACKGROUND_COMMIT);
     }

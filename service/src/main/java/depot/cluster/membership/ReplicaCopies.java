@@ -214,10 +214,6 @@ final class ReplicaCopies {
   /// The members that have not answered, and may only be slow. That is ruled out if nobody hears
   /// such a node in Raft either, and a leader misses it, it is away, or its whole zone is silent.
   List<Member> silentButNotMissed() {
-    // Not even this node has answered, so the delay is its own.
-    if (reports.isEmpty()) {
-      return map.members();
-    }
     Set<String> missed =
         map.assignments().stream()
             .filter(group -> leader(group.group()).isPresent())

@@ -28,50 +28,35 @@ final class SecondOpinion {
 
   /// @param group if present, a node counts only with a replica of it that runs or recovers
   /// @param countsHeldPorts whether a process that holds its port and does not answer counts. It
-  ///   may be frozen, or behind a proxy; but where the asker is starved or starting, it is more
-  ///   likely the same
+  ///   may be frozen, or behind a proxy; but where the asker is starved, it is more likely the same
   record Question(List<String> nodes, Optional<GroupId> group, boolean countsHeldPorts) {}
 
   private final RpcTransport transport;
   private final MapCache cache;
-  private final SlowStarts starts;
   private final BooleanSupplier starved;
 
-  SecondOpinion(RpcTransport transport, MapCache cache, SlowStarts starts) {
+  SecondOpinion(RpcTransport transport, MapCache cache) {
     this(
         transport,
         cache,
-        starts,
         () ->
             Starvation.OF_PROCESS.stretch(WAIT).compareTo(WAIT.multipliedBy(STARVED_FACTOR)) >= 0);
   }
 
-  SecondOpinion(
-      RpcTransport transport, MapCache cache, SlowStarts starts, BooleanSupplier starved) {
-    this.starts = starts;
+  SecondOpinion(RpcTransport transport, MapCache cache, BooleanSupplier starved) {
     this.starved = starved;
     this.transport = transport;
     this.cache = cache;
     transport.serve(ANSWERS, (question, _) -> anyAnswers(question));
   }
 
-  /// See [SlowStarts#spares].
-  boolean spares(String node) {
-    return starts.spares(node);
-  }
-
   /// Whether some member has asked, and none has found a sound replica on any of the nodes.
   boolean confirmsGone(List<String> nodes, GroupId group) {
-    return confirms(new Question(nodes, Optional.of(group), countsHeldPorts()));
+    return confirms(new Question(nodes, Optional.of(group), starved.getAsBoolean()));
   }
 
   boolean confirmsSilent(String node) {
-    return !spares(node)
-        && confirms(new Question(List.of(node), Optional.empty(), countsHeldPorts()));
-  }
-
-  private boolean countsHeldPorts() {
-    return starved.getAsBoolean() || starts.isAmidOwnStart();
+    return confirms(new Question(List.of(node), Optional.empty(), starved.getAsBoolean()));
   }
 
   private boolean confirms(Question question) {

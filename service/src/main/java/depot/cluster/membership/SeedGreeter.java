@@ -20,19 +20,12 @@ import java.util.random.RandomGenerator;
 ///
 /// A founding needs every seed, so one that knows the cluster shows that none is under way. A
 /// starved node therefore greets such seeds in turn, and all at once only if that one fails.
-///
-/// Greetings also keep a connection to each seed open. When a zone goes, every shard needs the
-/// catalog at once, and thousands of handshakes would take its leader seconds.
 final class SeedGreeter {
   /// The catalog's members greet in every round, and about this many other nodes.
   private static final int GREETERS_PER_ROUND = 8;
 
   /// While no seed knows its cluster, a node greets at least once in about this many rounds.
   private static final int MAX_ROUNDS_UNCONFIRMED = 10;
-
-  /// A node greets all its seeds after this many rounds, or up to half as many again. That is
-  /// sooner than an idle connection is closed.
-  private static final int KEEP_ALIVE_ROUNDS = 120;
 
   private final RpcTransport transport;
   private final MapCache cache;
@@ -41,7 +34,6 @@ final class SeedGreeter {
   private final BooleanSupplier starved;
   private final Executor background;
   private volatile boolean confirmed;
-  private int roundsSinceGreetingAll;
 
   /// The seeds that answered their latest greeting with a map of this cluster, the earliest first.
   private final Set<RpcEndpoint> withMap = new CopyOnWriteArraySet<>();
@@ -65,12 +57,9 @@ final class SeedGreeter {
   void round() {
     CatalogMap map = cache.map();
     int rounds = Math.ceilDiv(map.nodeRecords().size(), GREETERS_PER_ROUND);
-    int spread = Math.floorMod(cache.self().id().hashCode(), KEEP_ALIVE_ROUNDS / 2);
-    boolean keepAlive = ++roundsSinceGreetingAll >= KEEP_ALIVE_ROUNDS + spread;
-    if (keepAlive
-        || map.replicas(GroupId.CATALOG).contains(cache.self())
+    if (map.replicas(GroupId.CATALOG).contains(cache.self())
         || random.nextInt(confirmed ? rounds : Math.min(rounds, MAX_ROUNDS_UNCONFIRMED)) == 0) {
-      boolean inTurn = !keepAlive && confirmed && starved.getAsBoolean();
+      boolean inTurn = confirmed && starved.getAsBoolean();
       confirmed = false;
       if (inTurn) {
         List<RpcEndpoint> known = List.copyOf(withMap);
@@ -81,7 +70,6 @@ final class SeedGreeter {
           }
         });
       } else {
-        roundsSinceGreetingAll = 0;
         greetAll(seeds);
       }
     }

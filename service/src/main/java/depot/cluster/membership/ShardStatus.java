@@ -26,20 +26,18 @@ final class ShardStatus {
   private ShardStatus() {}
 
   /// @param shards in the order of their groups, and so of their numbers within each partition
-  static List<Group> byPartition(List<Group> shards, List<Node> nodes) {
-    List<String> draining =
-        nodes.stream().filter(it -> it.standing().equals("draining")).map(Node::id).toList();
+  static List<Group> byPartition(List<Group> shards) {
     return shards.stream()
         .collect(
             Collectors.groupingBy(
                 it -> it.partition().orElseThrow(), TreeMap::new, Collectors.toList()))
         .values()
         .stream()
-        .map(ofPartition -> sum(ofPartition, draining))
+        .map(ShardStatus::sum)
         .toList();
   }
 
-  private static Group sum(List<Group> shards, List<String> draining) {
+  private static Group sum(List<Group> shards) {
     Group root = shards.getFirst();
     if (root.shard().isEmpty()) {
       return root;
@@ -54,30 +52,9 @@ final class ShardStatus {
         total(open, Group::version),
         total(open, Group::drops),
         open.stream().flatMap(it -> it.missingCopies().stream()).reduce(Long::sum),
-        Stream.concat(root.replicas().stream(), leavingOtherShards(shards, draining)).toList(),
+        root.replicas(),
         Optional.empty(),
         Optional.of(shards));
-  }
-
-  /// A draining node stays among a partition's replicas until it holds none of its shards, so that
-  /// whoever waits for it to leave them may then turn it off.
-  private static Stream<Copy> leavingOtherShards(List<Group> shards, List<String> draining) {
-    return draining.stream()
-        .filter(node -> copiesOn(node, shards.getFirst()).findAny().isEmpty())
-        .flatMap(node -> shards.stream().flatMap(shard -> copiesOn(node, shard)).limit(1))
-        .map(copy ->
-            new Copy(
-                copy.node(),
-                copy.phase(),
-                Optional.of("it holds other shards than shard 0"),
-                copy.caughtUp(),
-                Optional.empty(),
-                Optional.empty(),
-                Optional.of("leaving")));
-  }
-
-  private static Stream<Copy> copiesOn(String node, Group shard) {
-    return shard.replicas().stream().filter(copy -> copy.node().equals(node));
   }
 
   /// Empty unless every shard has the figure.

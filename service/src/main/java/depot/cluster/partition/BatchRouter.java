@@ -1,12 +1,10 @@
 package depot.cluster.partition;
 
 import depot.cluster.catalog.ExpectedRevision;
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.cluster.partition.ShardWalk.StoppedException;
 import depot.cluster.rpc.Timeouts;
-import depot.geometry.Days;
 import depot.load.Load;
 import depot.plan.ShardId;
 import depot.shard.Lookup;
@@ -195,30 +193,17 @@ final class BatchRouter {
           inLoad.isEmpty() || shard.isRoot()
               ? List.of()
               : List.of(grants.forBatch(shard, inLoad.get().loadId(), loads));
-      List<PartitionCommand> entries =
-          parts(shard, batch, request, inLoad).stream()
-              .map(part -> PartitionCommand.Routed.of(lookup, grant, entryOf.apply(part)))
-              .toList();
-      PartitionReply reply = submission.send(entries);
-      if (mayRestOnAnAncestor(reply, lookup)) {
-        var _ = loads.walk().at(new WalkCommand.RefuseBefore(shard, lookup.expiredBefore()));
-        // A copy may have been saved meanwhile.
-        reply = submission.send(entries);
-      }
+      PartitionReply reply =
+          submission.send(
+              parts(shard, batch, request, inLoad).stream()
+                  .map(part -> PartitionCommand.Routed.of(lookup, grant, entryOf.apply(part)))
+                  .toList());
       if (reply.kind() != Kind.PASSED) {
         return reply.from(shard);
       }
       next = lookup.past(reply.state());
       reply.leader().ifPresent(node -> learnChildren(shard, node));
     }
-  }
-
-  /// Whether a batch was refused for a month that its shard may not know to have expired.
-  private boolean mayRestOnAnAncestor(PartitionReply reply, Lookup lookup) {
-    return reply.kind() == Kind.REJECTED
-        && reply.text().endsWith(RefusedException.EXPIRED)
-        && lookup.expiredBefore() != Days.NONE
-        && topology.map().formatLevel() >= FormatLevels.RELEASE_0_5;
   }
 
   /// From the replica that has shown the seal, so that no write waits for gossip or the catalog.

@@ -31,7 +31,6 @@ import depot.cluster.partition.RestoreCommand.FinishRestore;
 import depot.cluster.partition.RestoreCommand.InstallImage;
 import depot.cluster.partition.RestoreCommand.Restore;
 import depot.cluster.partition.RestoreCommand.StageImage;
-import depot.load.LoadPeriod;
 import depot.plan.ShardId;
 import depot.query.PolygonCodec;
 import depot.store.BackupReceipt;
@@ -56,8 +55,7 @@ import java.util.stream.Stream;
 /// pin     = 'P'
 /// retain  = 'K' version:8
 /// save    = 'S' part request:8 (0 | 1 load:text sender:text index:4 rows:4) block
-/// open    = 'O' manifest | 'e' check:1 manifest
-/// days    = 'd' first:4 last:4
+/// open    = 'O' manifest
 /// close   = 'C' load:text
 /// list    = 'L' state:text id:text sha256:text afterId:text
 /// restore = 'R' load:text loads receipt*
@@ -81,10 +79,8 @@ import java.util.stream.Stream;
 /// routed  = 'r' idHash:8 lineage:8 expiredBefore:4 loads (save | record)
 /// sealed  = 'z' split:8
 /// shares  = 'l' step:1 version:8 loads
-/// floor   = 'h' month:4
 /// walked  = 'f' month:4 erasure:16?
 /// limited = 'm' drops:8 'N' (erase | expire)                  also after 'Q' and 's'
-/// fenced  = 'v' version:8 (limited | 'N' erase)               also after 's'
 /// resumed = 'q' revision:8 ('N' retract | shares)             also after 's'
 /// ```
 ///
@@ -140,18 +136,15 @@ final class CommandFormat {
       case 'Q' ->
           new AtRevision(new ExpectedRevision(bytes.getLong()), readWrapped(shard, "XYNm", bytes));
       case 'm' -> new ConditionalCommand.AtMost(bytes.getLong(), readWrapped(shard, "N", bytes));
-      case 'v' ->
-          new ConditionalCommand.UnlessErasedAfter(
-              bytes.getLong(), readWrapped(shard, "XYNm", bytes));
       case 'q' ->
           new ConditionalCommand.ResumeAt(
               new ExpectedRevision(bytes.getLong()), readWrapped(shard, "Nl", bytes));
       case 'M' -> new Expire(shard, readFlag(bytes), bytes.getInt());
       case 'U' -> Purge.read(shard, bytes);
-      case 'X' -> new Strict(readWrapped(shard, "OeCRTEU", bytes));
+      case 'X' -> new Strict(readWrapped(shard, "OCRTEU", bytes));
       case 'Y' -> new Recorded(readWrapped(shard, "TEAMU", bytes));
       case 'N' -> new Ordered(readWrapped(shard, "TEAM", bytes));
-      case 's' -> new Salted(Salt.read(bytes), readWrapped(shard, "STEARXYNrmqv", bytes));
+      case 's' -> new Salted(Salt.read(bytes), readWrapped(shard, "STEARXYNrmq", bytes));
       case 'r' ->
           new Routed(
               Routed.readLookup(shard, bytes),
@@ -159,7 +152,6 @@ final class CommandFormat {
               readWrapped(shard, "SN", bytes));
       case 'l' -> WalkCommand.ApplyToLoads.read(shard, bytes);
       case 'f' -> WalkCommand.FinishWalks.read(shard, bytes);
-      case 'h' -> new WalkCommand.RefuseBefore(shard, bytes.getInt());
       case 'z' -> new Seal(shard, bytes.getLong());
       case 'g' -> new EndPurge(shard, bytes.getLong());
       case 'H' -> Exempt.read(shard, bytes);
@@ -173,8 +165,6 @@ final class CommandFormat {
       case 'G' -> new ForgetPlaces(shard, bytes.getLong());
       case 'F' -> new FinishRestore(shard, LoadFormat.readText(bytes), bytes.getLong());
       case 'O' -> new OpenLoad(shard, LoadFormat.readManifest(bytes));
-      case 'e' -> OpenLoad.readChecked(shard, bytes);
-      case 'd' -> new LoadCommand.FindDays(shard, new LoadPeriod(bytes.getInt(), bytes.getInt()));
       case 'C' -> new CloseLoad(shard, LoadFormat.readText(bytes));
       case 'L' ->
           new ListLoads(

@@ -48,15 +48,6 @@ sealed interface ConditionalCommand extends PartitionCommand {
     }
   }
 
-  /// An erasure that is [stale][PartitionReply#stale] if another may have come after the version at
-  /// which the [ErasureFence] checked its revision.
-  record UnlessErasedAfter(long version, PartitionCommand entry) implements ConditionalCommand {
-    @Override
-    public byte[] encode() {
-      return wrapped('v', version, entry);
-    }
-  }
-
   @Override
   default ShardId shard() {
     return entry().shard();

@@ -275,7 +275,7 @@ public final class DropExporter {
                   Optional.of(OffsetSpan.groupOf(id).previous()))
               .map(page ->
                   BackupReceipt.decode(ByteBuffer.wrap(page)).stream()
-                      .anyMatch(it -> !it.isTombstone() && sought.test(it.batch().id())));
+                      .anyMatch(it -> sought.test(it.batch().id())));
       if (here.orElse(true) || !pinned.result().get(shard).isSealed()) {
         return here;
       }

@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.stream.Stream;
 
 /// Finds the shards whose drops may be younger than an erasure, though they have no receipt of it.
 /// An ancestor made it before its seal, and has lost both since. Sealed again, it takes the repeat
@@ -36,18 +35,7 @@ final class ErasureDoubts {
 
   /// Each note is an exemption from an erasure that no client can name, so backups keep it.
   static Exempt notes(ShardId shard, List<ErasureCount> erasures) {
-    return new Exempt(
-        shard,
-        erasures.stream()
-            .map(ErasureCount::erasure)
-            .flatMap(listed -> Stream.of(noteOf(listed), noteOf(withoutScope(listed))))
-            .toList());
-  }
-
-  /// How the catalog lists an erasure that partition 0 has not had. That gives it no scope, so it
-  /// still reaches a partition that is added later. It is its own inverse.
-  static long withoutScope(long erasure) {
-    return erasure ^ 0x5555_5555_5555_5555L;
+    return new Exempt(shard, erasures.stream().map(it -> noteOf(it.erasure())).toList());
   }
 
   private static long noteOf(long erasure) {

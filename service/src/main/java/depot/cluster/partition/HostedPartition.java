@@ -75,7 +75,7 @@ record HostedPartition(
     }
     if (command instanceof LoadCommand.AtRevision change
         && command.unwrapped() instanceof RemovalCommand.Erase) {
-      return erasures.submit(change, this, formatLevel.getAsInt(), timeout);
+      return erasures.submit(change, this, timeout);
     }
     try {
       machine.validate(encoded);
@@ -122,12 +122,6 @@ record HostedPartition(
       // Once a pin has been applied here, so has everything that was acknowledged before it.
       PartitionReply pinned = commit(new PartitionCommand.Pin(entry.shard()).encode(), timeout);
       return pinned.kind() == Kind.DONE ? machine.rehearse(command) : pinned;
-    }
-    if (entry instanceof LoadCommand.FindDays) {
-      // The same with a listing, since a pin for each load would push others out.
-      var listing = new LoadCommand.ListLoads(entry.shard(), PartitionLeaders.NO_LOAD);
-      PartitionReply listed = commit(listing.encode(), timeout);
-      return listed.kind() == Kind.DONE ? machine.rehearse(command) : listed;
     }
     if (entry instanceof RestoreCommand.FinishRestore) {
       // From a node of release 0.3.0, which counts on the leader to check the receipts.

@@ -20,13 +20,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /// Sends a command to whichever node leads its shard, from any node. Commands are idempotent, so
@@ -41,8 +41,6 @@ final class LeaderForwarder {
   private static final Duration BUSY_PAUSE = Duration.ofMillis(10);
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
 
-  private record Forward(ShardId shard, String node, CompletableFuture<Void> replaced) {}
-
   final OverdueSeals overdueSeals = new OverdueSeals();
 
   private final Topology topology;
@@ -50,8 +48,6 @@ final class LeaderForwarder {
   private final Function<ShardId, Optional<HostedPartition>> local;
   private final LeaderHints hints;
   private final Map<ShardId, String> lastLeader = new ConcurrentHashMap<>();
-
-  private final Set<Forward> slowForwards = ConcurrentHashMap.newKeySet();
 
   /// Shards in which a round of attempts found no leader, and none has answered since.
   private final Set<ShardId> leaderless = ConcurrentHashMap.newKeySet();
@@ -97,7 +93,6 @@ final class LeaderForwarder {
         } else if (reply.kind() == Kind.UNKNOWN || (reply.kind() == Kind.BUSY && mayHaveApplied)) {
           mayHaveApplied = true;
           reason = reply.text();
-          Optional.ofNullable(lastLeader.get(shard)).ifPresent(selector::tryNext);
         } else {
           lastLeader.put(shard, node);
           leaderless.remove(shard);
@@ -215,7 +210,7 @@ final class LeaderForwarder {
     if (here.isEmpty() || aboveFormatLevel(command)) {
       return PartitionReply.of(Kind.NOT_LEADER, "");
     }
-    Optional<PartitionCommand.Seal> seal = overdueSeals.before(command, here.get(), topology);
+    Optional<PartitionCommand.Seal> seal = overdueSeals.before(command, here.get(), topology.map());
     if (seal.isPresent()) {
       PartitionReply sealed =
           here.get().submit(seal.get(), seal.get().encode(), deadline.timeLeft());
@@ -244,46 +239,29 @@ final class LeaderForwarder {
   /// so this waits for as long as the other replicas have elected nobody else.
   private PartitionReply forward(ShardId shard, String node, byte[] command, Deadline deadline)
       throws InterruptedException {
-    var own = new Forward(shard, node, new CompletableFuture<>());
-    Runnable search =
+    BooleanSupplier replaced =
         () -> {
-          slowForwards.add(own);
-          seekSuccessor(node, shard);
+          Optional<String> successor = successorOf(node, shard, deadline);
+          successor.ifPresent(leader -> lastLeader.put(shard, leader));
+          return successor.isPresent();
         };
     try {
-      return peers.callUntil(node, SUBMIT, command, deadline.timeLeft(), search, own.replaced());
+      return peers.callUnless(node, SUBMIT, command, deadline.timeLeft(), replaced);
     } catch (RpcException failure) {
       if (Thread.interrupted()) {
         throw new InterruptedException();
       }
       Kind kind = failure.kind() == RpcException.Kind.OVERLOADED ? Kind.BUSY : Kind.UNKNOWN;
       return PartitionReply.of(kind, "node %s: %s".formatted(node, failure.getMessage()));
-    } finally {
-      slowForwards.remove(own);
     }
   }
 
-  /// Asks the other replicas, and does not wait: with a zone away, one of them never answers. If
-  /// one says that it leads, all the slow calls to the node are given up together.
-  private void seekSuccessor(String node, ShardId shard) {
-    for (Member other : topology.map().replicasOf(shard)) {
-      if (!other.id().equals(node)) {
-        var _ =
-            hints
-                .request(other.id(), shard)
-                .thenAccept(hint -> {
-                  if (hint.filter(it -> it.names(other.id())).isPresent()) {
-                    noteSuccessor(node, shard, other.id());
-                  }
-                });
-      }
-    }
-  }
-
-  private void noteSuccessor(String node, ShardId shard, String successor) {
-    lastLeader.put(shard, successor);
-    slowForwards.stream()
-        .filter(it -> it.shard().equals(shard) && it.node().equals(node))
-        .forEach(it -> it.replaced().complete(null));
+  /// Another replica that says that it leads.
+  private Optional<String> successorOf(String node, ShardId shard, Deadline deadline) {
+    return topology.map().replicasOf(shard).stream()
+        .map(Member::id)
+        .filter(other -> !other.equals(node) && !deadline.passed())
+        .filter(other -> hints.from(other, shard).filter(it -> it.names(other)).isPresent())
+        .findFirst();
   }
 }

@@ -48,14 +48,11 @@ final class LeaderHints {
   /// A node that is down names no leader. Empty if the node is slow to answer: it may well be a
   /// busy leader.
   Optional<Hint> from(String node, ShardId shard) {
-    return request(node, shard).join();
-  }
-
-  /// The same without the wait.
-  CompletableFuture<Optional<Hint>> request(String node, ShardId shard) {
-    return recent.computeIfAbsent(
-        new Key(node, shard),
-        key -> CompletableFuture.supplyAsync(() -> ask(key), Thread::startVirtualThread));
+    return recent
+        .computeIfAbsent(
+            new Key(node, shard),
+            key -> CompletableFuture.supplyAsync(() -> ask(key), Thread::startVirtualThread))
+        .join();
   }
 
   private Optional<Hint> ask(Key key) {

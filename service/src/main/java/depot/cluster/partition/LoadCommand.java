@@ -8,13 +8,10 @@ import depot.cluster.catalog.ExpectedRevision;
 import depot.cluster.catalog.FormatLevels;
 import depot.load.Load;
 import depot.load.LoadManifest;
-import depot.load.LoadPeriod;
 import depot.plan.ShardId;
 import depot.store.EntryRules;
 import depot.store.LoadFormat;
 import depot.store.LoadQuery;
-import depot.store.RepeatCheck;
-import java.nio.ByteBuffer;
 import java.util.stream.Stream;
 
 /// Opens, closes or lists the loads of a partition.
@@ -76,31 +73,15 @@ sealed interface LoadCommand extends PartitionCommand {
   }
 
   /// Begins or resumes a load, which is its answer.
-  record OpenLoad(ShardId shard, LoadManifest manifest, RepeatCheck check) implements LoadCommand {
-    OpenLoad(ShardId shard, LoadManifest manifest) {
-      this(shard, manifest, RepeatCheck.NONE);
-    }
-
-    static OpenLoad readChecked(ShardId shard, ByteBuffer bytes) {
-      int check = Byte.toUnsignedInt(bytes.get());
-      if (check == RepeatCheck.NONE.ordinal() || check >= RepeatCheck.values().length) {
-        throw new IllegalArgumentException("an opening with the unknown check " + check);
-      }
-      return new OpenLoad(shard, LoadFormat.readManifest(bytes), RepeatCheck.values()[check]);
-    }
-
+  record OpenLoad(ShardId shard, LoadManifest manifest) implements LoadCommand {
     @Override
     public byte[] encode() {
-      return check == RepeatCheck.NONE
-          ? command(shard, 'O', LoadFormat.encode(manifest))
-          : command(shard, 'e', new byte[] {(byte) check.ordinal()}, LoadFormat.encode(manifest));
+      return command(shard, 'O', LoadFormat.encode(manifest));
     }
 
     @Override
     public int formatLevel() {
-      if (check != RepeatCheck.NONE) {
-        return FormatLevels.RELEASE_0_5;
-      } else if (manifest.late() || manifest.onlyIfFirst()) {
+      if (manifest.late() || manifest.onlyIfFirst()) {
         return FormatLevels.RELEASE_0_4;
       } else if (!manifest.fingerprints().readings().isEmpty()) {
         return FormatLevels.RELEASE_0_3;
@@ -108,20 +89,6 @@ sealed interface LoadCommand extends PartitionCommand {
         return FormatLevels.RELEASE_0_2;
       }
       return manifest.rows() == 0 ? FormatLevels.REMOVALS : FormatLevels.FIRST;
-    }
-  }
-
-  /// Changes nothing, and enters no log. Its answer's `drops` is 1 if the shard has any on these
-  /// days.
-  record FindDays(ShardId shard, LoadPeriod days) implements LoadCommand {
-    @Override
-    public byte[] encode() {
-      return header(shard, 'd', 2 * Integer.BYTES).putInt(days.first()).putInt(days.last()).array();
-    }
-
-    @Override
-    public int formatLevel() {
-      return FormatLevels.RELEASE_0_5;
     }
   }
 

@@ -13,7 +13,6 @@ import depot.load.LoadShare;
 import depot.plan.ShardId;
 import depot.store.LoadQuery;
 import depot.store.LoadStep;
-import depot.store.RepeatCheck;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -35,9 +34,9 @@ record LoadWalks(ShardWalk walk, ShardId root) {
   private static final int MAX_RECOUNTS = 16;
 
   /// @throws ExpectedRevision.StaleException if it would resume a closed load of another revision
-  PartitionReply open(LoadManifest manifest, RepeatCheck check, ExpectedRevision expected)
+  PartitionReply open(LoadManifest manifest, ExpectedRevision expected)
       throws StoppedException, InterruptedException {
-    var open = new LoadCommand.OpenLoad(root, manifest, check);
+    var open = new LoadCommand.OpenLoad(root, manifest);
     PartitionReply reply = change(open, expected);
     // A retraction may have ended since it was counted, and left its days free.
     if (reply.kind() == Kind.REJECTED && !manifest.restore()) {

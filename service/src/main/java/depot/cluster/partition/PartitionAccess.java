@@ -67,10 +67,6 @@ public interface PartitionAccess {
   /// @param asked whether it answers a question. Repairs yield only to those
   default void notePlan(boolean asked) {}
 
-  /// A user waits for a summary or a tally from this node. A purge, which waits for merges, asks
-  /// for neither.
-  default void noteHeavyQuestion() {}
-
   /// A snapshot's answer, if this node keeps a summary that spares it most of the reading.
   default <R> Optional<R> answerFromSummary(PartitionQuery<R> query, PartitionSnapshot snapshot) {
     return Optional.empty();

@@ -89,10 +89,6 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     return new WalkKeeper(hosted, leaders.walks(), WalkKeeper.LISTING);
   }
 
-  public LostClosings lostClosings() {
-    return new LostClosings(hosted, leaders.walks());
-  }
-
   /// From now on it keeps summaries of its large replicas, in a directory of their own.
   public void keepSummariesIn(Path directory) {
     upkeep = Optional.of(new SummaryUpkeep(topology, hosted, mergeThrottle, directory));
@@ -180,11 +176,6 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
   /// See [CompactionThrottle#yieldPoint].
   public Runnable yieldToPlans() {
     return throttle.yieldPoint();
-  }
-
-  /// Whether some replica here is starting, or knows of no leader.
-  public boolean awaitsLeaders() {
-    return hosted.values().stream().anyMatch(here -> here.replica().status().awaitsLeader());
   }
 
   /// Whether a question has just pinned or queried through this node.
@@ -312,11 +303,6 @@ public final class PartitionHost implements PartitionAccess, AutoCloseable {
     if (asked) {
       throttle.noteQuery();
     }
-  }
-
-  @Override
-  public void noteHeavyQuestion() {
-    mergeThrottle.noteQuestion();
   }
 
   @Override

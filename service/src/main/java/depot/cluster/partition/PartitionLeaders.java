@@ -21,7 +21,6 @@ import depot.shard.ShardState;
 import depot.store.Digest;
 import depot.store.LoadBatch;
 import depot.store.LoadQuery;
-import depot.store.RepeatCheck;
 import depot.store.UnfinishedWalks;
 import java.time.Duration;
 import java.time.YearMonth;
@@ -230,24 +229,10 @@ public final class PartitionLeaders {
   public PartitionReply openLoad(
       int partition, LoadManifest manifest, ExpectedRevision expected, Duration timeout)
       throws InterruptedException {
-    return openLoad(partition, manifest, true, expected, timeout);
-  }
-
-  /// @param mayRepeat whether it is opened although another load has its rows, or there are drops
-  ///   on its days
-  public PartitionReply openLoad(
-      int partition,
-      LoadManifest manifest,
-      boolean mayRepeat,
-      ExpectedRevision expected,
-      Duration timeout)
-      throws InterruptedException {
     LoadWalks loads = loadsOf(partition, timeout);
     return ShardWalk.orRefusal(() -> {
       new LoadReconciliation(loads).beforeOpening(manifest);
-      RepeatCheck check =
-          mayRepeat ? RepeatCheck.NONE : new RepeatGuard(loads).checkFor(manifest, expected);
-      return loads.open(manifest, check, expected);
+      return loads.open(manifest, expected);
     });
   }
 

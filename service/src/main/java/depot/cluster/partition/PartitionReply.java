@@ -106,13 +106,9 @@ public record PartitionReply(
     return new PartitionReply(Kind.CONFLICT, revision, 0, 0, STALE);
   }
 
-  boolean isStale() {
-    return kind == Kind.CONFLICT && text.equals(STALE);
-  }
-
   /// @throws ExpectedRevision.StaleException if it is [#stale]
   PartitionReply unlessStale() {
-    if (isStale()) {
+    if (kind == Kind.CONFLICT && text.equals(STALE)) {
       throw new ExpectedRevision.StaleException(version);
     }
     return this;

@@ -1,6 +1,5 @@
 package depot.cluster.partition;
 
-import depot.cluster.catalog.FormatLevels;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.cluster.partition.ShardWalk.StoppedException;
@@ -119,19 +118,13 @@ public final class PartitionWalks {
         || new ShardWalk(topology, forwarder, timeout).submitBelow(notes).kind() == Kind.DONE;
   }
 
-  /// See [LoadWalks#forgetHashes], and [EmptyLoadHashes], which a partition of one shard needs too.
+  /// See [LoadWalks#forgetHashes].
   public PartitionReply forgetHashes(int partition, Map<ShardId, Long> purged, Duration timeout)
       throws InterruptedException {
-    ShardId root = ShardId.root(partition);
-    PartitionReply reply =
-        ifSplit(partition, timeout, (walk, _) -> new LoadWalks(walk, root).forgetHashes(purged));
-    if (reply.kind() != Kind.DONE || topology.map().formatLevel() < FormatLevels.RELEASE_0_5) {
-      return reply;
-    }
-    return ShardWalk.orRefusal(() -> {
-      new EmptyLoadHashes(new ShardWalk(topology, forwarder, timeout), root).forget();
-      return DONE;
-    });
+    return ifSplit(
+        partition,
+        timeout,
+        (walk, _) -> new LoadWalks(walk, ShardId.root(partition)).forgetHashes(purged));
   }
 
   /// @param unfinished are fenced and counted
@@ -144,10 +137,6 @@ public final class PartitionWalks {
       loads.settle(ended);
       return DONE;
     });
-  }
-
-  ShardWalk begin(Duration timeout) {
-    return new ShardWalk(topology, forwarder, timeout);
   }
 
   private PartitionReply ifSplit(int partition, Duration timeout, Work work)

@@ -43,7 +43,7 @@ record ScopedErasures(
     if (first.drops() == 0) {
       return recordedCount(erase).filter(count -> partition >= count).isPresent()
           ? OUT_OF_SCOPE
-          : makeWithoutScope(erase, deadline);
+          : make(erase, deadline);
     } else if (partition < scopeIn(first).partitions()) {
       return make(erase, deadline);
     } else if (first.kind() == Kind.CONFLICT) {
@@ -113,22 +113,6 @@ record ScopedErasures(
         make(new Erase(erase.shard(), false, erase.id(), erase.polygons(), scope), deadline);
     if (exact && reply.kind() == Kind.DONE) {
       var _ = topology.recordErasure(hashOf(erase));
-    }
-    return reply;
-  }
-
-  /// Partition 0 may never get it, and [ErasureDoubts] need the catalog to list it. An id with the
-  /// cluster's prefix is from a command that goes to every partition, and would be listed twice.
-  private PartitionReply makeWithoutScope(Erase erase, Deadline deadline)
-      throws InterruptedException {
-    PartitionReply reply = make(erase, deadline);
-    long listed = ErasureDoubts.withoutScope(hashOf(erase));
-    if (reply.kind() == Kind.DONE
-        && !erase.dryRun()
-        && !id.startsWith(ErasureScope.newIdPrefix(topology.map().identity()))
-        && recordedCount(erase).isEmpty()
-        && topology.map().growth().partitionsAt(listed).isEmpty()) {
-      var _ = topology.recordErasure(listed);
     }
     return reply;
   }

@@ -5,13 +5,10 @@ import depot.cluster.membership.BoundedFanOut;
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.cluster.rpc.Timeouts;
 import depot.plan.ShardId;
-import depot.shard.ShardState;
 import depot.shard.ShardTree;
-import depot.shard.WriteRules;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -20,8 +17,6 @@ import java.util.function.Function;
 ///
 /// @param timeout for each step
 record ShardWalk(Topology topology, LeaderForwarder forwarder, Duration timeout) {
-  private static final WriteRules RULES = new WriteRules();
-
   /// A shard has not carried out its step. Others may have.
   static final class StoppedException extends Exception {
     private final transient PartitionReply reply;
@@ -88,8 +83,7 @@ record ShardWalk(Topology topology, LeaderForwarder forwarder, Duration timeout)
     boolean byReceipt =
         command.unwrapped() instanceof RemovalCommand.Erase erase
             && (!erase.dryRun() || reply.replayed() || reply.version() == 0);
-    return !RULES.fenceGoesTo(command.shard().number(), reply.state()).isEmpty()
-        || (!byReceipt && splitOf(command.shard()).isPresent());
+    return reply.state().isSealed() || (!byReceipt && splitOf(command.shard()).isPresent());
   }
 
   /// A shard that has children seals before it applies an erasure or an expiry. Its seal may have
@@ -99,12 +93,9 @@ record ShardWalk(Topology topology, LeaderForwarder forwarder, Duration timeout)
     if (!topology.map().tree(shard.partition()).has(shard.number())) {
       topology.doubt();
     }
-    ShardTree known = topology.map().tree(shard.partition());
-    // Its state is not known here, and a second seal changes nothing.
-    if (removes(command.unwrapped())
-        && !RULES.mayRemove(shard.number(), ShardState.OPENED, known)) {
-      long split = Objects.requireNonNull(known.splitByParent().get(shard.number())).id();
-      PartitionReply sealed = forward(new PartitionCommand.Seal(shard, split));
+    Optional<ShardTree.Split> split = splitOf(shard).filter(_ -> removes(command.unwrapped()));
+    if (split.isPresent()) {
+      PartitionReply sealed = forward(new PartitionCommand.Seal(shard, split.get().id()));
       if (sealed.kind() != Kind.DONE) {
         return sealed;
       }

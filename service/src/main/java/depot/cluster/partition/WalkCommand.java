@@ -15,8 +15,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 
-/// A step of a walk down the shards of a partition that has split. Only [RefuseBefore] makes a
-/// version.
+/// A step of a walk down the shards of a partition that has split. None makes a version.
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer whose array is taken was allocated here.
 sealed interface WalkCommand extends PartitionCommand {
   @Override
@@ -52,26 +51,6 @@ sealed interface WalkCommand extends PartitionCommand {
       }
       long purged = bytes.getLong();
       return new ApplyToLoads(shard, LoadStep.values()[step], LoadFormat.readLoads(bytes), purged);
-    }
-  }
-
-  /// Comes ahead of an expiry's walk to a leaf that has refused a batch for it. Otherwise a copy of
-  /// that batch could be saved, which has asked a replica of the ancestor that is behind.
-  record RefuseBefore(ShardId shard, int month) implements WalkCommand {
-    public RefuseBefore {
-      if (month <= Days.NONE || month > Days.monthOf(Days.LAST)) {
-        throw new IllegalArgumentException("a refusal before the unknown month " + month);
-      }
-    }
-
-    @Override
-    public int formatLevel() {
-      return FormatLevels.RELEASE_0_5;
-    }
-
-    @Override
-    public byte[] encode() {
-      return CommandFormat.header(shard, 'h', Integer.BYTES).putInt(month).array();
     }
   }
 

@@ -13,7 +13,6 @@ import java.time.LocalDate;
 import java.time.YearMonth;
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +26,7 @@ public final class DropRetention {
   private static final Logger log = LoggerFactory.getLogger(DropRetention.class);
 
   /// A few mistyped years could agree with a wrong clock.
-  private static final long MAX_EXPIRED_PER_KEPT = 99;
+  private static final double MIN_KEPT_SHARE = 0.01;
 
   /// Each look pins every partition, so within a month they grow rarer, down to one in so many
   /// calls.
@@ -35,8 +34,7 @@ public final class DropRetention {
 
   /// See [PartitionLeaders#expire].
   public interface Expirer {
-    PartitionReply expire(
-        int partition, YearMonth before, boolean dryRun, long limit, Duration timeout)
+    PartitionReply expire(int partition, YearMonth before, boolean dryRun, Duration timeout)
         throws InterruptedException;
   }
 
@@ -81,42 +79,14 @@ public final class DropRetention {
     if (before == Days.NONE) {
       return;
     }
-    long kept = sum(held.subMap(before, current + 1));
-    expire(cut.coverage().partitions(), Days.yearMonth(before), kept);
-  }
-
-  /// Old drops may have arrived since the cut. So each partition counts its own, and its log lets
-  /// it take those, and its share of what the total may still grow by.
-  ///
-  /// @param kept the drops of the later months
-  private void expire(Iterable<Integer> all, YearMonth before, long kept)
-      throws InterruptedException {
-    var counts = new TreeMap<Integer, PartitionReply>();
-    for (int partition : all) {
-      PartitionReply count = partitions.expire(partition, before, true, 0, Timing.CLIENT_COMMIT);
-      if (count.kind() != PartitionReply.Kind.DONE) {
-        log.debug("No drop expires until all can be counted: {}", count.text());
-        callsInMonth--;
-        return;
-      }
-      counts.put(partition, count);
-    }
-    long due = counts.values().stream().mapToLong(PartitionReply::drops).sum();
-    long room = kept * MAX_EXPIRED_PER_KEPT - due;
-    if (room < 0) {
-      warnOfTooMany(before);
-      return;
-    }
     int confirmed = 0;
-    for (Map.Entry<Integer, PartitionReply> count : counts.entrySet()) {
-      long limit =
-          count.getValue().removedBefore() + count.getValue().drops() + room / counts.size();
+    for (int partition : cut.coverage().partitions()) {
       PartitionReply reply =
-          partitions.expire(count.getKey(), before, false, limit, Timing.CLIENT_COMMIT);
+          partitions.expire(partition, Days.yearMonth(before), false, Timing.CLIENT_COMMIT);
       confirmed += reply.kind() == PartitionReply.Kind.DONE ? 1 : 0;
     }
     if (topology.confirmPartitions() && confirmed == topology.map().plannedPartitions()) {
-      log.info("The drops before {} have expired", before);
+      log.info("The drops before {} have expired", Days.yearMonth(before));
     }
   }
 
@@ -127,17 +97,13 @@ public final class DropRetention {
       return Days.NONE;
     }
     int first = past.lastKey() - months;
-    if (sum(past.headMap(first)) > MAX_EXPIRED_PER_KEPT * sum(past.tailMap(first))) {
-      warnOfTooMany(Days.yearMonth(first));
+    if (sum(past.tailMap(first)) < MIN_KEPT_SHARE * sum(past)) {
+      log.warn(
+          "The drops before {} are over 99% of all, and so are kept. If the clocks and the dates are right, use 'depot expire'",
+          Days.yearMonth(first));
       return Days.NONE;
     }
     return first;
-  }
-
-  private static void warnOfTooMany(YearMonth before) {
-    log.warn(
-        "The drops before {} are over 99% of all, and so are kept. If the clocks and the dates are right, use 'depot expire'",
-        before);
   }
 
   private static long sum(Map<Integer, Long> dropsByMonth) {

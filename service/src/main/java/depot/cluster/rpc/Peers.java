@@ -5,8 +5,6 @@ import depot.search.Deadline;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -99,31 +97,8 @@ public final class Peers {
   public <Q, R> R callUnless(
       String node, RpcMethod<Q, R> method, Q request, Duration timeout, BooleanSupplier abandon)
       throws RpcException {
-    var replaced = new CompletableFuture<Void>();
-    Runnable search =
-        () -> {
-          if (abandon.getAsBoolean()) {
-            replaced.complete(null);
-          }
-        };
-    return callUntil(node, method, request, timeout, search, replaced);
-  }
-
-  /// The same for a search that goes on in the background, and so delays no reply.
-  ///
-  /// @param search is run repeatedly once the call is slow
-  /// @param replaced gives the call up as it completes
-  public <Q, R> R callUntil(
-      String node,
-      RpcMethod<Q, R> method,
-      Q request,
-      Duration timeout,
-      Runnable search,
-      CompletableFuture<?> replaced)
-      throws RpcException {
     var call = new FutureTask<>(() -> call(node, method, request, timeout));
     Thread.startVirtualThread(call);
-    var _ = replaced.thenRun(() -> call.cancel(true));
     try {
       Backoff backoff = detector.backoff();
       Deadline leftAlone = Timeouts.after(backoff.pause().multipliedBy(PAUSES_WHILE_UNSUSPECTED));
@@ -139,10 +114,10 @@ public final class Peers {
             continue;
           }
           leftAlone = Timeouts.after(backoff.pause().multipliedBy(PAUSES_WHILE_UNSUSPECTED));
-          search.run();
-        } catch (CancellationException _) {
-          throw new RpcException(
-              RpcException.Kind.NO_REPLY, node + " is silent, and another node has taken over");
+          if (abandon.getAsBoolean() && !call.isDone()) {
+            throw new RpcException(
+                RpcException.Kind.NO_REPLY, node + " is silent, and another node has taken over");
+          }
         }
       }
     } catch (ExecutionException failure) {
@@ -189,11 +164,6 @@ public final class Peers {
   /// @param candidates the nodes that may be able to answer, the best first; read for each round
   public ReplicaSelector select(Supplier<List<String>> candidates) {
     return new ReplicaSelector(candidates, detector, refreshMap);
-  }
-
-  /// See [RpcTransport#isMachineSilent].
-  public boolean isMachineSilent(String node, Duration timeout) {
-    return addresses.apply(node).filter(it -> transport.isMachineSilent(it, timeout)).isPresent();
   }
 
   private boolean isSurrounded(String node) {

@@ -69,12 +69,6 @@ public interface RpcTransport {
     return false;
   }
 
-  /// Whether a node's machine neither accepts a connection nor refuses it. It is then off, or
-  /// cannot be reached from here.
-  default boolean isMachineSilent(RpcEndpoint node, Duration timeout) {
-    return false;
-  }
-
   /// As this node last knew it.
   default Crowd crowd() {
     return Crowd.NONE;

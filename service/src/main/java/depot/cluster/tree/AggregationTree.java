@@ -1,7 +1,6 @@
 package depot.cluster.tree;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import depot.cluster.catalog.ClusterMap;
 import depot.cluster.catalog.Member;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.Marks;
@@ -103,9 +102,7 @@ public final class AggregationTree {
   private final Topology topology;
   private final BranchCaller caller;
   private final PartitionOutages outages = new PartitionOutages();
-  private final Set<Integer> stuck = ConcurrentHashMap.newKeySet();
   private final CutOffDetector cutOffDetector;
-  private volatile Deadline nextOutageProbe = Timeouts.after(Duration.ZERO);
   private final Withdrawals withdrawals;
   private final int fanIn;
   private final LongSupplier nanoClock;
@@ -202,11 +199,6 @@ public final class AggregationTree {
         .pinAndNote(partitions, order, deadline);
   }
 
-  /// The partitions whose shards answered a pin, but did not fit together, and have not since.
-  public Set<Integer> stuckPartitions() {
-    return Set.copyOf(stuck);
-  }
-
   /// Finds the marks that the partitions of a pinned cut lack, on replicas that have that cut. The
   /// coverage is what those replicas now hold, of the partitions whose shards all answered.
   public CoveredResult<Marks> comparePinned(Coverage cut, Marks marks, Deadline deadline) {
@@ -262,10 +254,9 @@ public final class AggregationTree {
     var mayBeBack = new TreeSet<>(outages.lasting(0, nanoClock.getAsLong()));
     mayBeBack.removeIf(partition -> !cutOffDetector.hasMajorities(partition));
     cutOffDetector.thinOut(mayBeBack);
-    if (!mayBeBack.isEmpty() && !isRecovering() && nextOutageProbe.passed()) {
+    if (!mayBeBack.isEmpty() && !isRecovering()) {
       Deadline deadline = Timeouts.after(Timing.Planning.OUTAGE_PROBE_TIMEOUT);
       outages.end(probe(mayBeBack, deadline));
-      nextOutageProbe = Timeouts.after(cutOffDetector.pauseIfBusy());
     }
   }
 
@@ -472,18 +463,13 @@ public final class AggregationTree {
           }
           due = cut.advance(topology.map());
           if (cut.isStuck()) {
-            stuck.addAll(cut.stuck());
             Thread.sleep(Timeouts.within(deadline, PAUSE_WHILE_STUCK));
           }
         } while (!cut.isFinal() && !deadline.passed() && !Thread.currentThread().isInterrupted());
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
       }
-      CoveredResult<ShardStates> result = cut.result();
-      if (order != PinOrder.ROOT_FIRST_DESPITE_LOSSES && !stuck.isEmpty()) {
-        stuck.removeAll(result.coverage().partitions());
-      }
-      return result;
+      return cut.result();
     }
 
     @Override
@@ -512,22 +498,7 @@ public final class AggregationTree {
                 "a query of type %s was not sent: %s".formatted(query.type(), reason));
           });
       var operation = new TreeOperation.Query<>(query, query.encode());
-      List<PartitionTask> tasks = tasksFor(cut.entries(), true);
-      return run(
-          operation,
-          caller.spreads(query, owner.priority(), fanIn) ? spread(tasks) : tasks,
-          retryUntil,
-          deadline);
-    }
-
-    private List<PartitionTask> spread(List<PartitionTask> tasks) {
-      ClusterMap map = topology.map();
-      return ReplicaSpread.of(
-          tasks,
-          node -> map.member(node).map(Member::machine).orElse(node),
-          (shard, node) ->
-              passedOver.getOrDefault(shard, Set.of()).contains(node)
-                  || caller.peers().detector().isSuspected(node));
+      return run(operation, tasksFor(cut.entries(), true), retryUntil, deadline);
     }
 
     @Override

@@ -10,7 +10,6 @@ import depot.cluster.rpc.RpcException;
 import depot.cluster.rpc.RpcMethod;
 import depot.plan.Coverage;
 import depot.plan.ShardId;
-import depot.query.PartitionQuery;
 import depot.search.Deadline;
 import java.util.HashMap;
 import java.util.Map;
@@ -66,14 +65,8 @@ record BranchCaller(
       Consumer<Optional<TreeResponse<R>>> onEnd) {
     TreeOperation<R> operation = parent.operation();
     boolean local = isSelf(branch.node());
-    boolean isAsked = parent.owner().priority() != AggregationTree.Priority.BACKGROUND;
     if (operation instanceof TreeOperation.Query || operation instanceof TreeOperation.Pin) {
-      partitions.notePlan(isAsked);
-    }
-    if (isAsked
-        && operation instanceof TreeOperation.Query<R> asked
-        && (asked.query().isHeavy() || asked.query().returnsSummary())) {
-      partitions.noteHeavyQuestion();
+      partitions.notePlan(parent.owner().priority() != AggregationTree.Priority.BACKGROUND);
     }
     var timing = new TimingLog(parent);
     if (local && operation instanceof TreeOperation.Query) {
@@ -107,15 +100,6 @@ record BranchCaller(
   /// Whether this node, as a root, needs no relay.
   boolean callsDirectly(RelayTree relays) {
     return relays.isNeeded() && relays.size() <= maxDirectNodes.get();
-  }
-
-  /// Whether this node, as a root, gives a query a [ReplicaSpread]. Background work fetches its
-  /// summaries in its own zone, whose replicas then keep them. A root that needs relays would gain
-  /// less than they cost.
-  boolean spreads(PartitionQuery<?> query, AggregationTree.Priority priority, int fanIn) {
-    return query.isHeavy()
-        && !(query.isBulk() && priority == AggregationTree.Priority.BACKGROUND)
-        && relays(fanIn).size() <= maxDirectNodes.get();
   }
 
   boolean isSelf(String node) {

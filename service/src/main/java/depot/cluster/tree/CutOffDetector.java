@@ -52,7 +52,6 @@ final class CutOffDetector {
 
   private static final int MAX_WITNESSES = 3;
   private static final int MAX_PROBED_IF_LARGE = 8;
-  private static final double MAX_PAUSE_SECONDS_IF_BUSY = 6;
 
   /// Long enough to find a replica silent, and ask the next.
   private static final Duration WITNESS_PIN_TIMEOUT = Duration.ofSeconds(1);
@@ -88,9 +87,6 @@ final class CutOffDetector {
   private Set<Integer> downInLastRound = Set.of();
   private Deadline lackedLately = Timeouts.after(Duration.ZERO);
   private volatile Reach reach = Reach.FULL;
-
-  /// Began with the last round in which no partition was in doubt, or this planner was cut off.
-  private volatile Deadline doubting = Timeouts.after(Duration.ZERO);
 
   /// The [Topology#exchangesAnswered] as last seen; -1 unless all other nodes were suspected then.
   private long exchangesSeen = -1;
@@ -164,19 +160,9 @@ final class CutOffDetector {
       log.info("No other node reaches more partitions than this planner any longer");
     }
     reach = found;
-    if (doubted.isEmpty() || found.isCutOff()) {
-      doubting = Timeouts.after(Duration.ZERO);
+    if (isRecovering() || sampled) {
+      Thread.sleep(Timeouts.CALL);
     }
-    Duration least = isRecovering() || sampled ? Timeouts.CALL : Duration.ZERO;
-    Thread.sleep(Collections.max(List.of(least, pauseIfBusy())));
-  }
-
-  /// The pause between probes of a large cluster whose live nodes have been slow. Each passes
-  /// through many of them, so it grows with the time for which they have found nothing amiss here.
-  Duration pauseIfBusy() {
-    boolean busy = isLarge() && !failures.stretch(Timeouts.PING).equals(Timeouts.PING);
-    double seconds = Math.min(doubting.secondsElapsed() / 4, MAX_PAUSE_SECONDS_IF_BUSY);
-    return Duration.ofMillis(busy ? (long) (1e3 * seconds) : 0);
   }
 
   /// In a large cluster, leaves a few of many partitions to be probed, and returns whether it has

@@ -15,14 +15,8 @@ final class HedgePolicy {
   private static final int MIN_TASKS_FOR_TAIL = 100;
 
   private static final double TAIL_SHARE = 0.06;
-
-  /// A spread query gives each machine the same work, so a few slow ones show even among few tasks.
-  private static final int MIN_SPREAD_TASKS_FOR_TAIL = 24;
-
-  private static final int MAX_SPREAD_TAIL_TASKS = 12;
   private static final double TAIL_TIME_FACTOR = 1.2;
 
-  private boolean spread;
   private double tailSeconds = Double.POSITIVE_INFINITY;
   private double anyDoneSeconds = Double.POSITIVE_INFINITY;
   private double halfDoneSeconds = Double.POSITIVE_INFINITY;
@@ -32,24 +26,12 @@ final class HedgePolicy {
     if (tasksDone > 0 || alone) {
       anyDoneSeconds = Math.min(anyDoneSeconds, seconds);
     }
-    if (isTail(tasks - tasksDone, tasks)) {
+    if (tasks >= MIN_TASKS_FOR_TAIL && tasks - tasksDone <= TAIL_SHARE * tasks) {
       tailSeconds = Math.min(tailSeconds, seconds);
     }
     if (2 * tasksDone >= tasks) {
       halfDoneSeconds = Math.min(halfDoneSeconds, seconds);
     }
-  }
-
-  private boolean isTail(int left, int tasks) {
-    return (tasks >= MIN_TASKS_FOR_TAIL && left <= TAIL_SHARE * tasks)
-        || (spread
-            && tasks >= MIN_SPREAD_TASKS_FOR_TAIL
-            && left <= Math.min(MAX_SPREAD_TAIL_TASKS, tasks / 4));
-  }
-
-  /// The tasks have been dealt by a [ReplicaSpread].
-  void expectEqualWork() {
-    spread = true;
   }
 
   /// A hedge gets more slack, since a partition that is slow on two replicas is probably large. An

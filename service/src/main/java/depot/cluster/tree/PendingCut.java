@@ -40,7 +40,7 @@ final class PendingCut {
   private final Set<ShardId> rejected = new TreeSet<>();
 
   private boolean lacksSplit;
-  private final Set<Integer> stuck = new TreeSet<>();
+  private boolean isStuck;
 
   PendingCut(Set<Integer> partitions, ClusterMap map, PinOrder order) {
     this.order = order;
@@ -62,7 +62,7 @@ final class PendingCut {
   /// Notes which partitions have become final, and returns the shards of the next round.
   SortedSet<ShardId> advance(ClusterMap map) {
     lacksSplit = false;
-    stuck.clear();
+    isStuck = false;
     var due = new TreeSet<ShardId>();
     unfinished
         .entrySet()
@@ -83,10 +83,9 @@ final class PendingCut {
     if (wanted.isEmpty() && order != PinOrder.ROOT_FIRST_DESPITE_LOSSES) {
       wanted.addAll(RULES.shardsToPinAgain(own, Map.of(), now));
       wanted.forEach(shard -> rejected.add(new ShardId(partition, shard)));
-      if (!wanted.isEmpty()
-          && rejections.merge(partition, 1, Integer::sum) > MAX_ORDINARY_REJECTIONS) {
-        stuck.add(partition);
-      }
+      isStuck |=
+          !wanted.isEmpty()
+              && rejections.merge(partition, 1, Integer::sum) > MAX_ORDINARY_REJECTIONS;
     }
     if (order != PinOrder.AT_ONCE && wanted.contains(ShardTree.ROOT)) {
       wanted.retainAll(Set.of(ShardTree.ROOT));
@@ -106,11 +105,7 @@ final class PendingCut {
 
   /// Whether pinning again has not helped a partition, which has then probably lost a seal.
   boolean isStuck() {
-    return !stuck.isEmpty();
-  }
-
-  Set<Integer> stuck() {
-    return stuck;
+    return isStuck;
   }
 
   /// The partitions that are final, each with all its shards.

@@ -56,9 +56,6 @@ final class HeartbeatBatcher implements AutoCloseable {
   /// Only the timer uses this. It changes just before every peer is told.
   private boolean overloaded;
 
-  /// When the ordinary heartbeats were last sent. The faster ones divide the time until the next.
-  private volatile long sentAllNanos = System.nanoTime();
-
   HeartbeatBatcher(ReplicationClient peerClient, NettyResources network) {
     this.peerClient = peerClient;
     long nanos = Timing.Raft.HEARTBEAT_PERIOD.toNanos();
@@ -69,8 +66,7 @@ final class HeartbeatBatcher implements AutoCloseable {
   /// Starts the faster heartbeats, which go on for as long as a sender [is busy][LogSender#isBusy].
   void noteBusy() {
     if (!busyTimerSet.get() && busyTimerSet.compareAndSet(false, true)) {
-      long period = Timing.Raft.BUSY_HEARTBEAT_PERIOD.toNanos();
-      long nanos = period - Math.floorMod(System.nanoTime() - sentAllNanos, period);
+      long nanos = Timing.Raft.BUSY_HEARTBEAT_PERIOD.toNanos();
       var _ = thread.schedule(this::sendToBusyPeers, nanos, TimeUnit.NANOSECONDS);
     }
   }
@@ -84,9 +80,9 @@ final class HeartbeatBatcher implements AutoCloseable {
   }
 
   private void sendAll() {
-    sentAllNanos = System.nanoTime();
+    boolean wasOverloaded = overloaded;
     overloaded = peerClient.adaptiveTimeout().isOverloaded();
-    if (!overloaded && senders.stream().anyMatch(LogSender::isBusy)) {
+    if (wasOverloaded && !overloaded) {
       noteBusy();
     }
     Map<String, List<Entry>> byPeer = collect(senders);
@@ -98,20 +94,11 @@ final class HeartbeatBatcher implements AutoCloseable {
   private void sendToBusyPeers() {
     busyTimerSet.set(false);
     List<LogSender> busy = senders.stream().filter(LogSender::isBusy).toList();
-    if (overloaded || busy.isEmpty() || timer.isCancelled()) {
-      return;
-    }
-    noteBusy();
-    if (!coincidesWithOrdinary(System.nanoTime() - sentAllNanos)) {
+    if (!overloaded && !busy.isEmpty() && !timer.isCancelled()) {
+      noteBusy();
       streams.values().removeIf(stream -> stream.closeUnless(true));
       collect(busy).forEach(this::send);
     }
-  }
-
-  /// Whether the ordinary heartbeats have just been sent, or are about to be.
-  private static boolean coincidesWithOrdinary(long sinceNanos) {
-    long margin = Timing.Raft.BUSY_HEARTBEAT_PERIOD.toNanos() / 4;
-    return sinceNanos < margin || sinceNanos > Timing.Raft.HEARTBEAT_PERIOD.toNanos() - margin;
   }
 
   private static Map<String, List<Entry>> collect(Collection<LogSender> senders) {

@@ -9,7 +9,6 @@ import depot.raft.storage.GroupMembers;
 import depot.raft.storage.LogPosition;
 import depot.raft.storage.PeerState;
 import depot.raft.transport.AppendedStarts;
-import depot.raft.transport.PeerRefusedException;
 import depot.store.DurableFiles;
 import java.io.IOException;
 import java.time.Duration;
@@ -281,12 +280,8 @@ public final class RunningReplica {
     }
   }
 
-  /// Refused unless this replica soon applies what it knows to be committed.
   public StartLeaderElectionReplyProto startElection(StartLeaderElectionRequestProto request)
       throws IOException {
-    if (!ApplyBacklog.clearsSoon(division)) {
-      throw new PeerRefusedException("it is behind in applying its log");
-    }
     return ((RaftServerProtocol) division).startLeaderElection(request);
   }
 

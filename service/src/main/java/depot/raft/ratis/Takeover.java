@@ -84,16 +84,14 @@ public final class Takeover {
     return Starvation.OF_PROCESS.stretch(Timing.Raft.TAKEOVER_POLL_INTERVAL);
   }
 
-  /// Half the usual delay is enough to agree, since followers do not hear at the same moment. One
-  /// with an [ApplyBacklog] does not agree, since the takeover might choose it.
+  /// Half the usual delay is enough to agree, since followers do not hear at the same moment.
   public TakeoverAnswer answer(TakeoverPoll poll) throws IOException {
     if (replica.ignores(poll.sender())) {
       throw new PeerRefusedException("%s ignores %s".formatted(self, poll.sender()));
     }
     long term = division.getInfo().getCurrentTerm();
     boolean missesLeader =
-        overdue(term).filter(late -> late.compareTo(tolerance().dividedBy(2)) > 0).isPresent()
-            && !ApplyBacklog.exists(division);
+        overdue(term).filter(late -> late.compareTo(tolerance().dividedBy(2)) > 0).isPresent();
     return new TakeoverAnswer(term, missesLeader, replica.lastEntry());
   }
 

@@ -160,7 +160,7 @@ public final class PeerStateCollector {
     long startNanos = System.nanoTime();
     try {
       var question = new ReplicationMethod.Groups(List.copyOf(batch.groups));
-      PeerStates answers = peerClient.probeToTheEnd(id, ReplicationMethod.PEER_STATES, question);
+      PeerStates answers = peerClient.probe(id, ReplicationMethod.PEER_STATES, question);
       answers.starts().ifPresent(starts -> starts.forEach(peerClient.starts()::learn));
       unresponsive.remove(id);
       batch.answers.complete(answers);

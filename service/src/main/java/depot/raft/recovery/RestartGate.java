@@ -98,18 +98,9 @@ public record RestartGate(
     if (!ids(voters).contains(self) && members().majority(peer -> answeredOrLost(peer.id()))) {
       return List.of();
     }
-    return fenceEndsWait(voters) || (mayMissOne() && !doubtsRestartedPeers())
+    return fenceEndsWait(voters) || mayMissOne()
         ? List.of()
         : others(voters).filter(id -> !answeredOrLost(id)).toList();
-  }
-
-  /// Whether only its own lost entries keep this member from missing one. A disk that was put back
-  /// shows no damage, so beside a faulty one only a peer that runs is known to have caught up. The
-  /// silent member may otherwise have the last copy of what all had acknowledged.
-  public boolean doubtsRestartedPeers() {
-    return lostEntries(self)
-        && mayMissOne()
-        && others(voters()).filter(id -> !vouches(id) || !runs(id)).count() > 1;
   }
 
   /// Whether every quorum that this member may have been in has another party that has answered. If

@@ -244,8 +244,9 @@ final class FenceKeeper {
   boolean runsOrRecovers(String peer) {
     try {
       var poll = new ReplicationMethod.TakeoverPoll(group, self);
-      Duration timeout = ratisServer.peerClient.adaptiveTimeout().stretch(Timing.Raft.SMALL_CALL);
-      var _ = ratisServer.peerClient.call(peer, ReplicationMethod.TAKEOVER_POLL, poll, timeout);
+      var _ =
+          ratisServer.peerClient.call(
+              peer, ReplicationMethod.TAKEOVER_POLL, poll, Timing.Raft.SMALL_CALL);
       return true;
     } catch (IOException e) {
       return e instanceof PeerRefusedException;

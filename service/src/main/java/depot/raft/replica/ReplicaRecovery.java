@@ -158,12 +158,7 @@ final class ReplicaRecovery {
       return waiting(ids(members) + ", on which the group was rebuilt");
     }
     if (!forgotNothing && !gate.awaited().isEmpty()) {
-      return gate.doubtsRestartedPeers()
-          ? waitingForAny(
-                  gate.awaited(),
-                  "since this disk has lost entries, and a peer's that has restarted may be old")
-              .orElseThrow()
-          : waiting(gate.awaited() + ", since this disk may have been rolled back");
+      return waiting(gate.awaited() + ", since this disk may have been rolled back");
     }
     if (!forgotNothing && !round.awaitedUnlisted().isEmpty()) {
       return waitingForUnlisted(round);

@@ -1,9 +1,7 @@
 package depot.raft.replica;
 
-import depot.raft.ReplicaStatus.Phase;
 import depot.raft.ratis.RunningReplica;
 import depot.runtime.PeriodicTask;
-import depot.runtime.Starvation;
 import depot.runtime.Threads;
 import depot.runtime.Timing;
 import java.io.IOException;
@@ -39,7 +37,6 @@ final class Scrubber implements AutoCloseable {
   }
 
   private final Collection<ReplicaLifecycle> replicas;
-  private final long beganAtNanos = System.nanoTime();
   private final List<PeriodicTask> tasks;
 
   /// @param replicas a live view, safe for threads
@@ -77,9 +74,6 @@ final class Scrubber implements AutoCloseable {
         delay,
         delay,
         () -> {
-          if (yieldsToStart()) {
-            return;
-          }
           var read = new LongAdder();
           IntConsumer onRead =
               bytes -> {
@@ -91,13 +85,6 @@ final class Scrubber implements AutoCloseable {
           }
           Thread.sleep(restAfter(read.sum()));
         });
-  }
-
-  /// After a power cut, the replicas that have yet to run need the cores and the disk first.
-  private boolean yieldsToStart() {
-    return System.nanoTime() - beganAtNanos < Timing.Replicas.MAX_YIELDING_TO_START.toNanos()
-        && replicas.stream().anyMatch(it -> it.status().phase() == Phase.WAITING)
-        && Starvation.OF_PROCESS.isStarved();
   }
 
   static Duration restAfter(long bytesRead) {

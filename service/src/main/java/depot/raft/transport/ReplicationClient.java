@@ -6,20 +6,14 @@ import depot.raft.AdaptiveTimeout;
 import depot.raft.RaftMember;
 import depot.raft.Replication;
 import depot.raft.storage.ReplicationJson;
-import depot.runtime.Starvation;
 import depot.runtime.Timing;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.ChannelCredentials;
 import org.apache.ratis.thirdparty.io.grpc.ConnectivityState;
@@ -35,9 +29,6 @@ import org.apache.ratis.thirdparty.io.netty.channel.ChannelOption;
 /// Calls peers by id, over one connection each.
 public final class ReplicationClient implements AutoCloseable {
   private static final Duration HANDSHAKE_TIMEOUT = Timing.Raft.DEAD_CONNECTION.multipliedBy(5);
-
-  /// The longest that a probe's timeout can be stretched to.
-  private static final Duration LATEST_SAMPLE = Timing.Raft.PROBE.multipliedBy(8);
 
   private final RaftMember self;
   private final Replication.Settings settings;
@@ -115,7 +106,7 @@ public final class ReplicationClient implements AutoCloseable {
     }
 
     private Duration deadAfter() {
-      return stretchIfStarved(Timing.Raft.DEAD_CONNECTION);
+      return adaptiveTimeout.stretchForFailover(Timing.Raft.DEAD_CONNECTION);
     }
   }
 
@@ -161,12 +152,7 @@ public final class ReplicationClient implements AutoCloseable {
   /// @throws PeerRefusedException if the peer answered "not now"
   public <Q, R> R call(String id, ReplicationMethod<Q, R> call, Q request, Duration timeout)
       throws IOException {
-    return call(id, connection(id), call, request, timeout);
-  }
-
-  private <Q, R> R call(
-      String id, Connection connection, ReplicationMethod<Q, R> call, Q request, Duration timeout)
-      throws IOException {
+    Connection connection = connection(id);
     try {
       CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(timeout);
       R reply = connection.call(call, options, request);
@@ -186,41 +172,6 @@ public final class ReplicationClient implements AutoCloseable {
     R reply = call(id, call, request, adaptiveTimeout.stretch(Timing.Raft.PROBE));
     adaptiveTimeout.noteArrival(askedAtNanos);
     return reply;
-  }
-
-  /// The same, but the call goes on when its caller gives up. A node whose replicas all wait has no
-  /// other samples, and if every answer came too late, it would never learn to wait longer.
-  public <Q, R> R probeToTheEnd(String id, ReplicationMethod<Q, R> call, Q request)
-      throws IOException {
-    long askedAtNanos = System.nanoTime();
-    Connection connection = connection(id);
-    Callable<R> sample =
-        () -> {
-          R reply = call(id, connection, call, request, LATEST_SAMPLE);
-          adaptiveTimeout.noteArrival(askedAtNanos);
-          return reply;
-        };
-    var reply = new FutureTask<>(sample);
-    Thread.startVirtualThread(reply);
-    try {
-      return reply.get(adaptiveTimeout.stretch(Timing.Raft.PROBE).toNanos(), TimeUnit.NANOSECONDS);
-    } catch (TimeoutException _) {
-      throw failure(id, connection, Status.DEADLINE_EXCEEDED);
-    } catch (ExecutionException e) {
-      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException();
-    }
-  }
-
-  /// A failover's timeouts take a few long stalls for pauses of single peers. On a starved node
-  /// they are the usual delays, and so long that a minute holds only a few.
-  private Duration stretchIfStarved(Duration usual) {
-    Duration stretched = adaptiveTimeout.stretch(usual);
-    return !stretched.equals(usual) && Starvation.OF_PROCESS.isStarved()
-        ? stretched
-        : adaptiveTimeout.stretchForFailover(usual);
   }
 
   public AdaptiveTimeout adaptiveTimeout() {

@@ -6,7 +6,6 @@ import depot.cluster.archive.PlannedCuts;
 import depot.cluster.archive.RecordCheck;
 import depot.cluster.catalog.Topology;
 import depot.cluster.partition.DropExporter;
-import depot.cluster.partition.PartialErasures;
 import depot.cluster.partition.PartitionLeaders;
 import depot.cluster.partition.PartitionReply;
 import depot.cluster.partition.PartitionWalks.Overlap;
@@ -23,13 +22,11 @@ import depot.server.http.ProblemException;
 import depot.server.http.Router;
 import depot.store.Digest;
 import depot.store.LoadQuery;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -269,58 +266,29 @@ public final class ExportRoutes {
                     .formatted(partition, version)));
   }
 
-  /// An export that names no version promises every batch that was acknowledged before it. The
+  /// An export that names no version promises every batch that was acknowledged before it. Two
   /// replicas cannot prove that without the catalog, so a client that is rescuing drops may waive
   /// it.
   private Coverage pinWhole(HttpCall call, int partition, AtomicBoolean unchecked)
       throws ArchiveUnavailableException {
     Optional<Coverage> confirmed =
         records.pinPartition(partition, Timing.CLIENT_READ).map(ExportRoutes::withChildrenOfSeals);
-    if (confirmed.isEmpty()) {
-      refuseIfBroken(partition);
-    }
     Coverage pinned =
         confirmed
             .or(() -> rescues(call) ? unconfirmedCut(partition) : Optional.empty())
             .orElseThrow(() -> PartitionRoutes.unavailable(partition));
-    var storeUnread = new AtomicBoolean();
-    Optional<String> reason =
-        records.objectionTo(pinned, () -> unchecked.set(true), () -> storeUnread.set(true));
+    Optional<String> reason = records.objectionTo(pinned, () -> unchecked.set(true));
     if (confirmed.isEmpty() && !unchecked.get()) {
       throw PartitionRoutes.unavailable(partition);
-    } else if ((unchecked.get() || storeUnread.get()) && !rescues(call)) {
-      throw new ProblemException(
-          503,
-          "%s does not answer, so it is not known whether partition %s has lost changes. Ask again, or send 'Prefer: rescue' to take its drops as they stand"
-              .formatted(unchecked.get() ? "the catalog" : "the backup store", partition));
     }
-    unchecked.compareAndSet(false, storeUnread.get());
     if (reason.isPresent()) {
-      throw refusal(reason.get(), pinned, partition);
+      var refusal =
+          new ProblemException(409, reason.get()).with("version", pinned.versionOf(partition));
+      throw pinned.entries().size() == 1
+          ? refusal
+          : refusal.with("shards", pinned.entries().stream().map(ShardVersion::new).toList());
     }
     return pinned;
-  }
-
-  /// The shards of a partition that has lost a seal all answer, but make no cut.
-  private void refuseIfBroken(int partition) {
-    Optional<String> reason =
-        records
-            .lossesOfStuck(Set.of(partition))
-            .map(found -> found.causesAmong(Set.of(partition)).getLast().detail());
-    Optional<Coverage> shards =
-        reason
-            .flatMap(_ -> records.pinDespiteLosses(partition, Timing.CLIENT_READ))
-            .map(ExportRoutes::withChildrenOfSeals);
-    if (shards.isPresent()) {
-      throw refusal(reason.orElseThrow(), shards.get(), partition);
-    }
-  }
-
-  private static ProblemException refusal(String reason, Coverage pinned, int partition) {
-    var refusal = new ProblemException(409, reason).with("version", pinned.versionOf(partition));
-    return pinned.entries().size() == 1
-        ? refusal
-        : refusal.with("shards", pinned.entries().stream().map(ShardVersion::new).toList());
   }
 
   /// A shard that has split since the cut began is listed with its children, which it covers at
@@ -338,8 +306,7 @@ public final class ExportRoutes {
 
   /// A backup in files must have an erasure in all its shards or in none: a restored receipt in
   /// shard 0 passes no repeat on to the children. A rescue may find one that cannot be finished.
-  /// The reply then names that receipt, and those of any [PartialErasures], for the backup to leave
-  /// out.
+  /// The reply then names that receipt, for the backup to leave out.
   private HttpReply shardCut(HttpCall call) throws InterruptedException {
     call.requireOnlyParameters();
     int partition = partitions.partition(call);
@@ -370,17 +337,13 @@ public final class ExportRoutes {
               .filter(_ -> !whole)
               .flatMap(DropExporter.ErasureState::unfinished)
               .ifPresent(id -> body.put("unfinishedErasure", id.toString()));
-          if (!whole) {
-            var partial = new PartialErasures(leaders, exporter).in(cut);
-            body.put("partialErasures", partial.stream().map(Digest::toString).toList());
-          }
           HttpReply reply = HttpReply.json(200, body);
           return unchecked.get()
               ? reply.withHeader(PartitionClient.UNCHECKED_HEADER, "true")
               : reply;
         }
       }
-    } catch (IOException e) {
+    } catch (ArchiveUnavailableException e) {
       throw new ProblemException(503, String.valueOf(e.getMessage()));
     }
     throw new ProblemException(

@@ -1,6 +1,7 @@
 package depot.server.api;
 
 import static depot.client.RemovalClient.MAX_UNCONFIRMED_DROPS;
+import static depot.client.RemovalClient.MAX_UNCONFIRMED_PERCENT;
 import static depot.client.RemovalClient.unconfirmedLimit;
 
 import depot.cluster.catalog.FormatLevels;
@@ -94,10 +95,7 @@ record GuardedRemoval(
     if (!dryRun) {
       return body;
     }
-    if (outcome.replayed() && !isConfirmed(outcome) && atMost.isEmpty()) {
-      // An expiry that has met its limit. `removed` is what a caller gives as its count.
-      body.put("removed", dropsToConfirm(outcome)).put("removedBefore", 0);
-    } else if (outcome.replayed()) {
+    if (outcome.replayed()) {
       body.put("removedBefore", outcome.removedBefore());
     }
     if (!isConfirmed(outcome) && needsExpect(outcome, removal)) {
@@ -161,27 +159,35 @@ record GuardedRemoval(
         : unconfirmedLimit(dropsHeld() + count.removedBefore());
   }
 
-  /// Counts every partition, however few drops this one has: they may be a part of a mistake.
-  private Total total(PartitionReply count, Removal removal) {
+  /// Counts every partition, unless this one's drops are negligible: at most half of its share of
+  /// either limit. If that is so of all, their total is not large. An expiry also closes its months
+  /// for good, so a negligible one is judged by the partitions that answer at once.
+  private Total total(PartitionReply count, Removal removal) throws InterruptedException {
     int partitions = leaders.partitions();
-    if (!judgesTotal || partitions == 1 || dropsToConfirm(count) == 0) {
+    long own = dropsToConfirm(count);
+    if (!judgesTotal || partitions == 1 || own == 0) {
       return Total.SMALL;
     }
+    boolean negligible =
+        2 * own * partitions <= MAX_UNCONFIRMED_DROPS
+            || 2 * 100 * own <= MAX_UNCONFIRMED_PERCENT * dropsHeld();
+    if (negligible && type == Type.ERASURE) {
+      return Total.SMALL;
+    }
+    Duration timeout = negligible ? Timing.CLIENT_READ : Timing.CLIENT_COMMIT;
     List<PartitionReply> counts =
-        inEach(
-            partitions,
-            it -> it == partition ? count : removal.submit(it, true, 0, Timing.CLIENT_COMMIT));
+        inEach(partitions, it -> it == partition ? count : removal.submit(it, true, 0, timeout));
     long drops = sum(counts);
     long before = counts.stream().mapToLong(PartitionReply::removedBefore).sum();
-    if (drops + before <= MAX_UNCONFIRMED_DROPS || !haveAnswered(counts)) {
-      return new Total(drops + before, false, haveAnswered(counts));
+    if (drops + before <= MAX_UNCONFIRMED_DROPS) {
+      return new Total(drops + before, false, negligible || haveAnswered(counts));
     }
-    List<PartitionReply> held =
-        inEach(partitions, it -> leaders.countDrops(it, Timing.CLIENT_COMMIT));
+    List<PartitionReply> held = inEach(partitions, it -> leaders.countDrops(it, timeout));
+    boolean complete = haveAnswered(counts) && haveAnswered(held);
     return new Total(
         drops + before,
-        haveAnswered(held) && drops + before > unconfirmedLimit(sum(held) + before),
-        haveAnswered(held));
+        complete && drops + before > unconfirmedLimit(sum(held) + before),
+        complete || negligible);
   }
 
   /// A partition that rejects the request, or knows its id otherwise, will lose nothing.

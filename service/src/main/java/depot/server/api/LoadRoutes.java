@@ -91,10 +91,8 @@ public final class LoadRoutes {
     }
     LoadManifest entry =
         LoadJson.isUnnamed(manifest, opening) ? asFirst(call, partition, manifest) : manifest;
-    boolean repeats = parse(() -> LoadJson.readRepeats(opening));
     PartitionReply answer =
-        leaders.openLoad(
-            partition, entry, repeats, Revisions.expectedBy(call), Timing.CLIENT_COMMIT);
+        leaders.openLoad(partition, entry, Revisions.expectedBy(call), Timing.CLIENT_COMMIT);
     if (answer.kind() == PartitionReply.Kind.REJECTED
         || answer.kind() == PartitionReply.Kind.CONFLICT) {
       throw new ProblemException(409, LoadPrivacy.of(call).shownRefusal(answer.text(), id(call)));

@@ -50,7 +50,10 @@ final class Dispatcher extends Handler.Abstract {
   private final PeerProofs proofs;
   private final AllowedHosts hosts;
   private final boolean tls;
-  private final ClearHops clearHops;
+
+  /// Without TLS, only TCP's checksum guards a body that crosses a network, and it misses damage.
+  private final boolean needsDigests;
+
   private final ConnectionTable connections;
   private final AccessLog accessLog;
   private final RefusalPacer refusals;
@@ -90,7 +93,7 @@ final class Dispatcher extends Handler.Abstract {
     this.proofs = new PeerProofs(credentials.secret());
     this.hosts = hosts;
     this.tls = tls;
-    this.clearHops = new ClearHops(tls, onLoopback);
+    this.needsDigests = !tls && !onLoopback;
     this.connections = connections;
     this.strangers = strangers;
     this.accessLog = accessLog;
@@ -334,22 +337,21 @@ final class Dispatcher extends Handler.Abstract {
         && !router.identity().stream().allMatch(expected::equals)) {
       throw new ProblemException(421, "this node is of another cluster, so nothing was done");
     }
-    if (match.pattern().startsWith("/v1/partitions/")) {
+    if (needsDigests && match.pattern().startsWith("/v1/partitions/")) {
       requireDigest(request);
     }
   }
 
   /// Only where a body changes drops. A question comes back in its plan, and a browser cannot
   /// compute a digest on a page without TLS.
-  private void requireDigest(Request request) {
+  private static void requireDigest(Request request) {
     boolean hasBody = request.getLength() > 0 || request.getHeaders().contains("Transfer-Encoding");
     if (hasBody
         && request.getHeaders().getValuesList(RequestIntegrity.DIGEST_HEADER).stream()
-            .noneMatch(RequestIntegrity::statesDigest)
-        && clearHops.mayHaveCarried(request.getHeaders())) {
+            .noneMatch(RequestIntegrity::statesDigest)) {
       throw new ProblemException(
           400,
-          "this request may have crossed a network without TLS, so damage to its body could go unnoticed. Send it with '%s: sha-256=:BASE64:', the SHA-256 of the body as it is sent. Nothing was done"
+          "this node has no TLS, so damage to a body could go unnoticed. Send it with '%s: sha-256=:BASE64:', the SHA-256 of the body as it is sent. Nothing was done"
               .formatted(RequestIntegrity.DIGEST_HEADER));
     }
   }

@@ -28,8 +28,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /// Backs up a stand-in for a node, which has one partition and refuses the second page of it.
 class BackupCommandTest {
@@ -87,12 +85,11 @@ class BackupCommandTest {
     Objects.requireNonNull(second.get()).complains("is not empty");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"\"unfinishedErasure\": \"%s\"", "\"partialErasures\": [\"%s\"]"})
-  void aRescueLeavesOutTheReceiptOfAnUnfinishedErasure(String member) throws IOException {
+  @Test
+  void aRescueLeavesOutTheReceiptOfAnUnfinishedErasure() throws IOException {
     Path backup = directory.resolve("backup");
     var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    node.createContext("/", exchange -> answerWithHalfAnErasure(exchange, member));
+    node.createContext("/", BackupCommandTest::answerWithHalfAnErasure);
     node.start();
     try {
       String url = "http://127.0.0.1:" + node.getAddress().getPort();
@@ -107,8 +104,7 @@ class BackupCommandTest {
         .hasBinaryContent(BackupReceipt.encode(List.of(BATCH, ERASURE)));
   }
 
-  private static void answerWithHalfAnErasure(HttpExchange exchange, String member)
-      throws IOException {
+  private static void answerWithHalfAnErasure(HttpExchange exchange) throws IOException {
     exchange.getResponseHeaders().set("Depot-Identity", new UUID(1, 1).toString());
     exchange.getResponseHeaders().set(PartitionClient.UNCHECKED_HEADER, "true");
     exchange.getResponseHeaders().set(PartitionClient.SHARD_HEADER, "0");
@@ -123,8 +119,8 @@ class BackupCommandTest {
         reply(
             exchange,
             200,
-            "{%s, \"shards\": [%s]}"
-                .formatted(member.replace("%s", ERASURE.batch().id().toString()), shards));
+            "{\"unfinishedErasure\": \"%s\", \"shards\": [%s]}"
+                .formatted(ERASURE.batch().id(), shards));
       }
     } else if (path.endsWith("/receipts")) {
       boolean first = !exchange.getRequestURI().getQuery().matches(".*after=\\w.*");

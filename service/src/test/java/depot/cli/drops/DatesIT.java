@@ -241,9 +241,7 @@ class DatesIT {
       assertThat(run(cluster, "retract", a, b, region, DAY, january)).contains("Retracted 3 drops");
       assertThat(refusal(cluster, "ingest", a, late, region, DAY, january))
           .contains("was retracted");
-      assertThat(refusal(cluster, "ingest", a, b, region, DAY, january, "--load=again"))
-          .contains("partition 1 has drops of 2024-01-01..2024-01-31");
-      assertThat(run(cluster, "ingest", a, b, region, DAY, january, "--load=again", "--repeats"))
+      assertThat(run(cluster, "ingest", a, b, region, DAY, january, "--load=again"))
           .contains("3 new rows");
       assertThat(verified(cluster).coverage().drops()).isEqualTo(4);
       run(cluster, "backup", "--out", directory.resolve("backup"));

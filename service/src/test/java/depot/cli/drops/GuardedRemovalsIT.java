@@ -13,12 +13,7 @@ import depot.client.RemovalClient;
 import depot.cluster.TestCluster;
 import depot.cluster.backup.BackupSummary;
 import depot.cluster.backup.Backups;
-import depot.files.PolygonValidator;
-import depot.formats.GeoJsonPolygons;
-import depot.formats.RequestIntegrity;
 import depot.geometry.Polygon;
-import depot.geometry.Space;
-import depot.store.ErasureScope;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -149,9 +144,6 @@ class GuardedRemovalsIT {
     assertThat(new RemovalClient(connection, true).erase(1, "e", POLYGONS).needsExpect()).isTrue();
     assertThatThrownBy(() -> removals.erase(1, "e", POLYGONS))
         .hasMessageContaining("1,001 of all partitions");
-    assertThatThrownBy(() -> removals.erase(0, "e", POLYGONS))
-        .as("LD8b")
-        .hasMessageContaining("1 drops of partition 0, and 1,001 of all partitions");
     assertThatThrownBy(() -> removals.expire(0, month))
         .hasMessageContaining("1,001 of all partitions");
     assertThat(drops()).isEqualTo(100_099);
@@ -173,36 +165,6 @@ class GuardedRemovalsIT {
     assertThat(depot("erase", "--within", area, "--id=ticket", "--expect=5000").exits(0).out())
         .contains("Erased 5,000 drops in 2 partitions");
     assertThat(dropsOfBackups()).containsExactly(0L);
-  }
-
-  /// RM9. The second erasure is interrupted after partition 0.
-  @Test
-  void theSameCommandFinishesAnInterruptedErasureAndLaterMakesANewOne() throws IOException {
-    String identity =
-        connection
-            .send(ApiRequest.get("/v1/partitions"))
-            .headers()
-            .firstValue(RequestIntegrity.IDENTITY_HEADER)
-            .orElseThrow();
-    save(0, OLD_INSIDE.repeat(2_000));
-    save(1, OLD_INSIDE.repeat(3_000));
-    String said = depot("erase", "--within", area, "--expect=5000").exits(0).err();
-    List<Polygon> polygons =
-        GeoJsonPolygons.read("the area", Files.readAllBytes(area), new PolygonValidator(Space.GEO));
-    assertThat(said).contains("--id " + ErasureScope.derivedId(identity, polygons, 5_000, 0));
-
-    save(0, OLD_INSIDE.repeat(2_000));
-    save(1, OLD_INSIDE.repeat(3_000));
-    removals
-        .expecting(2_000)
-        .erase(0, ErasureScope.derivedId(identity, polygons, 5_000, 1), polygons);
-    save(0, OLD_INSIDE.repeat(7) + NEW_OUTSIDE);
-
-    depot("erase", "--within", area, "--expect=4000").exits(1);
-    assertThat(drops()).isEqualTo(3_008);
-    assertThat(depot("erase", "--within", area, "--expect=5000").exits(0).out())
-        .contains("Erased 5,000 drops in 2 partitions, and then 7 drops");
-    assertThat(drops()).isEqualTo(1);
   }
 
   @Test

@@ -129,12 +129,11 @@ class IngestIT {
     Points round = rows(500);
     assertThat(ingest(round).exits(0).out()).contains("Saved 500 new rows");
     assertThat(ingest(round).exits(ExitCode.FAILED).err()).contains("saved already", "--load");
-    assertThat(ingest(round, "--load=tuesday").exits(ExitCode.FAILED).err())
-        .contains("the very rows of load 'unnamed'", "--repeats");
     assertThat(held()).isEqualTo(500);
 
-    CommandRun tuesday = ingest(round, "--load=tuesday", "--repeats").exits(0);
+    CommandRun tuesday = ingest(round, "--load=tuesday").exits(0);
     assertThat(tuesday.out()).contains("Saved 500 new rows");
+    assertThat(tuesday.err()).contains("has exactly the rows of load", "count again");
     assertThat(ingest(round, "--load=tuesday").exits(0).out()).contains("No row was new");
     assertThat(held()).isEqualTo(1000);
   }
@@ -250,15 +249,6 @@ class IngestIT {
         assertThat(newRows(run.exits(0))).isEqualTo(expected);
       }
     }
-    assertThat(held()).isEqualTo(2);
-    CommandRun.depot(
-            "ingest",
-            root.resolve("night.csv"),
-            "--partition-column=region",
-            "--load=retry",
-            "--url",
-            cluster.url())
-        .exits(ExitCode.FAILED);
     assertThat(held()).isEqualTo(2);
   }
 

@@ -103,10 +103,7 @@ class NamedLoadsIT {
     run("ingest", stray, here, DATED, "--late", "--load=stray").exits(0);
     assertThat(run("ingest", stray, here, DATED, "--load=stray").exits(0).out())
         .contains("No row was new");
-    Path next = days("d.csv", 20, 21);
-    assertThat(run("ingest", next, here, DATED, "--load=d").exits(1).err())
-        .contains("has drops of 2026-12-20..2026-12-21");
-    run("ingest", next, here, DATED, "--load=d", "--repeats").exits(0);
+    run("ingest", days("d.csv", 20, 21), here, DATED, "--load=d").exits(0);
     run("retract", night, here, DATED, period, "--late", "--load=night").exits(0);
     assertThat(held(partition)).isEqualTo(6);
   }
@@ -155,7 +152,7 @@ class NamedLoadsIT {
         .isEqualToIgnoringNewLines("Nothing was saved");
     assertThat(held(added)).isZero();
 
-    run("ingest", old, fresh, "--load=tuesday", "--repeats").exits(0);
+    run("ingest", old, fresh, "--load=tuesday").exits(0);
     assertThat(List.of(held(partition), held(added))).containsExactly(4L, 2L);
   }
 
@@ -293,9 +290,7 @@ class NamedLoadsIT {
     assertThat(loads.ingest(partition, rows, LoadTerms.named("a"))).isZero();
     assertThatThrownBy(() -> loads.ingest(partition, rows, LoadTerms.named("b")))
         .hasMessageContaining("overlaps 2026-12-01..2026-12-01");
-    assertThatThrownBy(() -> loads.ingest(partition, rows, late))
-        .hasMessageContaining("the very rows of load 'a'");
-    assertThat(loads.ingest(partition, rows, late.repeating())).isOne();
+    assertThat(loads.ingest(partition, rows, late)).isOne();
     assertThat(loads.listAll(OptionalInt.of(partition))).map(Load::id).containsExactly("a", "late");
   }
 

@@ -150,7 +150,7 @@ class RemovalsIT {
       run(old, "ingest", strays, "--partition=0", "--load=first");
       assertThat(run(old, "erase", "--within", area, "--dry-run")).contains("Would erase 3 drops");
       assertThat(run(old, "erase", "--within", area, "--id=once")).contains("Erased 3 drops");
-      run(old, "ingest", strays, "--partition=0", "--load=second", "--repeats");
+      run(old, "ingest", strays, "--partition=0", "--load=second");
       assertThat(run(old, "retract", strays, "--partition=0", "--load=first"))
           .contains("Retracted 1 drop");
       assertThat(drops(connection)).isEqualTo(4);

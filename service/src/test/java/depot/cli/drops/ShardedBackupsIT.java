@@ -17,7 +17,6 @@ import depot.geometry.Points;
 import depot.geometry.Space;
 import depot.load.Load;
 import depot.load.LoadManifest;
-import depot.plan.ShardId;
 import depot.raft.TestGroup;
 import depot.store.DurableFiles;
 import java.io.IOException;
@@ -303,13 +302,13 @@ class ShardedBackupsIT {
         ClusterConnection connection = cluster.connect()) {
       var loads = new LoadClient(connection);
       send(connection, 0, 1);
-      byte[] ids = loads.receipts(ShardId.root(0), 1, "");
+      byte[] ids = loads.receipts(0, 1, "");
       cluster.split(0, 2);
       send(connection, 1, 2);
       ApiRequest link =
           ApiRequest.get("/v1/partitions/0/drops?from=1").withHeader("Prefer", "rescue");
 
-      assertThat(loads.receipts(ShardId.root(0), 1, "")).isNotEmpty().isEqualTo(ids);
+      assertThat(loads.receipts(0, 1, "")).isNotEmpty().isEqualTo(ids);
       assertThat(new String(connection.send(link).body(), UTF_8).lines()).hasSize(1 + ROWS);
       assertThatThrownBy(
               () -> connection.send(link.withHeader("Accept", PartitionClient.SEGMENT_MEDIA_TYPE)))

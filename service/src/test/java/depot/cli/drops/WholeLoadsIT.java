@@ -59,7 +59,7 @@ class WholeLoadsIT {
             "{\"type\":\"Polygon\",\"coordinates\":[[[0,0],[90,0],[90,80],[0,80],[0,0]]]}");
     cluster =
         TestCluster.up(
-            directory.resolve("cluster"), 1, 18, "--single-copy", "--", "--allowed-area=" + north);
+            directory.resolve("cluster"), 1, 8, "--single-copy", "--", "--allowed-area=" + north);
     connection = cluster.connect();
     loads = new LoadClient(connection);
   }
@@ -104,50 +104,6 @@ class WholeLoadsIT {
     assertThat(loads.listOpen(OptionalInt.of(first))).map(Load::id).containsExactly("night");
   }
 
-  /// CN10.
-  @Test
-  void aRowThatHasMovedToAPartitionOfItsOwnIsRefusedUnderItsFilesId() throws IOException {
-    int third = NEXT_PARTITION.getAndIncrement();
-    String rows = "1,2,1,%s\n3,4,1,%s\n";
-    run("ingest", rows.formatted(first, second), "--load=moved").exits(0);
-
-    assertThat(run("ingest", rows.formatted(first, third), "--load=moved").exits(1).err())
-        .contains("rows for partition " + third, "load 'moved' of partition " + second);
-
-    assertThat(held(third)).isZero();
-    run("ingest", rows.formatted(first, third), "--load=moved", "--repeats").exits(0);
-    assertThat(List.of(held(first), held(second), held(third))).containsOnly(1L);
-  }
-
-  /// CN10, where each partition has a file of its own.
-  @Test
-  void soIsOneThatHasMovedToAnotherFileOfAHiveExport() throws IOException {
-    int third = NEXT_PARTITION.getAndIncrement();
-    ingestHive(Map.of(first, "1,2\n", second, "3,4\n5,6\n")).exits(0);
-
-    for (Map<Integer, String> corrected :
-        List.of(
-            Map.of(first, "1,2\n", third, "3,4\n5,6\n"),
-            Map.of(first, "1,2\n", second, "3,4\n", third, "5,6\n"))) {
-      assertThat(ingestHive(corrected).exits(1).err())
-          .contains("rows for partition " + third, "load 'hive' of partition " + second);
-      assertThat(held(third)).isZero();
-    }
-
-    ingestHive(Map.of(first, "1,2\n", second, "3,4\n5,6\n", third, "7,8\n")).exits(0);
-    assertThat(List.of(held(first), held(second), held(third))).containsExactly(1L, 2L, 1L);
-  }
-
-  private CommandRun ingestHive(Map<Integer, String> rowsByRegion) throws IOException {
-    Path export = Files.createTempDirectory(root, "export");
-    for (Map.Entry<Integer, String> rows : rowsByRegion.entrySet()) {
-      Path region = Files.createDirectory(export.resolve("region=" + rows.getKey()));
-      Files.writeString(region.resolve("part-0.csv"), "lat,lon\n" + rows.getValue());
-    }
-    return CommandRun.depot(
-        "ingest", export, "--partition-column=region", "--load=hive", "--url=" + cluster.url());
-  }
-
   /// CN6.
   @Test
   void theJavaClientSavesNothingOfALoadWithABadRow() throws IOException {
@@ -168,36 +124,6 @@ class WholeLoadsIT {
 
     assertThat(loads.listAll(OptionalInt.of(first))).isEmpty();
     assertThat(held(first)).isZero();
-  }
-
-  @Test
-  void aNightIsReplacedBesideALateRowAsItsRefusalsSay() throws IOException {
-    String night = "1,2,1,%s,2024-03-04\n3,4,1,%s,2024-03-04\n".formatted(first, second);
-    runDated("ingest", night, "--load=night").exits(0);
-    runDated("ingest", "5,6,1,%s,2024-03-04\n".formatted(second), "--load=late", "--late").exits(0);
-    runDated("retract", night, "--load=night").exits(0);
-
-    assertThat(runDated("ingest", night, "--load=fixed").exits(1).err())
-        .contains("has drops of 2024-03-04", "replace a retracted load, give --repeats", "new id");
-    // The first partition had opened its load by then.
-    String shorter = "7,8,1,%s,2024-03-04\n".formatted(first);
-    assertThat(runDated("ingest", shorter, "--load=fixed").exits(1).err())
-        .contains("was closed with no rows", "give a new id");
-    runDated("ingest", night, "--load=fixed", "--repeats").exits(0);
-
-    assertThat(List.of(held(first), held(second))).containsExactly(1L, 2L);
-  }
-
-  private CommandRun runDated(String command, String rows, String... options) throws IOException {
-    Path file = Files.writeString(root.resolve("dated.csv"), "lat,lon,kg,region,day\n" + rows);
-    Stream<Object> usual =
-        Stream.of(
-            command,
-            file,
-            "--date-column=day",
-            "--partition-column=region",
-            "--url=" + cluster.url());
-    return CommandRun.depot(Stream.concat(usual, Stream.of(options)).toArray());
   }
 
   /// CN9.

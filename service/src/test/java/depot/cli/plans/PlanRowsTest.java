@@ -230,20 +230,6 @@ class PlanRowsTest {
   }
 
   @Test
-  void partsOfOneRegionAreNotChosenAsPartitions() throws IOException {
-    Path table = directory.resolve("table");
-    Files.createDirectories(table.resolve("region=2"));
-    Path samples = Path.of(System.getProperty("depot.root"), "service/src/test/resources/parquet");
-    Files.copy(samples.resolve("dates.parquet"), table.resolve("region=2/0.parquet"));
-    Files.copy(samples.resolve("dates-int96.parquet"), table.resolve("region=2/1.parquet"));
-    List<Object> command = List.of("plan", table, "-k=2", "--seconds=0", "--out", plan());
-
-    run(command.stream(), "--only=1").complains("region=2", "--partition-column");
-    run(command.stream(), "--only=2", "--partition-column=region").exits(0);
-    run(command.stream()).exits(0);
-  }
-
-  @Test
   void aCapacitySaysThatAColumnOfWeightsWasNotRead() throws IOException {
     Path own = write("own.csv", ROWS.replace("kg", "Weight"));
     Stream<Object> plan = Stream.of("plan", own, "-k=2", "--seconds=0", "--out", plan());

@@ -18,8 +18,6 @@ import depot.store.ErasureScope;
 import depot.store.LoadBatch;
 import depot.store.PartitionStore;
 import depot.store.RefusedException;
-import depot.store.SaveResult;
-import depot.store.Tombstone;
 import depot.store.VersionDigest;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,8 +28,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /// Batches and erasures that are sent again after a loss, a restore, or an abandoned one.
 class ResentChangesTest {
@@ -79,29 +75,6 @@ class ResentChangesTest {
     erase();
 
     assertOnlyANewErasureTakesItFrom(backup);
-  }
-
-  /// TF4. The older backup gains only the receipt, and the newest is replaced.
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void everyBackupGetsARetractionThatFoundNothing(boolean older) throws IOException {
-    save("a", 1);
-    long first = cluster.take(4).id();
-    save("b", 3);
-    long second = cluster.take(4).id();
-    BatchPart late = LocalPartitions.part("late");
-    partition()
-        .save(
-            new BatchPart(Tombstone.keyOf(late.batch().id()), 0, 1),
-            Optional.empty(),
-            Drops.of(Points.of(Space.EUCLIDEAN_2)));
-
-    cluster.storeRemovals();
-    cluster.restore(older ? first : second);
-
-    assertThat(partition().save(late, Points.of(Space.EUCLIDEAN_2, 5, 1)))
-        .isInstanceOfSatisfying(SaveResult.Conflict.class, it -> assertThat(it.drops()).isZero());
-    assertThat(cluster.drops()).hasSize(older ? 1 : 2);
   }
 
   @Test

@@ -16,12 +16,9 @@ import depot.store.Digest;
 import depot.store.EntryRules;
 import depot.store.PartitionImage;
 import depot.store.PartitionStore;
-import depot.store.RemovalResult;
 import depot.store.SnapshotHandle;
 import depot.store.StoreSettings;
-import depot.store.Tombstone;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -142,59 +139,6 @@ class StoredShardsTest {
 
     restore(2);
     assertThat(shard(0).removals().unfinishedWalks().erasure()).isPresent();
-  }
-
-  @Test
-  void aTombstoneInOneLeafBringsNoExpiryWithIt() throws IOException {
-    take();
-    expireBefore(600);
-    BatchPart late = LocalPartitions.part("late");
-    saveTombstone(late);
-    storeRemovals();
-
-    restore(2);
-    assertThat(shardOf(late).hasReceipt(late.batch().id())).isTrue();
-    assertThat(shards.values()).noneMatch(shard -> hasExpired(shard, 600));
-  }
-
-  @Test
-  void norDoesItTakeOneThatCameWithAnErasure() throws IOException {
-    take();
-    expireBefore(600);
-    erase(30);
-    storeRemovals();
-    expireBefore(601);
-    saveTombstone(LocalPartitions.part("late"));
-    storeRemovals();
-
-    restore(2);
-    assertThat(shards.values()).allMatch(shard -> hasExpired(shard, 600));
-    assertThat(shards.values()).noneMatch(shard -> hasExpired(shard, 601));
-  }
-
-  private void expireBefore(int month) throws IOException {
-    for (PartitionStore shard : shards.values()) {
-      shard.removals().expire(month, false, EntryRules.ORDERED);
-    }
-    shard(0).removals().finishWalks(Optional.empty(), month);
-  }
-
-  private static boolean hasExpired(PartitionStore shard, int month) {
-    try {
-      return shard.removals().expire(month, true, EntryRules.ORDERED)
-              instanceof RemovalResult.Removed removed
-          && removed.repeated();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private void saveTombstone(BatchPart batch) throws IOException {
-    shardOf(batch)
-        .save(
-            new BatchPart(Tombstone.keyOf(batch.batch().id()), 0, 1),
-            Optional.empty(),
-            Drops.of(Points.of(Space.EUCLIDEAN_2)));
   }
 
   private PartitionStore shard(int number) {

@@ -112,22 +112,6 @@ class MapCacheTest {
   }
 
   @Test
-  void aStarvedNodeAmongAFewDozenMeetsFewStrangersToo() {
-    List<Member> nodes = TestClusterMaps.nodes(40);
-    CatalogMap map = TestClusterMaps.formed(nodes, 15);
-    List<MapCache> caches = nodes.stream().map(this::cache).toList();
-    caches.forEach(cache -> cache.adopt(map));
-    var gossip = new GossipPartners(caches.getLast(), new Random(1), () -> true);
-    IntStream.range(0, 10).forEach(_ -> gossip.round());
-    int partners = links.size();
-    links.forEach(link -> handlers.remove(link.substring(link.lastIndexOf(' ') + 1)));
-
-    IntStream.range(0, 100).forEach(_ -> gossip.round());
-
-    assertThat(links).hasSizeBetween(partners + 1, partners + 5);
-  }
-
-  @Test
   void aNodeWithoutAMapIsGivenOneByWhoeverCallsIt() {
     MapCache emptied = cache(TestClusterMaps.node(0, 0));
     MapCache other = cache(TestClusterMaps.node(1, 1));

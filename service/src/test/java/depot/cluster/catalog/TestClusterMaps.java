@@ -6,7 +6,6 @@ import depot.cluster.catalog.MapChange.PlaceGroups.Step;
 import depot.cluster.rpc.GroupId;
 import depot.geometry.Space;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -46,15 +45,6 @@ public final class TestClusterMaps {
         formed(
             IntStream.range(0, nodes).mapToObj(i -> node(i, i).inZone("z" + i % 3)).toList(),
             partitions));
-  }
-
-  /// One partition, whose two children have been placed.
-  public static CatalogMap splitOnce(List<Member> nodes) {
-    CatalogMap map =
-        new MapChange.SplitShards(List.of(new MapChange.SplitShards.Split(0, 0, 100)))
-            .applyTo(formed(nodes, 1));
-    return new MapChange.PlaceGroups(PlacementPolicy.ofAdded(map, Set.of(), PartitionWeights.EQUAL))
-        .applyTo(map);
   }
 
   public static CatalogMap away(CatalogMap map, String node) {

@@ -84,7 +84,6 @@ class CutOffPlannerTest {
   private FakeNetwork network = new FakeNetwork(NODES, PARTITIONS);
   private final AtomicLong skippedNanosOnPlanners = new AtomicLong();
   private volatile boolean hearsPeers;
-  private volatile boolean machinesAreSilent;
   private volatile int largestReplyToFirstBytes = Integer.MAX_VALUE;
 
   @ParameterizedTest
@@ -154,25 +153,6 @@ class CutOffPlannerTest {
     if (!heard) {
       assertThat(refusal.missing()).as("those that it could not reach").isNotEmpty();
     }
-  }
-
-  /// Not even a new connection is answered, so it knows nothing of the partitions.
-  @Test
-  void orIfEveryOtherMachineIsSilent() throws Exception {
-    machinesAreSilent = true;
-    startNodes();
-    network.members().stream().skip(1).map(Member::id).forEach(hiddenFromFirst::add);
-    Future<RequestState> end =
-        threads.submit(() ->
-            nodes.getFirst().answer(submission(Question.of(3, 30), USER), () -> false).state());
-    awaitUntil(() -> reachOfFirst().isolated());
-    int before = roundsOfFirst.get();
-    awaitUntil(() -> roundsOfFirst.get() >= before + 2 * NODES);
-
-    RequestState.Unavailable refusal = refusalWhenDue(end);
-
-    assertThat(refusal.missing()).as(refusal.reason()).isEmpty();
-    assertThat(refusal.reason()).startsWith("planner n0 cannot reach").contains("other machine");
   }
 
   /// A planner without replicas, behind a firewall that lets only calls to it through.
@@ -325,11 +305,6 @@ class CutOffPlannerTest {
           @Override
           public void handle(String method, Handler<byte[], byte[]> handler) {
             open.handle(method, handler);
-          }
-
-          @Override
-          public boolean isMachineSilent(RpcEndpoint node, Duration timeout) {
-            return machinesAreSilent;
           }
         };
     return new Peers(

@@ -18,7 +18,6 @@ import depot.planner.HelpingPlanners;
 import depot.planner.HelpingPlanners.Ending;
 import depot.planner.HelpingPlanners.Times;
 import depot.planner.SearchDraft;
-import depot.planner.SearchFocus;
 import depot.planner.SearchTask;
 import depot.search.Deadline;
 import java.util.ArrayList;
@@ -59,7 +58,7 @@ class HelpingPlannersTest {
     final Map<String, Ending> ended = new ConcurrentHashMap<>();
 
     @Override
-    public void asked(String planner, SearchFocus focus) {
+    public void asked(String planner) {
       asked.add(planner);
     }
 

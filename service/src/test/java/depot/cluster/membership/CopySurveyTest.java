@@ -67,17 +67,6 @@ class CopySurveyTest {
   }
 
   @Test
-  void allAreAskedAgainIfNotEvenTheAskingNodeHasAnswered() {
-    ReplicaCopies copies =
-        survey((node, round) ->
-            (node.equals("n0") ? leading(1, Duration.ZERO, true) : following(1, 100))
-                .filter(_ -> round > 0));
-
-    assertThat(copies.answering()).hasSize(3);
-    assertThat(copies.leader(GroupId.CATALOG)).contains("n0");
-  }
-
-  @Test
   void aGroupThatIsAskedDuringAHandoverHasALeader() {
     ReplicaCopies copies =
         survey((node, round) ->

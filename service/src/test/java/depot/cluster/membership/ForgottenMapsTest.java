@@ -153,37 +153,6 @@ class ForgottenMapsTest {
     assertThat(leader.cache.map().plannedPartitions()).isEqualTo(2);
   }
 
-  /// The partition may have been added and founded again by the time that it is back.
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aNodeThatIsKilledAsItTakesTheCatalogsMapKeepsItsEvidence(boolean addedAgain)
-      throws IOException {
-    MapChange[] adding = {
-      new MapChange.PlanPartitions(2),
-      place(1),
-      new MapChange.Founded(List.of(GroupId.of(1))),
-      new MapChange.OpenPartitions(2)
-    };
-    TestNode killed = returnWith(adding);
-    commit(new MapChange.Outrank(killed.cache.map().epoch()));
-    killed.cache.exchange(member(0).endpoint());
-    killed.cache.save();
-    if (addedAgain) {
-      List.of(adding).forEach(this::commit);
-    }
-
-    TestNode restarted = returnWith();
-    new ReplicaReconciler(restarted.parts, partitions, restarted.reports, Duration.ZERO).hostAll();
-    settle(restarted);
-
-    assertThat(lost).containsExactly(ShardId.root(1));
-    assertThat(setAside).containsExactly("partition-1");
-    assertThat(leader.cache.map().plannedPartitions()).isEqualTo(2);
-    restarted.cache.save();
-    settle(returnWith());
-    assertThat(lost).as("recorded once").hasSize(1);
-  }
-
   @Test
   void aPartitionWhoseFoundingAloneIsForgottenKeepsItsReplicas() {
     CatalogMap placed = place(1).applyTo(new MapChange.PlanPartitions(2).applyTo(common));

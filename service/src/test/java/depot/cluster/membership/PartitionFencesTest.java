@@ -106,8 +106,7 @@ class PartitionFencesTest {
               directory);
       node.replicas.host(group, List.of(), node.state);
       nodes.add(node);
-      opinions.add(
-          new SecondOpinion(node.transport, node.cache, node.reports.slowStarts(), starved::get));
+      opinions.add(new SecondOpinion(node.transport, node.cache, starved::get));
     }
     TestNode survivor = nodes.getLast();
     var fences =
@@ -151,7 +150,7 @@ class PartitionFencesTest {
         new FenceClient(catalog),
         cache,
         catalog,
-        new SecondOpinion(new FakeNetwork(1, 1).transportOf("n0"), cache, new SlowStarts(() -> 0)),
+        new SecondOpinion(new FakeNetwork(1, 1).transportOf("n0"), cache),
         REPAIR_DELAY,
         _ -> false);
   }

@@ -179,20 +179,9 @@ class RepairIT {
           assertThat(status.problems())
               .anyMatch(it -> it.startsWith("the catalog") && it.contains("needs 3 of " + four)));
 
-      // The member that has just restarted may be on an old disk, so the emptied one awaits the
-      // dead node.
+      // Both groups commit on three disks, so neither awaits the dead node.
       cluster.wipe(rest.get(2));
       cluster.start(rest.get(2));
-      cluster.awaitStatus(status ->
-          assertThat(status.catalog().replicas())
-              .filteredOn(copy -> copy.node().equals(rest.get(2)))
-              .anyMatch(copy -> copy.detail().orElse("").contains("this disk has lost entries")));
-      String url = cluster.url(rest.get(0)).toString();
-      // It is to be given again until the catalog can record it.
-      await()
-          .atMost(TestCluster.TIMEOUT)
-          .until(() ->
-              depot("admin", "lost", rest.get(1), "--accept-risk", "--url", url).exitCode() == 0);
       cluster.awaitStatus(status ->
           assertThat(status.catalog().replicas())
               .filteredOn(Copy::caughtUp)
@@ -202,8 +191,9 @@ class RepairIT {
           assertThat(status.partitions().getFirst().replicas())
               .filteredOn(copy -> copy.node().equals(rest.get(2)))
               .anyMatch(Copy::caughtUp));
-      // The last plan may be only on the dead node.
+      // The last plan may be only on the dead node, and its series then waits for that.
       deliveries.assertNothingIsLostByANewSeries();
+      succeed("admin", "lost", rest.get(1), "--accept-risk", "--url", cluster.url().toString());
 
       cluster.awaitStatus(
           status -> assertThat(status.catalog().replicas()).filteredOn(Copy::caughtUp).hasSize(4));

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,12 +59,6 @@ class SeedGreeterTest {
     starved = false;
 
     assertThat(round()).containsExactly("n0", "n1", "n2");
-  }
-
-  @Test
-  void allAreGreetedBeforeAnIdleConnectionCloses() {
-    assertThat(Stream.generate(this::round).limit(200).filter(greeted -> greeted.size() == 3))
-        .hasSize(1);
   }
 
   @Test

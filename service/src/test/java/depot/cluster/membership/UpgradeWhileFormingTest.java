@@ -79,7 +79,7 @@ class UpgradeWhileFormingTest {
             new FenceClient(node.catalog),
             node.cache,
             node.catalog,
-            new SecondOpinion(node.transport, node.cache, node.reports.slowStarts()),
+            new SecondOpinion(node.transport, node.cache),
             DELAY,
             _ -> false);
     var step = new MapChange.PlaceGroups.Step(GroupId.of(0), 0, List.of("n0", "n1", "n2"));

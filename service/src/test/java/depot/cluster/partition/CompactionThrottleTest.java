@@ -18,12 +18,6 @@ class CompactionThrottleTest {
     assertThat(millisToMerge(() -> {})).isBetween(2_800L, 3_000L);
   }
 
-  @Test
-  void itAllButStopsForHalfAMinuteOfQuestionsAndThenKeepsATenthOfItsPace() {
-    // Thirty seconds at a hundredth of the pace leave 1.7 s of work.
-    assertThat(millisToMerge(plans::noteQuestion)).isBetween(46_800L, 47_200L);
-  }
-
   private long millisToMerge(Runnable meanwhile) {
     long start = nanos;
     Runnable yieldPoint = plans.yieldPoint();

@@ -13,24 +13,13 @@ import depot.cluster.catalog.ExpectedRevision.StaleException;
 import depot.cluster.catalog.FormatLevels;
 import depot.cluster.partition.PartitionReply.Kind;
 import depot.geometry.Polygon;
-import depot.geometry.Space;
 import depot.load.Load;
-import depot.load.LoadManifest;
-import depot.plan.ShardId;
 import depot.server.api.ExpiryRoutes;
 import depot.server.api.PartitionRoutes;
 import depot.server.api.RouteFixture;
-import depot.shard.ShardState;
-import depot.shard.ShardTree;
-import depot.store.Digest;
-import depot.store.ImageBuilder;
-import depot.store.PartitionImage;
-import depot.store.PartitionStore;
 import depot.store.UnfinishedWalks;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.time.YearMonth;
@@ -41,7 +30,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// The log refuses a removal by its count and by its revision. Each batch has four drops, of which
@@ -84,7 +72,17 @@ class ConditionalRemovalsTest {
     split(split);
     shards.beforeNextIn(0, () -> null);
     shards.beforeNextIn(0, () -> shards.saveAll("a", 20, 60));
-    try (RouteFixture node = expiryRoutes()) {
+    var batches =
+        new PartitionRoutes(
+            shards.network.topologyOf("n0"),
+            shards.leaders,
+            shards.host.exporter(),
+            _ -> "",
+            List.of(),
+            Optional::empty);
+    try (var node =
+        new RouteFixture(
+            new ExpiryRoutes(shards.leaders, batches, InstantSource.system())::addTo)) {
       String path = "/v1/partitions/0/expiries/2020-02?expect=";
 
       assertThat(node.putCsv(path + 20, "").join().body()).contains("409", "arrived");
@@ -94,37 +92,6 @@ class ConditionalRemovalsTest {
       assertThat(node.putCsv(path + 60, "").join().statusCode()).isEqualTo(200);
       assertThat(shards.drops()).isEqualTo(3 * 60);
     }
-  }
-
-  /// TF6. The command of release 0.4.0 gives a dry run's `removed` as its count.
-  @Test
-  void aDryRunGivesTheCountThatEndsAStoppedExpiry() throws Exception {
-    split(true);
-    shards.saveAll("a", 20, 100);
-    assertThat(expire(20, TIMEOUT).kind()).isEqualTo(Kind.REJECTED);
-
-    try (RouteFixture node = expiryRoutes()) {
-      String path = "/v1/partitions/0/expiries/2020-02?";
-      assertThat(node.putCsv(path + "dryRun=true&atMost=0", "").join().body())
-          .contains("\"removed\":90", "\"removedBefore\":10");
-      assertThat(node.putCsv(path + "dryRun=true", "").join().body())
-          .contains("\"removed\":100", "\"removedBefore\":0");
-      assertThat(node.putCsv(path + "expect=100", "").join().statusCode()).isEqualTo(200);
-    }
-    assertThat(shards.drops()).isEqualTo(3 * 100);
-  }
-
-  private RouteFixture expiryRoutes() throws IOException {
-    var batches =
-        new PartitionRoutes(
-            shards.network.topologyOf("n0"),
-            shards.leaders,
-            shards.host.exporter(),
-            _ -> "",
-            List.of(),
-            Optional::empty);
-    return new RouteFixture(
-        new ExpiryRoutes(shards.leaders, batches, InstantSource.system())::addTo);
   }
 
   /// RM1. Shard 1 also splits in mid-walk.
@@ -230,43 +197,6 @@ class ConditionalRemovalsTest {
     assertThat(shards.drops()).isEqualTo(40);
   }
 
-  /// RM6. Another leader's erasure of row 1, or of no drop, follows the pin of the check.
-  @ParameterizedTest
-  @CsvSource({"1, false", "1, true", "8, false", "8, true"})
-  void theLogRefusesAnErasureThatWasOvertakenAfterItsCheck(int row, boolean restart) {
-    List<Polygon> all = List.of(Polygon.rectangle(-1, -1, 1000, 9));
-    var other =
-        new RemovalCommand.Erase(
-            ShardId.root(0),
-            false,
-            new Digest(1, 2),
-            List.of(Polygon.rectangle(-1, row - 0.25, 1000, row + 0.25)));
-    var erase = new RemovalCommand.Erase(ShardId.root(0), false, new Digest(3, 4), all);
-    var late =
-        new LoadCommand.AtRevision(new ExpectedRevision(1), new PartitionCommand.Ordered(erase));
-    shards.beforeNextIn(0, () -> null);
-    shards.beforeNextIn(
-        0,
-        () -> {
-          byte[] entry = new PartitionCommand.Ordered(other).encode();
-          var _ = shards.host.find(ShardId.root(0)).orElseThrow().machine().apply(entry);
-          if (restart) {
-            shards.restartAll();
-          }
-          return null;
-        });
-
-    assertThatThrownBy(() ->
-            shards
-                .host
-                .find(ShardId.root(0))
-                .orElseThrow()
-                .submit(late, late.encode(), TIMEOUT)
-                .unlessStale())
-        .isInstanceOf(StaleException.class);
-    assertThat(shards.drops()).isEqualTo(row == 1 ? 30 : 40);
-  }
-
   /// RM2.
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -326,70 +256,6 @@ class ConditionalRemovalsTest {
     }
     assertThat(shards.drops()).isEqualTo(80);
     done(savePlain("counted"));
-  }
-
-  /// LD11b.
-  @Test
-  void aBackupInFilesKeepsARetractionThatFoundNothing(@TempDir Path scratch) throws Exception {
-    done(retractPlain("late", false));
-    PartitionStore old = shards.store(0);
-    var restore = new LoadManifest("restore-" + "ab".repeat(16), 0, 1, "ab".repeat(32), true);
-    Path checkpoint = Files.createDirectory(scratch.resolve("image"));
-    try (var builder =
-        new ImageBuilder(ShardId.root(0), Space.EUCLIDEAN_2, restore, new Digest(1, 2), scratch)) {
-      builder.addReceipts(old.receipts(old.version(), Optional.empty()).orElseThrow());
-      install(builder, Optional.empty(), checkpoint);
-    }
-
-    assertThat(savePlain("late"))
-        .returns(Kind.CONFLICT, PartitionReply::kind)
-        .returns(0L, PartitionReply::drops);
-    assertThat(done(retractPlain("late", false)).version()).isZero();
-    assertThat(shards.drops()).isZero();
-  }
-
-  /// Only shard 0 is restored. Its children keep what the limit had left in them.
-  @Test
-  void aRestoreFromFilesEndsNoExpiryThatHadMetItsLimit(@TempDir Path scratch) throws Exception {
-    split(true);
-    shards.saveAll("a", 20, 100);
-    assertThat(expire(20, TIMEOUT).kind()).isEqualTo(Kind.REJECTED);
-    PartitionStore old = shards.store(0);
-    var restore = new LoadManifest("restore-" + "ab".repeat(16), 0, 1, "ab".repeat(32), true);
-    try (var builder =
-        new ImageBuilder(ShardId.root(0), Space.EUCLIDEAN_2, restore, new Digest(1, 2), scratch)) {
-      builder.addReceipts(old.receipts(old.version(), Optional.empty()).orElseThrow());
-      builder.noteChildren();
-      install(
-          builder,
-          Optional.of(new ShardTree.Split(7)),
-          Files.createDirectory(scratch.resolve("image")));
-    }
-
-    done(shards.leaders.walks().recover(0, TIMEOUT));
-    assertThat(shards.drops()).isEqualTo(4 * 90);
-
-    assertThat(done(expire(90, TIMEOUT)).drops()).isEqualTo(90);
-    assertThat(shards.store(0).removals().unfinishedWalks()).isEqualTo(UnfinishedWalks.NONE);
-  }
-
-  private void install(ImageBuilder builder, Optional<ShardTree.Split> split, Path checkpoint)
-      throws IOException {
-    try (PartitionImage image = builder.finish(ShardState.NO_ANCESTORS, split)) {
-      image.sendTo(chunk -> {
-        var bytes = new byte[chunk.bytes().remaining()];
-        chunk.bytes().get(bytes);
-        Files.write(
-            checkpoint.resolve(chunk.file()),
-            bytes,
-            StandardOpenOption.CREATE,
-            StandardOpenOption.APPEND);
-        return Files.size(checkpoint.resolve(chunk.file()));
-      });
-    } catch (InterruptedException interruption) {
-      throw new AssertionError(interruption);
-    }
-    shards.group(0).putBack(checkpoint);
   }
 
   /// LD11. The second command is the tombstone.

@@ -48,8 +48,8 @@ final class FakeShards implements AutoCloseable {
 
   private static final long AMPLE_LIMIT = 1_000_000;
 
-  final FakeNetwork network;
-  private final Peers peers;
+  final FakeNetwork network = new FakeNetwork(3, 1);
+  private final Peers peers = network.peersOf("n0");
   private final Map<Integer, FakeGroup> groups = new ConcurrentSkipListMap<>();
   private final Path root;
   private int checkpoints;
@@ -57,12 +57,6 @@ final class FakeShards implements AutoCloseable {
   final PartitionLeaders leaders;
 
   FakeShards(Path root) throws IOException {
-    this(root, 3);
-  }
-
-  FakeShards(Path root, int nodes) throws IOException {
-    network = new FakeNetwork(nodes, 1);
-    peers = network.peersOf("n0");
     this.root = root;
     Files.createDirectories(root.resolve("empty"));
     host =

@@ -10,7 +10,6 @@ import depot.load.Load;
 import depot.load.Load.State;
 import depot.load.LoadManifest;
 import depot.load.LoadPeriod;
-import depot.plan.ShardId;
 import depot.store.LoadQuery;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -103,38 +102,6 @@ class LoadReconciliationTest {
         .returns(State.COMPLETE, Load::state)
         .returns(32L, Load::savedRows)
         .returns(1L, Load::reopenings);
-  }
-
-  @Test
-  void aClosingThatShard0HasLostIsFoundUntilTheShardsAgreeAgain() throws Exception {
-    done(shards.open(A));
-    shards.saveAll("a", 0, 5);
-    Path earlier = shards.checkpoint(0);
-    done(shards.close("a", TIMEOUT));
-    assertThat(shards.host.lostClosings().find()).isEmpty();
-    shards.group(0).putBack(earlier);
-
-    assertThat(shards.host.lostClosings().find()).containsExactly(ShardId.root(0));
-
-    done(shards.leaders.walks().recover(0, TIMEOUT));
-    assertThat(shards.host.lostClosings().find()).isEmpty();
-    shards.saveAll("a", 5, 10);
-    assertThat(shards.load("a").savedRows()).isEqualTo(40);
-  }
-
-  @Test
-  void noneIsFoundInALoadThatClosesOrResumesMeanwhileOrIsWholeInOneShard() throws Exception {
-    done(shards.open(manifest("whole", 1)));
-    shards.saveAll("whole", 0, 1);
-    assertThat(shards.host.lostClosings().find()).isEmpty();
-    done(shards.open(A));
-    shards.saveAll("a", 0, 5);
-
-    shards.beforeNextIn(1, () -> done(shards.close("a", TIMEOUT)));
-    assertThat(shards.host.lostClosings().find()).isEmpty();
-
-    done(shards.open(A));
-    assertThat(shards.host.lostClosings().find()).isEmpty();
   }
 
   private void saveWhole(LoadManifest load) throws InterruptedException {

@@ -185,7 +185,7 @@ class RecordedCutsTest {
     assertRefused(UNSEARCHED, "version 3 of partition 0 is gone", 0);
 
     acceptLosses(0);
-    assertThat(plan(UNSEARCHED).coverage().entryOf(ShardId.root(0)).orElseThrow())
+    assertThat(plan(UNSEARCHED).coverage().entryOf(0).orElseThrow())
         .returns(4L, Coverage.Entry::version)
         .returns(1L, Coverage.Entry::drops);
     assertThat(hosts.getFirst().receipts(ShardId.root(0), 4, Optional.empty()).orElseThrow())
@@ -309,7 +309,7 @@ class RecordedCutsTest {
     DropExporter exporter = exporters().getFirst();
     Path old = saveFirstBatches();
     save(0, 3);
-    Coverage.Entry lost = plan(UNSEARCHED).coverage().entryOf(ShardId.root(0)).orElseThrow();
+    Coverage.Entry lost = plan(UNSEARCHED).coverage().entryOf(0).orElseThrow();
     groups.getFirst().putBack(old);
     save(0, 5);
     Coverage.Entry present =
@@ -633,40 +633,6 @@ class RecordedCutsTest {
 
   @Test
   void noVersionOfARestoredPlanIsUsedAgainAfterAnAbandonment() throws Exception {
-    restoreAPlanOfVersion5();
-
-    abandonRestore(0);
-    acceptLosses(0, 1);
-    save(1, 9);
-
-    assertThat(plan(UNSEARCHED).coverage().versionOf(1)).isGreaterThan(5);
-  }
-
-  /// The saves stand for the restored image.
-  @ParameterizedTest
-  @ValueSource(ints = {2, 5})
-  void aRestoredPartitionThatIsBehindARestoredPlanHasLostChanges(int version) throws Exception {
-    restoreAPlanOfVersion5();
-    administration().beginRestore(List.of(0, 1));
-    for (int batch = 1; batch <= version; batch++) {
-      save(1, batch);
-    }
-
-    Marks planned = administration().plannedVersions();
-    assertThat(administration().finishRestore(1, planned)).isTrue();
-    assertThat(administration().finishRestore(0, planned)).isTrue();
-
-    if (version < 5) {
-      assertRefused(UNSEARCHED, "version 5 of partition 1 is gone", 1);
-      acceptLosses(1);
-      assertThat(administration().finishRestore(1, planned)).isTrue();
-    }
-    assertThat(missing()).isEmpty();
-    save(1, 9);
-    assertThat(records().pinAll(TIMEOUT).coverage().versionOf(1)).isGreaterThan(5);
-  }
-
-  private void restoreAPlanOfVersion5() throws Exception {
     ArchiveBackup.Entry entry;
     byte[] body;
     var lost = new RecordedCutsTest();
@@ -688,6 +654,12 @@ class RecordedCutsTest {
     }
     administration().markRestoring(List.of(0, 1));
     archives.getFirst().backup().restore(entry, body);
+
+    abandonRestore(0);
+    acceptLosses(0, 1);
+    save(1, 9);
+
+    assertThat(plan(UNSEARCHED).coverage().versionOf(1)).isGreaterThan(5);
   }
 
   @Test

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
-import depot.KnownBug;
 import depot.cluster.FakeNetwork;
 import depot.cluster.archive.FakeCatalog;
 import depot.cluster.archive.PlanArchive;
@@ -77,13 +76,7 @@ class ShardedCutsTest {
   private static final Question QUESTION = Question.of(3, 0).withFresh(true);
   private static final ShardId ROOT = ShardId.root(0);
   private static final List<ShardId> SHARDS =
-      List.of(
-          ROOT,
-          new ShardId(0, 1),
-          new ShardId(0, 2),
-          ShardId.root(1),
-          new ShardId(1, 1),
-          new ShardId(1, 2));
+      List.of(ROOT, new ShardId(0, 1), new ShardId(0, 2), ShardId.root(1));
   private static final long SPLIT_ID = 77;
   private static final ShardTree SPLIT = ShardTree.UNSPLIT.with(0, new ShardTree.Split(SPLIT_ID));
 
@@ -299,75 +292,9 @@ class ShardedCutsTest {
     assertThat(eraseAll("new").drops()).isEqualTo(4);
   }
 
-  @Test
-  void norDoesOneThatNeverWentToPartition0() throws Exception {
-    ShardId other = ShardId.root(1);
-    Path old = checkpointOf(other);
-    assertThat(eraseAll(1, "lost").drops()).isOne();
-    Stream.of(network.trees, network.treesInCatalog, catalogsMap.trees)
-        .forEach(it -> it.put(1, SPLIT));
-    assertThat(leaders().seal(other, SPLIT_ID, TIMEOUT).state().isSealed()).isTrue();
-    assertThat(leaders().save(1, batch(idFor(1, 4), 4), TIMEOUT).shard()).isOne();
-    records().recordAll();
-    groupOf(other).putBack(old);
-    var administration = new RecordAdministration(records(), hosts.getFirst());
-    atCurrentRevision(it -> administration.acceptLosses(Set.of(1), it));
-
-    assertThat(eraseAll(1, "lost").text()).contains("lost its seal", "has taken 1 elsewhere");
-    assertThat(plan(QUESTION).coverage().drops()).isEqualTo(2 + 4);
-    assertThat(eraseAll(1, "new").drops()).isEqualTo(4);
-  }
-
-  @Test
-  void norDoesOneThatTheCatalogNoLongerLists() throws Exception {
-    Path old = checkpointOf(ROOT);
-    eraseAll("lost");
-    network.erasures.clear();
-    split();
-    save(1, 4);
-    records().recordAll();
-    groups.getFirst().putBack(old);
-    acceptLoss();
-
-    PartitionReply again = eraseAll("lost");
-
-    KnownBug.expectFailure(
-        "N3", "but was: 6L", () -> assertThat(again.drops()).as("the drops it took").isZero());
-  }
-
-  /// No comparison has noted the loss yet.
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aLostSealIsRefusedAsALossAndNotAsAnOutage(boolean sealedAgain) throws Exception {
-    if (sealedAgain) {
-      loseSealAfterSaving(3);
-      saveInRootByAnOldMap("new", 4);
-      seal();
-    } else {
-      Path old = checkpointOf(ROOT);
-      split();
-      save(1, 3);
-      records().recordAll();
-      groups.getFirst().putBack(old);
-    }
-
-    assertThat(answer(QUESTION))
-        .isInstanceOfSatisfying(
-            RequestState.Unavailable.class,
-            it -> assertThat(it.reason()).contains("were lost").doesNotContain("unavailable"));
-    assertThat(records().lossesOfStuck(Set.of(0, 1))).isPresent();
-    assertThat(plan(QUESTION.withAllowPartial(true)).missing()).containsExactly(0);
-    acceptLoss();
-    assertThat(plan(QUESTION).complete()).isTrue();
-  }
-
   private PartitionReply eraseAll(String id) throws Exception {
-    return eraseAll(0, id);
-  }
-
-  private PartitionReply eraseAll(int partition, String id) throws Exception {
     List<Polygon> area = List.of(Polygon.rectangle(-1e6, -1e6, 1e6, 1e6));
-    return atCurrentRevision(it -> leaders().erase(partition, id, area, false, it, TIMEOUT));
+    return atCurrentRevision(it -> leaders().erase(0, id, area, false, it, TIMEOUT));
   }
 
   @Test

@@ -59,8 +59,6 @@ class RetentionOnAPartTest {
   private final FakeNetwork network = new FakeNetwork(1, 1);
   private final Topology topology = new ConfirmedTopology(network.topologyOf("n0"));
   private final List<Integer> expired = new ArrayList<>();
-  private final List<Long> limits = new ArrayList<>();
-  private long arrivedAfterTheCut;
   private volatile List<Segment> ofFirst = List.of(drops(40, LONG_AGO), drops(5, TODAY));
   private final List<Segment> ofSecond = List.of(drops(5_000, LONG_AGO));
   private volatile Optional<Fault> fault = Optional.empty();
@@ -101,21 +99,6 @@ class RetentionOnAPartTest {
     assertThat(expired).containsExactly(0, 0);
   }
 
-  @Test
-  void theLogsTogetherTakeNoMoreThan99Percent(@TempDir Path directory) throws Exception {
-    DropRetention retention = retentionIn(directory);
-    network.growUnnoticedTo(2);
-    ofFirst = List.of(ofFirst.getFirst(), drops(100, TODAY));
-
-    arrivedAfterTheCut = 9_900 - 5_040 + 1;
-    retention.expireIfDue(TODAY);
-    assertThat(expired).isEmpty();
-
-    arrivedAfterTheCut = 0;
-    retention.expireIfDue(TODAY);
-    assertThat(limits).containsExactly(40L + 2_430, 5_000L + 2_430);
-  }
-
   private DropRetention retentionIn(Path directory) throws IOException {
     Peers peers = network.peersOf("n0");
     var tree =
@@ -126,13 +109,9 @@ class RetentionOnAPartTest {
     return new DropRetention(
         12,
         records,
-        (partition, _, dryRun, limit, _) -> {
-          if (!dryRun) {
-            expired.add(partition);
-            limits.add(limit);
-          }
-          long due = partition == 0 ? 40 + arrivedAfterTheCut : 5_000;
-          return new PartitionReply(PartitionReply.Kind.DONE, 0, due, 0, "");
+        (partition, _, _, _) -> {
+          expired.add(partition);
+          return new PartitionReply(PartitionReply.Kind.DONE, 0, 0, 0, "");
         },
         topology);
   }

@@ -74,16 +74,6 @@ class BusyPeerTest {
     assertThat(failure().kind()).isEqualTo(Kind.UNREACHABLE);
   }
 
-  @Test
-  void aMachineThatAcceptsOrRefusesAConnectionIsNotSilent() throws Exception {
-    assertThat(caller.isMachineSilent(peer, TIMEOUT)).isFalse();
-
-    listener.close();
-    refusing.join();
-
-    assertThat(caller.isMachineSilent(peer, TIMEOUT)).isFalse();
-  }
-
   private RpcException failure() {
     return catchThrowableOfType(
         RpcException.class, () -> caller.send(peer, "echo", new byte[0], TIMEOUT));

@@ -132,8 +132,6 @@ class AggregationTreeTest {
     slow.members().stream().skip(1).forEach(member -> slow.paused.add(member.id()));
     var answer = new FutureTask<>(() -> root.ask(CUT, QUERY, Deadline.after(600, slow.clock)));
     Thread.startVirtualThread(answer);
-    // Each call has a thread of its own, which the clock must not outrun.
-    await().until(() -> calledIn(slow).size() >= 15 + 16);
 
     await()
         .until(() -> {
@@ -141,18 +139,15 @@ class AggregationTreeTest {
           return nanos.get() > 4_000_000_000L
               && requireNonNull(peers.get("n0")).detector().isSuspected("n1");
         });
-    Set<String> called = calledIn(slow);
+    Set<String> called =
+        slow.sent.stream()
+            .filter(it -> it.method().equals(BranchCaller.GATHER.name()))
+            .map(FakeNetwork.Sent::to)
+            .collect(Collectors.toSet());
     slow.paused.clear();
 
     assertWhole(answer.get());
     assertThat(called).as("the other top relays, and its own children").hasSize(15 + 16);
-  }
-
-  private static Set<String> calledIn(FakeNetwork network) {
-    return network.sent.stream()
-        .filter(it -> it.method().equals(BranchCaller.GATHER.name()))
-        .map(FakeNetwork.Sent::to)
-        .collect(Collectors.toSet());
   }
 
   private Set<FakeNetwork.Sent> gathers() {
@@ -236,19 +231,6 @@ class AggregationTreeTest {
 
     assertThat(policy.hedgeAfterSeconds(leaf, true)).isBetween(0.2, 0.25);
     assertThat(policy.hedgeAfterSeconds(leaf, false)).isBetween(0.4, 0.5);
-  }
-
-  @Test
-  void soIsTheLastQuarterOfAFewDozenTasksIfTheyWereSpread() {
-    var policy = new HedgePolicy();
-    TreeBranch leaf = TreeBranch.leaf("n1", List.of());
-    policy.note(0.5, 36, 45, false);
-    assertThat(policy.hedgeAfterSeconds(leaf, true)).isGreaterThan(1.5);
-
-    policy.expectEqualWork();
-    policy.note(0.5, 36, 45, false);
-
-    assertThat(policy.hedgeAfterSeconds(leaf, true)).isBetween(0.5, 0.7);
   }
 
   @Test

@@ -55,11 +55,11 @@ class TakeoverTest {
     assertThat(contact.overdue(1)).contains(Duration.ofMillis(-400));
     contact.noteHeartbeat(
         1, GroupHeartbeat.isFromOverloadedNode(GroupHeartbeat.encode(sent, false)));
-    assertThat(contact.overdue(1)).contains(Duration.ofMillis(-400).dividedBy(3));
+    assertThat(contact.overdue(1)).contains(Duration.ofMillis(-100));
 
     contact.noteHeartbeat(1, true);
     contact.note(2, true);
-    assertThat(contact.overdue(2)).contains(Duration.ofMillis(-400).dividedBy(3));
+    assertThat(contact.overdue(2)).contains(Duration.ofMillis(-100));
   }
 
   @Test
@@ -67,7 +67,7 @@ class TakeoverTest {
     contact.note(1, false);
     assertThat(contact.overdue(1)).contains(Duration.ofMillis(-400));
     contact.note(1, true);
-    assertThat(contact.overdue(1)).contains(Duration.ofMillis(-400).dividedBy(3));
+    assertThat(contact.overdue(1)).contains(Duration.ofMillis(-100));
     assertThat(contact.overdue(2)).isEmpty();
 
     nowNanos += Duration.ofMinutes(1).toNanos();
@@ -81,7 +81,7 @@ class TakeoverTest {
     for (long term = 2; term <= 4; term++) {
       nowNanos += Duration.ofMillis(450).toNanos();
       contact.note(term, true);
-      nowNanos += Duration.ofMillis(400).dividedBy(3).toNanos();
+      nowNanos += Duration.ofMillis(100).toNanos();
       contact.note(term - 1, false);
       contact.note(term, true);
     }

@@ -64,37 +64,10 @@ class RestartGateTest {
     assertThat(awaited(Map.of("b", sound, "d", sound), true)).isEmpty();
     assertThat(awaited(Map.of("b", sound, "d", sound), false)).containsExactly("c");
     assertThat(awaited(Map.of("b", sound), true)).containsExactly("c", "d");
-    assertThat(awaited(shrinking, Map.of("b", shrinking, "d", shrinking), true))
-        .containsExactly("c");
+    assertThat(awaited(Map.of("b", shrinking, "d", shrinking), true)).containsExactly("c");
     assertThat(List.of(damaged, sound.withStartsUnsynced(), answer(list("abcd"), true)))
         .allSatisfy(other ->
             assertThat(awaited(Map.of("b", sound, "d", other), true)).containsExactly("c"));
-  }
-
-  @Test
-  void anEmptiedDiskLearnsFromItsPeersThatTheListShrinks() {
-    var change = List.of(new GroupMembers(9, members("abc"), members("abcd")));
-    PeerState emptied = PeerState.withNothing(PeerState.Kind.BLANK, members("abcd"));
-    PeerState steady = PeerState.holding(TERM, LAST, LAST, list("abcd"), List.of(), -1, true, true);
-    PeerState shrinking = PeerState.holding(TERM, LAST, LAST, list("abcd"), change, -1, true, true);
-
-    assertThat(awaited(emptied, Map.of("b", steady, "d", steady), true)).isEmpty();
-    assertThat(awaited(emptied, Map.of("b", shrinking, "d", shrinking), true)).containsExactly("c");
-  }
-
-  @Test
-  void oneThatHasLostEntriesMissesAMemberOnlyIfEveryOtherRuns() {
-    PeerState restarted = switched(LAST, List.of());
-    PeerState running =
-        PeerState.holding(TERM, LAST, LAST, list("abcd"), List.of(), -1, true, true);
-    PeerState emptied = PeerState.withNothing(PeerState.Kind.BLANK, members("abcd"));
-    PeerState damaged = switched(new LogPosition(TERM, LAST.index() + 1), List.of());
-
-    assertThat(List.of(emptied, damaged))
-        .allSatisfy(own -> {
-          assertThat(awaited(own, Map.of("b", running, "d", running), true)).isEmpty();
-          assertThat(awaited(own, Map.of("b", running, "d", restarted), true)).containsExactly("c");
-        });
   }
 
   /// Two members commit with no mark, so the silent one may have the only copy.
@@ -126,12 +99,8 @@ class RestartGateTest {
   }
 
   private static List<String> awaited(Map<String, PeerState> answers, boolean firstRun) {
-    return awaited(switched(LAST, List.of()), answers, firstRun);
-  }
-
-  private static List<String> awaited(
-      PeerState own, Map<String, PeerState> answers, boolean firstRun) {
     List<RaftMember> known = members("abcd");
+    PeerState own = PeerState.withNothing(PeerState.Kind.BLANK, known);
     return new RestartGate(
             "a", known, own, answers, _ -> false, Optional.empty(), Map.of(), firstRun)
         .awaited();

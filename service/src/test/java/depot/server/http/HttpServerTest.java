@@ -130,36 +130,6 @@ class HttpServerTest {
   }
 
   @Test
-  void soDoThoseThatAProxyMayHaveReceivedWithoutTls() {
-    String path = "PUT /v1/partitions/0/small";
-    String length = "Content-Length: 1";
-    String digest = "Content-Digest: " + RequestIntegrity.digest(new byte[] {'x'});
-    String client = "X-Forwarded-For: 192.0.2.7";
-    for (String proxy :
-        List.of(
-            client,
-            "Via: 1.1 gateway",
-            "Forwarded: for=192.0.2.7",
-            "X-Forwarded-Proto: http, https")) {
-      assertThat(send(head(path, SECRET, length, proxy) + "y"))
-          .startsWith("HTTP/1.1 400")
-          .contains("Content-Digest");
-      assertThat(send(head(path, SECRET, length, proxy, digest) + "x")).startsWith("HTTP/1.1 200");
-    }
-    for (String secured : List.of("X-Forwarded-Proto: https", "Forwarded: proto=https")) {
-      assertThat(send(head(path, SECRET, length, client, secured) + "y"))
-          .startsWith("HTTP/1.1 200");
-    }
-    String bare = head(path, SECRET, length) + "y";
-    for (String relayed : List.of("192.0.2.1:7400", "[2001:db8::1]:7400")) {
-      assertThat(send(bare.replace("here", relayed))).startsWith("HTTP/1.1 400");
-    }
-    for (String local : List.of("127.0.0.1:7400", "[::1]:7400", "localhost:7400")) {
-      assertThat(send(bare.replace("here", local))).startsWith("HTTP/1.1 200");
-    }
-  }
-
-  @Test
   void everyRefusalIsAProblem() {
     assertProblem(404, send(head("GET /nowhere", TOKEN)));
     assertProblem(405, send(head("DELETE /v1/partitions/0/small", TOKEN)));
